@@ -24,6 +24,15 @@ pub enum Claim {
 }
 
 impl Claim {
+    /// Returns the membership and the role that an invitation with this claim offers.
+    pub fn get_invitee(&self) -> Option<(Membership, Role)> {
+        match *self {
+            Self::Invited(membership, role) => Some((membership, role)),
+            Self::Listed(membership) => Some((membership, Role::Member)),
+            _ => None,
+        }
+    }
+
     /// Computes the hash that the signer's device signs.
     pub fn compute_challenge(&self, group_id: &GroupId, signer_admission: u32) -> Hash {
         compute_hash(

@@ -325,7 +325,7 @@ impl VerifiedOperation {
     }
 
     /// Whether the operation uses a right that an admin can lose by demotion.
-    pub(super) fn needs_rights(&self) -> bool {
+    pub fn needs_rights(&self) -> bool {
         match self.change {
             Change::Remove { .. } => !self.is_departure(),
             Change::Add { .. }

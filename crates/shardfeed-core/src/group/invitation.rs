@@ -63,11 +63,7 @@ pub struct InvitationPreview {
 impl Invitation {
     /// Returns the invited membership and its role, if the invitation is well formed and signed.
     pub fn verify_invitee(&self) -> Option<(Membership, Role)> {
-        let (membership, role) = match self.attestation.claim {
-            super::Claim::Invited(membership, role) => (membership, role),
-            super::Claim::Listed(membership) => (membership, Role::Member),
-            _ => return None,
-        };
+        let (membership, role) = self.attestation.claim.get_invitee()?;
         // Anyone can describe a conversation between two other users.
         if let GroupKind::Direct(partner) = self.descriptor.kind
             && let user_ids = [self.descriptor.founder, partner]

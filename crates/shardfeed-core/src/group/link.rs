@@ -90,6 +90,8 @@ pub struct OpenedRequest {
     pub user_id: UserId,
     /// The key of the requesting device, to which a refusal is sealed.
     pub reply_key: EncryptionKey,
+    /// The first admission that the requester has not had. Releases up to 0.3.0 omit it.
+    pub admission: Option<u32>,
     /// The request.
     pub request: JoinRequest,
 }
@@ -142,17 +144,19 @@ impl JoinRequest {
         compute_hash("shardfeed v1 join request", &[&encode_value(self)])
     }
 
-    /// Encrypts the request and its `proof` to `device_keys`, the devices of `issuer` and the link's
-    /// request key.
+    /// Encrypts the request, its `proof` and the requester's next `admission` to `device_keys`, the
+    /// devices of `issuer` and the link's request key.
     pub fn seal(
         &self,
         proof: &AuthorityProof,
+        admission: u32,
         issuer: &UserId,
         device_keys: impl Iterator<Item = EncryptionKey>,
         rng: &mut SeededRng,
     ) -> Vec<u8> {
         let mut plaintext = Vec::new();
         write_bytes(&mut plaintext, &encode_value(&(self, proof)));
+        write_bytes(&mut plaintext, &encode_value(&admission));
         plaintext.resize(plaintext.len().next_multiple_of(PADDING_BLOCK_BYTES), 0);
         seal_envelope(REQUEST_TAG, issuer, device_keys, &plaintext, rng)
     }
@@ -160,11 +164,12 @@ impl JoinRequest {
     /// Returns the request if `sealed` opens with `key` and its proof verifies.
     pub fn open(issuer: &UserId, key: &DecryptionKey, sealed: &[u8]) -> Option<OpenedRequest> {
         let plaintext = open_envelope(REQUEST_TAG, issuer, key, sealed)?;
-        let encoded = Reader::new(&plaintext)
-            .read_bytes("join request", plaintext.len())
-            .ok()?;
+        let mut reader = Reader::new(&plaintext);
+        let encoded = reader.read_bytes("join request", plaintext.len()).ok()?;
         let (request, proof): (Self, AuthorityProof) = decode_value(encoded).ok()?;
+        let admission = reader.read_bytes("admission", plaintext.len());
         Some(OpenedRequest {
+            admission: admission.and_then(decode_value).ok(),
             user_id: proof.verify(&request.compute_challenge()).ok()?.user_id,
             reply_key: proof.certificate.verify().ok()?.record()?.encryption_key,
             request,

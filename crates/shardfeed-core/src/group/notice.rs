@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Attestation, Author, Claim, Membership, OperationGraph, Role, Roster, VerifiedOperation,
+    Attestation, Author, Change, Claim, Membership, OperationGraph, Role, Roster, VerifiedOperation,
 };
 use crate::GroupId;
 
@@ -55,6 +55,14 @@ fn contains_attestation(graph: &OperationGraph, attestation: &Attestation) -> bo
     graph
         .iter()
         .any(|operation| operation.attestation.as_deref() == Some(attestation))
+}
+
+/// Whether `graph` lacks a predecessor of an appointment of `admin`, which may appoint a senior one.
+fn may_lack_senior_admin(graph: &OperationGraph, admin: Membership) -> bool {
+    graph.iter().any(|operation| {
+        matches!(operation.change, Change::Appoint(appointee) if appointee == admin)
+            && (operation.predecessors.iter()).any(|id| graph.get(id).is_none())
+    })
 }
 
 impl RemovalNotice {
@@ -129,6 +137,11 @@ impl RemovalNotice {
             departures: departures.take(MAX_APPOINTMENT_CHAIN).collect(),
             removal,
         }
+    }
+
+    /// Whether the appointments may end before they reach an admin that the recipient knows.
+    pub fn is_truncated(&self) -> bool {
+        self.appointments.len() >= MAX_APPOINTMENT_CHAIN
     }
 
     /// Returns the attestation of the removal, without verifying it.
@@ -240,14 +253,18 @@ impl RemovalNotice {
         let is_admin = |signer: &Author, appointed: &BTreeSet<Membership>| {
             roster.was_admin(&signer.membership) || appointed.contains(&signer.membership)
         };
+        let may_be_junior = may_lack_senior_admin(graph, membership);
+        let lacks_seniority = |signer: &Author| {
+            demoted.contains(&membership) || may_be_junior && !roster.was_admin(&signer.membership)
+        };
         // An exclusion by a removed party is a suspension, but it cannot end its own membership.
         let verify_signer = |attestation: &Attestation| {
             attestation.verify_signer(group_id).ok().filter(|signer| {
                 if signer.membership == membership {
                     !roster.is_removed(&signer.membership)
                         && (!attestation.is_signer_barred(roster) || roster.is_only_retired(signer))
-                } else if demoted.contains(&membership) {
-                    // The demotion voids the recipient's concurrent removal of the signer.
+                } else if lacks_seniority(signer) {
+                    // The recipient's concurrent removal of the signer is void.
                     !roster.is_lifted_by_other(graph, signer, &membership)
                 } else {
                     !roster.would_overrule(graph, signer, &membership)
@@ -267,9 +284,9 @@ impl RemovalNotice {
             }
         }
         let signer = verify_signer(&self.removal)?;
-        let has_authority = if roster.get_role(&membership) == Some(Role::Admin)
-            && !demoted.contains(&membership)
-        {
+        let is_senior_admin =
+            roster.get_role(&membership) == Some(Role::Admin) && !lacks_seniority(&signer);
+        let has_authority = if is_senior_admin {
             roster.could_exclude(&signer.membership, &membership)
         } else {
             is_admin(&signer, &appointed)

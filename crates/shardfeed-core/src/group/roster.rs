@@ -392,7 +392,7 @@ impl Roster {
     }
 
     /// Whether the device of `author` was retired, and is barred for no other reason.
-    pub(super) fn is_only_retired(&self, author: &Author) -> bool {
+    pub fn is_only_retired(&self, author: &Author) -> bool {
         self.is_device_barred(author)
             && self
                 .iter_revocations(&author.membership.user_id)

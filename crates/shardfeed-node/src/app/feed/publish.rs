@@ -142,6 +142,7 @@ impl App {
             Audience::Group(group_id) => *group_id,
         };
         self.require_posting_right(group_id)?;
+        self.extend_direct_group(group_id)?;
         self.announce_name(group_id, NameUpdate::IfChanged)?;
         let sealed = contents
             .iter()

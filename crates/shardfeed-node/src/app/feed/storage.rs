@@ -219,6 +219,7 @@ impl App {
         } else {
             self.update_mirror_capacities()?;
             self.restore_contact(user_id)?;
+            self.resume_invitations(user_id)?;
             self.push_action(Action::RetryRefused);
         }
         self.push_action(Action::Emit(Event::Entries {

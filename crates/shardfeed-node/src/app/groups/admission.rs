@@ -91,6 +91,7 @@ impl App {
                 }
                 Standing::Active(..)
                     if self.is_reported_removed(group_id, peer, &ledger)?
+                        || self.has_deleted_removal(group_id, peer, &ledger)?
                         || self.precedes_tombstone(group_id, &ledger)? =>
                 {
                     Standing::Unknown

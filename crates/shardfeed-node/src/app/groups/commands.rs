@@ -60,6 +60,7 @@ impl App {
         if let Some(group_id) = self.resume_direct_group(user_id)? {
             return Ok(group_id);
         }
+        self.require_unblocked(user_id)?;
         let group_id = self.create_group_of_kind(GroupKind::Direct(user_id), "", &mirror_ids)?;
         self.invite_member(group_id, user_id)?;
         Ok(group_id)
@@ -103,8 +104,11 @@ impl App {
     /// Adds `user_id` to the roster and returns an invite code. The invitation is also sent to the
     /// user's inbox. Repeating the call returns a code for the same membership.
     pub fn invite_member(&mut self, group_id: GroupId, user_id: UserId) -> Result<String> {
+        self.require_unblocked(user_id)?;
         self.close_join_request(group_id, user_id)?;
-        self.invite_in_role(group_id, user_id, Role::Member)
+        let invite_code = self.invite_in_role(group_id, user_id, Role::Member)?;
+        self.invite_partner_again(group_id)?;
+        Ok(invite_code)
     }
 
     pub(super) fn invite_in_role(
@@ -163,6 +167,7 @@ impl App {
             }));
         }
         if existing.is_none() {
+            let is_direct = matches!(record.descriptor.kind, GroupKind::Direct(_));
             check_member_count(group_id, record.member_count + 1)?;
             self.append_operation(
                 group_id,
@@ -171,6 +176,10 @@ impl App {
                     role,
                 },
             )?;
+            // Both users of a direct conversation are its admins.
+            if is_direct && role == Role::Member {
+                self.append_claim(group_id, Claim::Appointed(membership), Vec::new())?;
+            }
             self.review_group(group_id)?;
         }
         Ok(membership)
@@ -185,6 +194,15 @@ impl App {
         VerifyingKey::from(user_id)
             .validate()
             .map_err(|error| Error::InvalidArgument(format!("invalid user_id {user_id}: {error}")))
+    }
+
+    /// Fails if `user_id` is blocked. This device exchanges no invitation with such a user.
+    pub(super) fn require_unblocked(&self, user_id: UserId) -> Result<()> {
+        if self.store.is_blocked(&user_id)? {
+            return Err(Reason::UserBlocked
+                .to_error(format!("user {user_id} is blocked; unblock the user first")));
+        }
+        Ok(())
     }
 
     /// Makes the member `user_id` an admin, junior to all present admins.
@@ -217,7 +235,22 @@ impl App {
         }
         self.get_listed_record(group_id)?
             .require_role(Role::Admin)?;
-        self.remove_from_roster(group_id, user_id)
+        self.close_join_request(group_id, user_id)?;
+        let mut group_ids = Vec::new();
+        for id in self
+            .list_active_twins(group_id)
+            .into_iter()
+            .chain([group_id])
+        {
+            if let Standing::Active(..) = self.load_ledger(id)?.roster.get_user_standing(&user_id) {
+                self.get_record(id)?.require_role(Role::Admin)?;
+                group_ids.push(id);
+            }
+        }
+        if group_ids.is_empty() {
+            group_ids.push(group_id);
+        }
+        (group_ids.into_iter()).try_for_each(|id| self.remove_from_roster(id, user_id))
     }
 
     pub(super) fn remove_from_roster(&mut self, group_id: GroupId, user_id: UserId) -> Result<()> {

@@ -61,6 +61,8 @@ pub(super) struct ControlSession {
     received_packages: Vec<KeyPackage>,
     /// The devices that the peer, a mirror, named as further recipients of key packages.
     pub(super) named_recipients: Vec<DeviceCertificate>,
+    /// Whether this mirror holds back its hello until the peer's, to name recipients first.
+    withholds_hello: bool,
     buffered_bytes: usize,
     pub(super) outgoing: VecDeque<ControlMessage>,
     is_writable: bool,
@@ -78,7 +80,7 @@ pub(super) struct ControlSession {
 }
 
 impl ControlSession {
-    fn has_sent_hello(&self) -> bool {
+    pub(super) fn has_sent_hello(&self) -> bool {
         self.claimed_membership.is_some()
     }
 
@@ -203,6 +205,16 @@ impl App {
         {
             self.apply_refusal(group_id, refusal, peer)?;
         }
+        // A user that has missed its own removal cannot pass a departure on to the members.
+        if let Some(peer) = session.peer.filter(|_| session.is_peer_member)
+            && self.get_record(group_id)?.state == GroupState::Left
+            && self
+                .load_ledger(group_id)?
+                .roster
+                .is_removed(&peer.membership)
+        {
+            return Ok(());
+        }
         // The refusal of a former member may rest on a removal that has become void since.
         if session.peer_refusal.is_some()
             && !session.is_peer_member
@@ -248,6 +260,7 @@ impl App {
             received_batches: Vec::new(),
             received_packages: Vec::new(),
             named_recipients: Vec::new(),
+            withholds_hello: false,
             buffered_bytes: 0,
             outgoing: VecDeque::new(),
             is_writable: true,
@@ -355,6 +368,7 @@ impl App {
             (ControlMessage::EpochProofs(proofs), None) if session.shares_epoch.is_none() => {
                 self.handle_epoch_proofs(session, &proofs)
             }
+            (ControlMessage::Deferred, None) if session.withholds_hello => Ok(()),
             // After a rekey on both sides of a partition, neither side is behind.
             (ControlMessage::Deferred, None)
                 if session.has_sent_hello() || session.shares_epoch == Some(true) =>
@@ -377,6 +391,8 @@ impl App {
                 self.charge_buffer(session, bytes)
             }
             (ControlMessage::Recipients(certificates), None) => {
+                // Two mirrors must not wait for each other.
+                session.withholds_hello = false;
                 session.named_recipients = certificates;
                 self.charge_buffer(session, bytes)
             }
@@ -420,10 +436,15 @@ impl App {
         // been sent if the mirror was still joining when this session opened.
         if record.role == Role::Mirror
             && !session.has_sent_hello()
-            && is_current
-            && proofs.len() > proven_count
+            && (1..proofs.len()).contains(&proven_count)
         {
-            let certificates = self.certify_unseen_devices(session.group_id)?;
+            // An earlier key does not show that the peer is still a member.
+            session.withholds_hello = !is_current;
+            let certificates = if is_current {
+                self.certify_unseen_devices(session.group_id)?
+            } else {
+                Vec::new()
+            };
             session
                 .outgoing
                 .push_back(ControlMessage::Recipients(certificates));
@@ -529,6 +550,12 @@ impl App {
         let standing = self.get_session_standing(session, &peer)?;
         let shares_epoch = session.shares_epoch == Some(true);
         let is_behind = shares_epoch && self.has_unknown_head(session, &hello)?;
+        if session.withholds_hello && matches!(standing, Standing::Active(..)) {
+            let certificates = self.certify_unseen_devices(session.group_id)?;
+            session
+                .outgoing
+                .push_back(ControlMessage::Recipients(certificates));
+        }
         // Operations that this device lacks may put the peer on the roster.
         if matches!(standing, Standing::Active(..))
             || is_behind

@@ -154,6 +154,7 @@ impl App {
             || record.require_role(Role::Admin).is_err()
             || !is_senior(&target)
             || !(may_be_senior && is_senior(&remover)
+                || notice.is_truncated()
                 || may_be_overruled(merged_graph, remover.user_id, target.user_id)
                 || (notice.verify_remover(&group_id, roster, &ledger.graph, target)).is_none())
         {
@@ -186,9 +187,32 @@ impl App {
         let verdict = match standing {
             Standing::Revoked => Verdict::Refused,
             Standing::Active(_, role) => {
+                // A joiner would otherwise take this device's user for a member.
+                if hello.epochs.is_empty() {
+                    self.record_own_exclusion(session.group_id)?;
+                }
                 self.queue_membership_entries(session, &hello)?;
                 self.queue_key_packages(session, &hello, (peer, role))?;
                 Verdict::Accepted(self.list_missing_keys(session, &hello, &ledger.roster, role)?)
+            }
+            // This device may never reach a member, so the user's other ones get the departure.
+            Standing::Removed(left)
+                if left.user_id == self.get_user_id()
+                    && session.has_sent_hello()
+                    && ledger.iter_departures().any(|departure| {
+                        departure.source.author.membership == left
+                            && !covers_operation(session, &hello, departure)
+                    }) =>
+            {
+                self.queue_membership_entries(session, &hello)?;
+                Verdict::Accepted(Vec::new())
+            }
+            // No admin is left to confirm the peer, which continues with the users that only it accepts.
+            _ if (merged_ledger.unwrap_or(&ledger).roster)
+                .compute_fallback(&self.get_record(session.group_id)?.descriptor, additions)
+                .is_some_and(|fallback| fallback.may_hold_keys(peer)) =>
+            {
+                Verdict::Refused
             }
             _ => {
                 let inviters = list_inviters(session.group_id, &ledger, additions, peer, &hello);

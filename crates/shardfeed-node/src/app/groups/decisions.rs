@@ -101,6 +101,11 @@ impl App {
             let action = AdminAction::LiftSuspensions(ids.to_vec());
             self.append_operation(group_id, OperationBody::Administer(action))?;
         }
+        // Discarding a reset must not make the links before it work again.
+        let count_resets = |roster: &Roster| roster.get_moderation().count_link_resets();
+        if count_resets(&self.load_ledger(group_id)?.roster) < count_resets(&ledger.roster) {
+            self.append_operation(group_id, OperationBody::Administer(AdminAction::ResetLinks))?;
+        }
         self.start_urgent_epoch(group_id)
     }
 

@@ -2,9 +2,9 @@
 //!
 //! A departure voids the user's operations beyond its cut-offs, and this device may lack those of
 //! the user's other devices. It is therefore appended in the control session that delivers it,
-//! after the peer's membership logs have arrived.
+//! after the peer's membership logs and the user's settings have arrived.
 
-use shardfeed_core::group::{Claim, Membership, Role, Standing};
+use shardfeed_core::group::{Claim, Membership, Standing};
 use shardfeed_core::{DeviceId, GroupId, Topic};
 
 use super::GroupState;
@@ -68,19 +68,27 @@ impl App {
     }
 
     pub(super) fn leave_single_group(&mut self, group_id: GroupId) -> Result<()> {
-        if self.get_record(group_id)?.state != GroupState::Left {
+        let state = self.get_record(group_id)?.state;
+        if state != GroupState::Left {
             // A departure from an earlier admission would not replace that one in the user's settings.
             if let Some(group) = self.read_later_admission(group_id)? {
-                self.update_record(group_id, |record| record.membership = group.membership)?;
+                self.update_record(group_id, |record| {
+                    (record.membership, record.invitation) = (group.membership, group.invitation)
+                })?;
             }
+            self.start_departure_wait(group_id)?;
             self.mark_departure_pending(group_id)?;
         }
-        self.share_group(group_id)?;
+        if state == GroupState::Invited {
+            self.share_decline(group_id)?;
+        } else if !self.is_declined(group_id)? {
+            self.share_group(group_id)?;
+        }
         self.review_group(group_id)
     }
 
-    /// Records that `writer_id` shared the departure from `membership`. If that is this device before
-    /// a rollback, the departure may have been pending in the part of the store that was lost.
+    /// Records that `writer_id` shared the departure from `membership`. That device may never reach a
+    /// member. If it is this one before a rollback, the pending departure may have been lost.
     pub(super) fn review_shared_departure(
         &mut self,
         group_id: GroupId,
@@ -100,46 +108,56 @@ impl App {
             self.store
                 .put_value(SHARERS_NAMESPACE, name.as_flattened(), &value)?;
         }
-        if is_own && self.is_rolled_back() {
+        let may_append = if is_own {
+            self.is_rolled_back()
+        } else {
+            !self.get_record(group_id)?.keys.is_empty()
+                && !self.load_ledger(group_id)?.roster.is_removed(&membership)
+        };
+        if may_append {
             self.mark_departure_pending(group_id)?;
             self.review_group(group_id)?;
         }
         Ok(())
     }
 
-    /// Whether this device got its own departure back after a rollback, and waits until the first
-    /// removal check for its notice. A second departure would void the operations that the store lost.
+    /// Whether the departure waits for the user's settings, or came from them and waits until the
+    /// first removal check for its notice. A second departure can void operations.
     pub(super) fn is_departure_deferred(&self, group_id: GroupId) -> Result<bool> {
-        let (record, name) = (
-            self.get_record(group_id)?,
-            [group_id.0, self.get_device_id().0],
-        );
-        Ok(record.state == GroupState::Left
-            && record.removal_check_count == 0
-            && self
-                .store
-                .get_value(SHARERS_NAMESPACE, name.as_flattened())?
-                == Some((self.get_device_id(), record.membership.admission)))
+        let record = self.get_record(group_id)?;
+        Ok(self.get_departure_delay(group_id)?.is_some()
+            || record.state == GroupState::Left
+                && record.removal_check_count == 0
+                && !self.list_sharer_ids(group_id)?.is_empty())
     }
 
-    /// Whether this device left only on the word of other devices, all of which are live. It then does
-    /// not repeat the departure, because cut-offs from its older view would void their operations.
-    pub(super) fn has_live_leavers(&self, group_id: GroupId) -> Result<bool> {
-        let (record, inactive_ids) = (self.get_record(group_id)?, self.list_inactive_device_ids());
-        let mut sharers = self
+    /// Lists the devices whose settings brought the departure from the present admission.
+    pub(super) fn list_sharer_ids(&self, group_id: GroupId) -> Result<Vec<DeviceId>> {
+        let admission = self.get_record(group_id)?.membership.admission;
+        let sharers = self
             .store
             .list_values::<(DeviceId, u32)>(SHARERS_NAMESPACE, &group_id.0)?;
-        sharers.retain(|(_, (_, admission))| *admission == record.membership.admission);
+        let sharers = sharers
+            .into_iter()
+            .filter(|(_, sharer)| sharer.1 == admission);
+        Ok(sharers.map(|(_, (device_id, _))| device_id).collect())
+    }
+
+    /// Whether this device left only on the word of other devices, all of which are live. A revocation
+    /// of any other device then cannot void the departure.
+    pub(super) fn has_live_leavers(&self, group_id: GroupId) -> Result<bool> {
+        let (record, inactive_ids) = (self.get_record(group_id)?, self.list_inactive_device_ids());
         let leaver_ids = match record.remover {
             Some(remover) if remover.device_id == self.get_device_id() => return Ok(false),
             Some(remover) => vec![remover.device_id],
-            None => Vec::from_iter(sharers.iter().map(|(_, (device_id, _))| *device_id)),
+            None => self.list_sharer_ids(group_id)?,
         };
         Ok(!leaver_ids.is_empty() && leaver_ids.iter().all(|id| !inactive_ids.contains(id)))
     }
 
     /// Makes this device append the departure, unless a member answers with its notice.
     pub(super) fn mark_departure_pending(&mut self, group_id: GroupId) -> Result<()> {
+        self.save_pending_invitees(group_id)?;
         let author = self.get_own_author(group_id)?;
         self.update_record(group_id, |record| {
             record.state = GroupState::Left;
@@ -201,41 +219,28 @@ impl App {
         }
         self.appoint_successor(group_id)?;
         let current = author.membership;
+        // A lifting would restore a suspended admission.
         let older = ledger
             .roster
-            .iter_active_memberships(&current.user_id)
-            .filter(|membership| *membership < current);
+            .iter_memberships(&current.user_id)
+            .filter(|membership| {
+                *membership < current
+                    && (!ledger.roster.is_removed(membership)
+                        || ledger.roster.is_suspended(membership))
+            });
+        let invitees = self.take_pending_invitees(group_id)?;
         for membership in older.chain([current]) {
             self.update_record(group_id, |record| record.membership = membership)?;
-            self.append_removal(group_id, membership)?;
+            let cut_offs = self.list_own_cut_offs(group_id, membership)?;
+            self.append_resignation(
+                group_id,
+                Claim::Removed(membership),
+                cut_offs,
+                invitees.clone(),
+            )?;
         }
-        Ok(())
-    }
-
-    /// If this user is the only admin, appoints the most senior member that has joined. The
-    /// roster's own rule cannot tell such a member from an invitee that never answered.
-    fn appoint_successor(&mut self, group_id: GroupId) -> Result<()> {
-        let ledger = self.load_ledger(group_id)?;
-        let list_role = |expected: Role| -> Vec<Membership> {
-            let members = ledger
-                .roster
-                .iter_members()
-                .filter(|(_, role)| *role == expected);
-            members.map(|(membership, _)| membership).collect()
-        };
-        if list_role(Role::Admin) != [self.get_record(group_id)?.membership] {
-            return Ok(());
-        }
-        let mut candidates = list_role(Role::Member);
-        candidates.sort_by_key(|candidate| ledger.roster.get_precedence(candidate));
-        for candidate in candidates {
-            if !self
-                .store
-                .list_author_logs(&Topic::Group(group_id), &candidate.user_id)?
-                .is_empty()
-            {
-                return self.append_claim(group_id, Claim::Appointed(candidate), Vec::new());
-            }
+        if self.is_declined(group_id)? && self.require_active_device().is_ok() {
+            self.share_group(group_id)?;
         }
         Ok(())
     }

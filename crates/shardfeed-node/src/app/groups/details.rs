@@ -39,7 +39,10 @@ pub(super) struct GroupDetails {
 
 impl App {
     pub(super) fn summarize_details(&mut self, group_id: GroupId, ledger: &Ledger) -> Result<()> {
-        let roster = &ledger.roster;
+        let (roster, has_ended) = (&ledger.roster, self.get_record(group_id)?.has_ended());
+        self.update_details(group_id, |details| {
+            details.is_deleted &= has_ended || details.has_postponed_departure
+        })?;
         if self.get_record(group_id)?.keys.is_empty() {
             return Ok(());
         }
@@ -58,9 +61,7 @@ impl App {
         }
         self.save_posting_right(group_id, roster)?;
         let name = self.find_group_name(group_id, ledger);
-        let has_ended = self.get_record(group_id)?.has_ended();
         self.update_details(group_id, |details| {
-            details.is_deleted &= has_ended || details.has_postponed_departure;
             details.name = name;
             details.mirror_ids = mirrors.map(|(membership, _)| membership.user_id).collect();
             details.link_reset_count = roster.get_moderation().count_link_resets();

@@ -3,6 +3,8 @@
 //! Two users who write first without contact create a group each. Both then join both groups, and
 //! every query treats the groups of one pair of users as one conversation.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use shardfeed_core::group::{GroupKind, Role, Standing};
 use shardfeed_core::{GroupId, Topic, UserId};
@@ -26,7 +28,7 @@ pub enum PartnerState {
 
 impl GroupRecord {
     /// Returns the other user, if this is one of this user's direct conversations.
-    fn get_partner(&self) -> Option<UserId> {
+    pub(super) fn get_partner(&self) -> Option<UserId> {
         let GroupKind::Direct(invitee) = self.descriptor.kind else {
             return None;
         };
@@ -57,14 +59,62 @@ impl App {
             return Ok(None);
         };
         self.join_group(group_id)?;
-        if let Standing::Removed(_) = self
-            .load_ledger(group_id)?
-            .roster
-            .get_user_standing(&user_id)
-        {
-            self.invite_member(group_id, user_id)?;
-        }
+        self.invite_partner_again(group_id)?;
+        // A group that an earlier release stored may still need an offer from this device.
+        self.review_changed_roster(group_id)?;
         Ok(Some(group_id))
+    }
+
+    /// Invites the other user to each group of the conversation `group_id` that it is no longer in.
+    pub(super) fn invite_partner_again(&mut self, group_id: GroupId) -> Result<()> {
+        let Some(partner) = self.get_record(group_id)?.get_partner() else {
+            return Ok(());
+        };
+        for twin_id in self.list_direct_groups(partner) {
+            if self.get_record(twin_id)?.require_role(Role::Admin).is_ok()
+                && !self.store.is_blocked(&partner)?
+                && let Standing::Removed(_) = self
+                    .load_ledger(twin_id)?
+                    .roster
+                    .get_user_standing(&partner)
+            {
+                self.invite_in_role(twin_id, partner, Role::Member)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Called before a write to `group_id`. Invites the other user if it has left only that part
+    /// of the conversation.
+    pub(crate) fn extend_direct_group(&mut self, group_id: GroupId) -> Result<()> {
+        if self.has_partner_left(group_id)
+            && (self.list_active_twins(group_id).into_iter())
+                .any(|twin_id| !self.has_partner_left(twin_id))
+        {
+            self.invite_partner_again(group_id)?;
+        }
+        Ok(())
+    }
+
+    /// Lists the other groups of the conversation `group_id` that this user has accepted and not left.
+    pub(super) fn list_active_twins(&self, group_id: GroupId) -> Vec<GroupId> {
+        let mut twin_ids = self.list_merged_groups(group_id);
+        twin_ids
+            .retain(|id| *id != group_id && self.get_record(*id).is_ok_and(GroupRecord::is_active));
+        twin_ids
+    }
+
+    /// Lists the mirrors of every active group of the conversation `group_id`, ordered by user id.
+    pub(super) fn list_merged_mirror_ids(&self, group_id: GroupId) -> Result<Vec<UserId>> {
+        let mut mirror_ids = BTreeSet::new();
+        for id in self
+            .list_active_twins(group_id)
+            .into_iter()
+            .chain([group_id])
+        {
+            mirror_ids.extend(self.list_mirror_ids(id)?);
+        }
+        Ok(mirror_ids.into_iter().collect())
     }
 
     /// Lists the groups shared with `partner` alone. The first is the one that is listed.

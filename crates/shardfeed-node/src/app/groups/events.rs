@@ -87,7 +87,11 @@ impl App {
                 events.push(GroupEvent {
                     kind,
                     user_id: membership.user_id,
-                    author: operation.get_signer().membership.user_id,
+                    author: operation
+                        .excluder
+                        .unwrap_or(*operation.get_signer())
+                        .membership
+                        .user_id,
                     name: self.open_renaming(group_id, operation),
                     timestamp: clocks.1,
                     logical_clock: clocks.0,
@@ -121,6 +125,7 @@ impl App {
             // A device that has purged the message logs, or not synced them yet, cannot tell.
             Change::Remove { .. } if record.state == GroupState::Left || !record.has_synced => None,
             Change::Remove { membership, .. } => Some((GroupEventKind::Declined, membership)),
+            Change::Appoint(_) if record.get_partner().is_some() => None,
             Change::Appoint(membership) => Some((GroupEventKind::Appointed, membership)),
             Change::Administer(AdminAction::Demote(membership)) => {
                 Some((GroupEventKind::Demoted, membership))

@@ -51,7 +51,18 @@ impl App {
         membership: Membership,
         role: Role,
     ) -> Result<Invitation> {
-        let attestation = self.sign_claim(group_id, Claim::Invited(membership, role))?;
+        self.offer_claim(group_id, Claim::Invited(membership, role), membership, role)
+    }
+
+    /// Like [`Self::offer_invitation`], with a `claim` that names `membership` in `role`.
+    pub(super) fn offer_claim(
+        &mut self,
+        group_id: GroupId,
+        claim: Claim,
+        membership: Membership,
+        role: Role,
+    ) -> Result<Invitation> {
+        let attestation = self.sign_claim(group_id, claim)?;
         let descriptor = &self.get_record(group_id)?.descriptor;
         let invitation = Invitation {
             descriptor: if role == Role::Mirror {
@@ -165,17 +176,16 @@ impl App {
             if !self.groups.offers.contains_key(&(user_id, group_id)) {
                 continue;
             }
-            if let Claim::Invited(_, role) = offer.invitation.attestation.claim {
-                offer.invitation.preview = self.build_preview(group_id, role)?;
-            }
-            offer.invitation.removed_parties = self.collect_removed_parties(group_id)?;
-            // Only with a mirror can the invitee join without meeting a holder of the secrets.
             let role = self
                 .load_ledger(group_id)?
                 .roster
                 .get_role(&offer.membership);
+            let role = role.unwrap_or(Role::Mirror);
+            offer.invitation.preview = self.build_preview(group_id, role)?;
+            offer.invitation.removed_parties = self.collect_removed_parties(group_id)?;
+            // Only with a mirror can the invitee join without meeting a holder of the secrets.
             let record = self.get_record(group_id)?;
-            let key_count = if record.mirror_count > 0 && role >= Some(Role::Member) {
+            let key_count = if record.mirror_count > 0 && role >= Role::Member {
                 MAX_ENVELOPE_KEYS
             } else {
                 0

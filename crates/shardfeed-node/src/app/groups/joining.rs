@@ -47,7 +47,15 @@ impl App {
         let group_id = invitation.descriptor.compute_group_id();
         let preview = invitation.preview.clone();
         let removed_parties = invitation.removed_parties.clone();
+        let inviter_id = invitation.attestation.get_signer().user_id;
         let group = self.verify_invitation(invitation)?;
+        if !self
+            .get_record(group_id)
+            .is_ok_and(|record| record.is_active())
+        {
+            self.require_unblocked(inviter_id)?;
+        }
+        self.replace_unconfirmed_admission(&group, true)?;
         if self
             .get_record(group_id)
             .is_ok_and(|record| record.invitation != group.invitation)
@@ -150,9 +158,29 @@ impl App {
             .try_for_each(|(_, sealed)| self.open_envelope(sealed))
     }
 
+    /// Handles the invitations by `user_id` that arrived during a block.
+    pub(crate) fn resume_invitations(&mut self, user_id: UserId) -> Result<()> {
+        let (own_id, keys) = (self.get_user_id(), self.list_decryption_keys()?);
+        for (_, sealed) in self.store.list_envelopes(&own_id)? {
+            // An invitation to a known admission would reopen it after an exclusion.
+            if let Some(envelope) = keys
+                .iter()
+                .find_map(|key| Envelope::open(&own_id, key, &sealed))
+                && envelope.invitation.attestation.get_signer().user_id == user_id
+                && let Some((membership, _)) = envelope.invitation.verify_invitee()
+                && !(self.get_record(envelope.invitation.descriptor.compute_group_id()))
+                    .is_ok_and(|record| record.membership >= membership)
+            {
+                self.receive_envelope(envelope)?;
+            }
+        }
+        Ok(())
+    }
+
     fn open_envelope(&mut self, sealed: &[u8]) -> Result<()> {
         let (user_id, keys) = (self.get_user_id(), self.list_decryption_keys()?);
         self.open_join_request(user_id, sealed)?;
+        self.open_check_request(&keys, sealed)?;
         if let Some(refusal) = keys
             .iter()
             .find_map(|key| JoinRefusal::open(&user_id, key, sealed))
@@ -188,7 +216,8 @@ impl App {
         let Ok(group) = self.verify_invitation(invitation) else {
             return Ok(());
         };
-        if self.groups.registry.contains(&group_id) {
+        self.replace_unconfirmed_admission(&group, false)?;
+        if self.may_replace_invitation(&group)? {
             self.reopen_membership(group_id, &group)?;
         }
         let membership = group.membership;

@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use shardfeed_core::group::{
-    AdminAction, Attestation, Author, Change, Claim, CutOff, Membership, Operation, OperationBody,
-    OperationGraph, OperationSource, Roster, VerifiedOperation, Visibility,
+    AdminAction, Attestation, Author, Change, Claim, CutOff, MAX_PREDECESSORS, Membership,
+    Operation, OperationBody, OperationGraph, OperationSource, Roster, VerifiedOperation,
+    Visibility,
 };
 use shardfeed_core::log::{EntryKind, PayloadHeader};
 use shardfeed_core::replica::Replica;
@@ -50,6 +51,14 @@ impl Ledger {
     pub(super) fn has_removal_of(&self, removed: Membership) -> bool {
         self.graph.iter().any(|operation| {
             matches!(operation.change, Change::Remove { membership, .. } if membership == removed)
+        })
+    }
+
+    /// Like [`Self::has_removal_of`], without the records of an exclusion by its target.
+    pub(super) fn has_original_removal_of(&self, removed: Membership) -> bool {
+        self.graph.iter().any(|operation| {
+            operation.excluder.is_none()
+                && matches!(operation.change, Change::Remove { membership, .. } if membership == removed)
         })
     }
 
@@ -101,7 +110,7 @@ impl Ledger {
         (count_invitees(previous) + 1..=MAX_VOID_ADDITIONS).contains(&count_invitees(self))
     }
 
-    fn iter_departures(&self) -> impl Iterator<Item = &VerifiedOperation> {
+    pub(super) fn iter_departures(&self) -> impl Iterator<Item = &VerifiedOperation> {
         self.roster
             .iter_valid_operations(&self.graph)
             .filter(|operation| operation.is_departure())
@@ -158,7 +167,7 @@ impl App {
         {
             self.read_operations(group_id, &log, cached, &mut graph)?;
         }
-        let roster = Roster::compute(&self.get_record(group_id)?.descriptor, &graph);
+        let roster = self.compute_roster(group_id, &graph)?;
         let ledger = Arc::new(Ledger {
             fingerprint,
             graph,
@@ -168,6 +177,30 @@ impl App {
             .registry
             .set_cached_ledger(group_id, Some(ledger.clone()));
         Ok(ledger)
+    }
+
+    /// Computes the roster of `graph`, or its [fallback](Roster::compute_fallback) if this user's own
+    /// departure has voided every addition, or if it has accepted one of the void ones.
+    fn compute_roster(&self, group_id: GroupId, graph: &OperationGraph) -> Result<Roster> {
+        let record = self.get_record(group_id)?;
+        let (roster, own) = (
+            Roster::compute(&record.descriptor, graph),
+            record.membership,
+        );
+        let Some(fallback) = roster.compute_fallback(&record.descriptor, graph) else {
+            return Ok(roster);
+        };
+        let uses_fallback = if roster.get_role(&own).is_some() {
+            let mut additions = roster.iter_void_additions().peekable();
+            additions.peek().is_some() && additions.all(|addition| addition.author == own.user_id)
+        } else {
+            record.is_active()
+                || self.has_joined(group_id, own)?
+                || graph
+                    .iter()
+                    .any(|operation| operation.source.author.membership == own)
+        };
+        Ok(if uses_fallback { fallback } else { roster })
     }
 
     /// Reads the operations of this user's `device_ids`, without loading the roster.
@@ -277,7 +310,7 @@ impl App {
         }
         Ok(Ledger {
             fingerprint: Hash::default(),
-            roster: Roster::compute(&self.get_record(group_id)?.descriptor, &graph),
+            roster: self.compute_roster(group_id, &graph)?,
             graph,
         })
     }
@@ -288,7 +321,21 @@ impl App {
         group_id: GroupId,
         body: OperationBody,
     ) -> Result<()> {
-        let predecessors = self.load_ledger(group_id)?.roster.get_frontier().to_vec();
+        let ledger = self.load_ledger(group_id)?;
+        let mut predecessors = ledger.roster.get_frontier().to_vec();
+        // The user's own changes of role must not race with what it did on another device.
+        if let OperationBody::Attest { attestation, .. } | OperationBody::Resign { attestation, .. } =
+            &body
+            && match attestation.claim {
+                Claim::Removed(target) | Claim::Demoted(target) => {
+                    target.user_id == self.get_user_id()
+                }
+                claim => matches!(claim, Claim::Appointed(_)),
+            }
+        {
+            predecessors.extend(self.list_missing_head_ids(group_id, &ledger)?);
+            predecessors.truncate(MAX_PREDECESSORS);
+        }
         let record = self.get_record(group_id)?;
         let spec = LeafSpec::for_membership(group_id, &record.descriptor.derive_announcement_key())
             .with_instance(record.membership.admission);

@@ -1,15 +1,24 @@
 //! Removals that a device knows only from a refusal, and that the members have lost since.
 //!
 //! A wiped or restored disk can hold the only copy of a removal. No operation then shows that it is
-//! void, and a member that accepts the device may just be behind. Only the signer can tell the two apart.
+//! void, and a member that accepts the device may just be behind. Only the signer can tell the two
+//! apart. To any other member, an excluded device passes on a record of its notice.
 
 use serde::{Deserialize, Serialize};
 use shardfeed_core::GroupId;
-use shardfeed_core::group::{Author, Membership, Standing};
+use shardfeed_core::crypto::DecryptionKey;
+use shardfeed_core::group::{
+    Attestation, Author, Claim, Membership, OperationBody, RemovedParties, Role, Standing,
+    open_envelope, seal_envelope,
+};
 
 use super::GroupState;
 use crate::{App, Result};
 
+/// Maps a group to the attestation in the notice that excluded this user.
+const NOTICE_NAMESPACE: &str = "exclusion notices/v1";
+/// Starts an envelope that holds a group id, and asks a former member to check its removal.
+const CHECK_REQUEST_TAG: u8 = 0x42;
 const SOURCE_NAMESPACE: &str = "refusal sources/v1";
 /// A removal check ends without a decision after this many verdicts by peers that may be behind.
 const MAX_INCONCLUSIVE_VERDICTS: u32 = 32;
@@ -52,10 +61,112 @@ impl App {
 
     pub(super) fn delete_refusal_source(&mut self, group_id: GroupId) -> Result<()> {
         self.store.delete_value(SOURCE_NAMESPACE, &group_id.0)?;
+        self.store.delete_value(NOTICE_NAMESPACE, &group_id.0)?;
         Ok(())
     }
 
-    /// Returns the source of the refusal that is in force, unless a held operation decides the matter.
+    pub(super) fn save_exclusion_notice(
+        &mut self,
+        group_id: GroupId,
+        removal: &Attestation,
+    ) -> Result<()> {
+        Ok(self
+            .store
+            .put_value(NOTICE_NAMESPACE, &group_id.0, removal)?)
+    }
+
+    /// Appends the notice that excluded this user, if no held operation decides the matter. Returns
+    /// whether it did. The caller reviews the group afterwards.
+    pub(super) fn record_own_exclusion(&mut self, group_id: GroupId) -> Result<bool> {
+        let record = self.get_record(group_id)?;
+        if record.state != GroupState::Excluded
+            || record.role == Role::Mirror
+            || !self.is_device_linked()
+        {
+            return Ok(false);
+        }
+        let (Some(source), Some(attestation)) = (
+            self.find_unconfirmed_source(group_id)?,
+            self.store
+                .get_value::<Box<Attestation>>(NOTICE_NAMESPACE, &group_id.0)?,
+        ) else {
+            return Ok(false);
+        };
+        if attestation.claim != Claim::Removed(source.membership)
+            || self
+                .load_ledger(group_id)?
+                .has_removal_of(source.membership)
+            || self.get_details(group_id)?.is_invitation_void
+        {
+            return Ok(false);
+        }
+        let cut_offs = self.list_own_cut_offs(group_id, source.membership)?;
+        self.append_operation(
+            group_id,
+            OperationBody::Attest {
+                attestation,
+                cut_offs,
+            },
+        )?;
+        Ok(true)
+    }
+
+    /// Handles the `parties` that this device saved before a rollback. Those whose removal it has
+    /// lost may not check it again for days, so it asks them to.
+    pub(super) fn request_removal_checks(
+        &mut self,
+        group_id: GroupId,
+        parties: &RemovedParties,
+    ) -> Result<()> {
+        if !self
+            .get_record(group_id)
+            .is_ok_and(|record| record.state == GroupState::Member)
+        {
+            return Ok(());
+        }
+        let (ledger, mut authors) = (
+            self.load_ledger(group_id)?,
+            self.list_log_authors(group_id)?,
+        );
+        authors.retain(|author| parties.is_removal_missing(author, &ledger.roster, &ledger.graph));
+        let is_named = |user_id: &_| {
+            authors
+                .iter()
+                .any(|author| author.membership.user_id == *user_id)
+        };
+        for (user_id, key, _) in self.list_key_recipients(group_id, is_named)? {
+            let envelope = seal_envelope(
+                CHECK_REQUEST_TAG,
+                &user_id,
+                [key].into_iter(),
+                &group_id.0,
+                &mut self.rng,
+            );
+            self.send_notice(user_id, envelope)?;
+        }
+        Ok(())
+    }
+
+    /// Starts a removal check if `sealed` is from [`Self::request_removal_checks`] and one of `keys` opens it.
+    pub(super) fn open_check_request(
+        &mut self,
+        keys: &[DecryptionKey],
+        sealed: &[u8],
+    ) -> Result<()> {
+        let user_id = self.get_user_id();
+        if let Some(plaintext) =
+            (keys.iter()).find_map(|key| open_envelope(CHECK_REQUEST_TAG, &user_id, key, sealed))
+            && let Ok(group_id) = plaintext[..].try_into().map(GroupId)
+            && self
+                .get_record(group_id)
+                .is_ok_and(|record| record.state == GroupState::Excluded)
+        {
+            self.start_removal_check(group_id)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the source of the refusal that is in force, unless this device holds the removal itself.
     fn find_unconfirmed_source(&mut self, group_id: GroupId) -> Result<Option<RefusalSource>> {
         let (ledger, record) = (self.load_ledger(group_id)?, self.get_record(group_id)?);
         let source: Option<RefusalSource> = self.store.get_value(SOURCE_NAMESPACE, &group_id.0)?;
@@ -66,21 +177,24 @@ impl App {
                     (record.membership, record.remover) == (source.membership, Some(source.remover))
                 }
             };
-            is_in_force && !ledger.has_removal_of(source.membership)
+            is_in_force && !ledger.has_original_removal_of(source.membership)
         }))
     }
 
     /// Whether an acceptance by `peer` shows that the removal is lost: `peer` signed it, or replaced
     /// the signer in a recovery.
     pub(super) fn is_removal_lost(&mut self, group_id: GroupId, peer: Signer) -> Result<bool> {
-        let Some(RefusalSource { signer, .. }) = self.find_unconfirmed_source(group_id)? else {
+        let Some(RefusalSource {
+            signer, membership, ..
+        }) = self.find_unconfirmed_source(group_id)?
+        else {
             return Ok(false);
         };
         let roster = &self.load_ledger(group_id)?.roster;
         let is_signer = peer.author == signer.author
             || peer.author.membership == signer.author.membership
                 && peer.delegation_number > signer.delegation_number;
-        Ok(is_signer && roster.may_hold_keys(&peer.author))
+        Ok(is_signer && roster.may_hold_keys(&peer.author) && !roster.is_removed(&membership))
     }
 
     /// Whether joining would move this device back to an admission whose end its roster merely lacks.

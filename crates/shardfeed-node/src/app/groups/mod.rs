@@ -6,6 +6,7 @@
 //! both channels and the visible part of every log from the roster, in the same transaction.
 
 mod admission;
+mod announced_heads;
 mod bundle_keys;
 mod chats;
 mod commands;
@@ -14,7 +15,9 @@ mod control;
 mod control_message;
 mod control_verdict;
 mod decisions;
+mod declines;
 mod departure;
+mod departure_waits;
 mod details;
 mod direct;
 mod events;
@@ -36,6 +39,7 @@ mod register;
 mod registry;
 mod removal_checks;
 mod removed_parties;
+mod repeated_offers;
 mod restart;
 mod review;
 mod revocations;
@@ -43,6 +47,8 @@ mod root_watches;
 mod secret_requests;
 mod settings;
 mod shared_state;
+mod succession;
+mod unconfirmed_admissions;
 mod views;
 mod visibility;
 
@@ -170,6 +176,7 @@ impl App {
     }
 
     pub(super) fn handle_groups_topic_synced(&mut self, topic: Topic) -> Result<()> {
+        self.finish_departure_waits(topic)?;
         if let Topic::Group(group_id) = topic
             && self.groups.registry.contains(&group_id)
         {
@@ -180,7 +187,8 @@ impl App {
             Topic::Group(group_id) if self.awaits_first_sync(group_id) => {
                 self.finish_hosted_join(group_id);
                 self.infer_read_marks(group_id)?;
-                self.mark_group_synced(group_id)
+                self.mark_group_synced(group_id)?;
+                self.review_pending_invitees(group_id)
             }
             Topic::Inbox(user_id) => self.raise_inbox_ceiling(user_id),
             // Writing before this sync could fork a log after an undetected rollback.

@@ -18,6 +18,8 @@ use crate::app::App;
 const FIRST_CHECK_DELAY: Duration = Duration::from_secs(30);
 /// The last check follows the removal by about six days.
 const MAX_REMOVAL_CHECKS: u32 = 14;
+/// An exclusion has this many further checks at the first delay, while it may have only one copy.
+const EARLY_EXCLUSION_CHECKS: u32 = 3;
 
 /// Returns the device that signed the proof in `refusal`, which named `remover`.
 fn find_proof_signer(group_id: GroupId, refusal: &Verdict, remover: Author) -> Option<Signer> {
@@ -51,11 +53,20 @@ impl App {
     /// Sets the time of the next check, if the membership has ended and checks remain.
     pub(super) fn schedule_removal_check(&mut self, group_id: GroupId) -> Result<()> {
         let record = self.get_record(group_id)?;
-        if record.remover.is_some() && record.removal_check_count < MAX_REMOVAL_CHECKS {
-            self.set_group_deadline(
-                group_id,
-                FIRST_CHECK_DELAY * (1 << record.removal_check_count),
-            );
+        let doubling_count = match record.state {
+            GroupState::Excluded => record
+                .removal_check_count
+                .saturating_sub(EARLY_EXCLUSION_CHECKS),
+            _ => record.removal_check_count,
+        };
+        let check_delay = (record.remover.is_some() && doubling_count < MAX_REMOVAL_CHECKS)
+            .then(|| FIRST_CHECK_DELAY * (1 << doubling_count));
+        if let Some(delay) = check_delay
+            .into_iter()
+            .chain(self.get_departure_delay(group_id)?)
+            .min()
+        {
+            self.set_group_deadline(group_id, delay);
         }
         Ok(())
     }
@@ -175,6 +186,10 @@ impl App {
         let is_added_again = matches!(standing, Standing::Active(active, _)
             if active > own || active < own && (ledger.has_removal_of(active) || roster.is_removed(&own)));
         let is_resumed = is_accepted && (is_void || is_added_again || is_lost);
+        // The check continues with the session that passes the record on.
+        if is_accepted && !is_resumed && self.record_own_exclusion(group_id)? {
+            return self.review_group(group_id);
+        }
         if is_accepted && !is_resumed && self.count_inconclusive_verdict(group_id)? {
             return Ok(());
         }
@@ -212,7 +227,10 @@ impl App {
             Verdict::Removed(notice) => {
                 let verify_remover =
                     |removed| notice.verify_remover(&group_id, roster, graph, removed);
-                let is_refuted = is_granted && notice.is_recorded(graph);
+                // A removed peer has not merged the operations that may have outlasted the removal.
+                let is_refuted = is_granted
+                    && (notice.is_recorded(graph)
+                        || peer.is_some_and(|peer| roster.is_removed(&peer.author.membership)));
                 // A second departure of an inviter can void what the first one saw. A former member can
                 // sign one at any time, so it counts only from a member, as in `apply_transfer`.
                 let is_from_member = peer.is_some_and(|peer| roster.may_hold_keys(&peer.author));
@@ -266,11 +284,13 @@ impl App {
         };
         tracing::debug!(?group_id, device_id = ?self.get_device_id(), state = ?record.state, ?excluder, ?inviter, "handling a refusal");
         let Some((remover, signer)) = ending.filter(|_| record.is_active()) else {
-            // A departure that this device lacks is recorded, so it no longer appends one.
+            // A departure that this device lacks is recorded, so it no longer appends one. With the
+            // leaver's settings it has the announced heads, and still does for a member that lacks it.
             if let Some(leaver) = excluder.filter(|leaver| leaver.membership == membership)
                 && !self.list_inactive_device_ids().contains(&leaver.device_id)
                 && record.state == GroupState::Left
                 && record.remover.is_some()
+                && (self.list_sharer_ids(group_id)?.iter()).all(|id| *id == self.get_device_id())
                 && !roster.is_removed(&membership)
             {
                 let remover = (leaver.device_id != self.get_device_id()).then_some(leaver);
@@ -296,6 +316,9 @@ impl App {
         self.update_details(group_id, |details| {
             details.is_invitation_void = excluder.is_none()
         })?;
+        if let (Verdict::Removed(notice), Some(_)) = (refusal, excluder) {
+            self.save_exclusion_notice(group_id, notice.get_removal())?;
+        }
         if let Some(signer) = signer {
             self.save_refusal_source(group_id, remover, signer)?;
         }

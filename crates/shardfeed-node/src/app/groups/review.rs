@@ -23,6 +23,12 @@ const REKEY_JITTER_MAX: Duration = Duration::from_secs(3);
 /// How long a member waits for the key of another member's safe epoch before it starts its own.
 const EPOCH_KEY_TIMEOUT: Duration = Duration::from_secs(20);
 
+/// Binds the `fingerprint` of the membership logs to the roster's rules. A group that an earlier
+/// release reviewed is therefore reviewed again before this device writes to it.
+fn compute_review_fingerprint(fingerprint: Hash) -> Hash {
+    compute_hash("shardfeed v1 roster rules 2", &[&fingerprint.0])
+}
+
 impl App {
     /// Handles heads of the group's topic that advanced.
     pub(super) fn review_group_heads(
@@ -85,11 +91,10 @@ impl App {
     /// Reviews the group if its membership logs changed since the last review.
     pub(super) fn review_changed_roster(&mut self, group_id: GroupId) -> Result<()> {
         let reviewed = self.get_record(group_id)?.membership_fingerprint;
-        if reviewed
-            != self
-                .store
-                .get_fingerprint(&get_membership_subscription(group_id))?
-        {
+        let fingerprint = self
+            .store
+            .get_fingerprint(&get_membership_subscription(group_id))?;
+        if reviewed != compute_review_fingerprint(fingerprint) {
             self.review_group(group_id)?;
         }
         Ok(())
@@ -133,6 +138,7 @@ impl App {
         self.review_receipts(group_id, &ledger, previous_epoch)?;
         self.review_offers(group_id, &ledger)?;
         self.review_link_watch(group_id, &ledger)?;
+        self.announce_membership_heads(group_id, &ledger)?;
         if state == GroupState::Left {
             return Ok(());
         }
@@ -154,7 +160,24 @@ impl App {
         self.clear_unshared_mark(group_id, &ledger)?;
         self.reinstate_members(group_id, &ledger)?;
         self.exchange_secrets(group_id, &ledger)?;
-        self.review_revocations(group_id, &ledger)
+        self.review_revocations(group_id, &ledger)?;
+        self.review_pending_invitees(group_id)
+    }
+
+    /// Handles the users that have not joined, which only a synced member can identify.
+    pub(super) fn review_pending_invitees(&mut self, group_id: GroupId) -> Result<()> {
+        let record = self.get_record(group_id)?;
+        if record.require_role(Role::Member).is_err()
+            || !record.has_synced
+            || !self.is_device_linked()
+        {
+            return Ok(());
+        }
+        let ledger = self.load_ledger(group_id)?;
+        if self.claim_succession(group_id, &ledger)? {
+            return self.review_group(group_id);
+        }
+        self.repeat_pending_offers(group_id, &ledger)
     }
 
     /// Discards the receipts of a party that was removed, and renews them in the next epoch.
@@ -317,7 +340,13 @@ impl GroupRecord {
             // Until a member accepts it, a joining device holds no roster or an outdated one.
             _ if self.state != GroupState::Member => {}
             Standing::Active(membership, role) => {
-                (self.membership, self.role) = (membership, role);
+                // After a departure, only the user can accept a later admission.
+                let mut missed = (ledger.roster.iter_memberships(&membership.user_id))
+                    .filter(|missed| (self.membership..membership).contains(missed));
+                match missed.find(|missed| ledger.has_left(*missed)) {
+                    Some(left) => (self.membership, self.state) = (left, GroupState::Left),
+                    None => (self.membership, self.role) = (membership, role),
+                }
             }
             Standing::Removed(membership) => {
                 self.membership = membership;
@@ -335,7 +364,7 @@ impl GroupRecord {
 
     fn summarize_roster(&mut self, ledger: &Ledger) {
         let roster = &ledger.roster;
-        self.membership_fingerprint = ledger.fingerprint;
+        self.membership_fingerprint = compute_review_fingerprint(ledger.fingerprint);
         self.uncopied_revocations.retain(|(user_id, device_id)| {
             roster.get_device_standing(user_id, device_id) != Standing::Revoked
         });

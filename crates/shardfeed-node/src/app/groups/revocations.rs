@@ -22,6 +22,8 @@ use crate::app::identity::DeviceState;
 
 /// The devices that were revoked on this device, which therefore names their cut-offs.
 const REVOKED_NAMESPACE: &str = "group revocations/v1";
+/// The most devices without a log in the group that a revocation confirms, so that it fits in an entry.
+const MAX_UNSEEN_CONFIRMATIONS: usize = 256;
 /// More logs of one user than any storage policy accepts by default.
 const MAX_AUTHOR_LOGS: usize = 1 << 20;
 
@@ -493,6 +495,13 @@ impl App {
         if user_id == self.get_user_id() {
             let root = self.store.load_root_state(&user_id)?;
             confirmed_devices.extend(self.list_joined_devices(group_id, user_id)?);
+            // A live device may have joined the group without this one's knowledge.
+            let devices = self.list_devices()?.into_iter();
+            let live = devices.filter(|device| device.state == DeviceState::Live);
+            confirmed_devices.extend(
+                live.map(|device| device.device_id)
+                    .take(MAX_UNSEEN_CONFIRMATIONS),
+            );
             confirmed_devices.retain(|joined_id| {
                 *joined_id != device_id && root.get_device(joined_id).is_some()
             });

@@ -84,7 +84,17 @@ impl App {
                 "user_id {user_id} is the only admin of group {group_id}; appoint another one first"
             )));
         }
-        self.append_claim(group_id, Claim::Demoted(target), Vec::new())?;
+        let pending_invitees = if target == author {
+            self.list_pending_invitees(group_id)?
+        } else {
+            Vec::new()
+        };
+        self.append_resignation(
+            group_id,
+            Claim::Demoted(target),
+            Vec::new(),
+            pending_invitees,
+        )?;
         self.start_urgent_epoch(group_id)
     }
 

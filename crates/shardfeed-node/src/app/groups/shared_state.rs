@@ -21,7 +21,7 @@ use crate::{Event, Result};
 const OWN_CHANGE_NAMESPACE: &str = "volatile/own setting changes";
 
 /// Orders the stages of a user's memberships in one group.
-fn compute_progress(membership: Membership, state: GroupState) -> u64 {
+pub(super) fn compute_progress(membership: Membership, state: GroupState) -> u64 {
     let stage = match state {
         GroupState::Invited => 0,
         GroupState::Joining | GroupState::Member => 1,
@@ -145,7 +145,7 @@ impl App {
             invitation,
         };
         let mut registers = vec![Register {
-            version: compute_progress(membership, state),
+            version: self.read_reset_version(group_id)? + compute_progress(membership, state),
             setting: Setting::Group(Box::new(group)),
         }];
         if self.holds_unshared_group(group_id)? {
@@ -350,9 +350,9 @@ impl App {
     ) -> Result<bool> {
         let key = encode_value(&(GROUP_SETTING_TAG, group_id.0));
         let register = self.store.get_value::<Register>(REGISTER_NAMESPACE, &key)?;
-        Ok(register.is_some_and(|register| {
-            register.version >= compute_progress(membership, GroupState::Left)
-        }))
+        let version =
+            self.read_reset_version(group_id)? + compute_progress(membership, GroupState::Left);
+        Ok(register.is_some_and(|register| register.version >= version))
     }
 
     /// Keeps at most `limit` registers of `settings`: those of memberships that this device does not know.
@@ -412,7 +412,13 @@ impl App {
         settings: Settings,
     ) -> Result<()> {
         let departures = settings.list_departures();
-        self.merge_settings(settings)?;
+        for register in &self.merge_settings(settings)?.0 {
+            if let Setting::RemovedParties(group_id, parties) = &register.setting
+                && writer_id == self.get_device_id()
+            {
+                self.request_removal_checks(*group_id, parties)?;
+            }
+        }
         for (group_id, membership) in departures {
             self.review_shared_departure(group_id, membership, writer_id)?;
         }
@@ -424,7 +430,12 @@ impl App {
         let mut changed = Settings::default();
         for register in settings.0 {
             self.repeat_later_change(&register)?;
+            self.cancel_decline(&register)?;
+            let is_reset = self.is_admission_reset(&register)?;
             if self.merge_register(&register)? {
+                if let (Setting::Group(group), true) = (&register.setting, is_reset) {
+                    self.reset_admission(group)?;
+                }
                 self.apply_setting(register.setting.clone())?;
                 changed.0.push(register);
             }
@@ -496,7 +507,8 @@ impl App {
         {
             group.state = GroupState::Joining;
             self.publish_registers(vec![Register {
-                version: compute_progress(group.membership, group.state),
+                version: self.read_reset_version(group_id)?
+                    + compute_progress(group.membership, group.state),
                 setting: Setting::Group(Box::new(group)),
             }])?;
         }
@@ -529,6 +541,13 @@ impl App {
             }
             // A member follows the roster. Any former member could send it an invitation.
             Ok(record) if record.state == GroupState::Member && state == GroupState::Invited => {
+                return Ok(false);
+            }
+            // A joining device follows it as soon as it has reached a member.
+            Ok(record)
+                if (record.state, state) == (GroupState::Joining, GroupState::Invited)
+                    && record.has_other_inviter(invitation.as_deref()) =>
+            {
                 return Ok(false);
             }
             // A former mirror may be invited as a member, and then needs the whole descriptor.

@@ -142,20 +142,18 @@ impl App {
         let record = self.get_listed_record(group_id)?;
         let (descriptor, details) = (&record.descriptor, self.get_details(group_id)?);
         let direct_user_id = match descriptor.kind {
-            GroupKind::Direct(partner) if descriptor.founder == record.membership.user_id => {
-                Some(partner)
-            }
-            GroupKind::Direct(_) => Some(descriptor.founder),
-            _ => None,
+            GroupKind::Direct(_) if record.role == Role::Mirror => Some(descriptor.founder),
+            _ => record.get_partner(),
         };
+        let mirror_ids = self.list_merged_mirror_ids(group_id)?;
         let has_role = record.is_active() || record.state == GroupState::Invited;
         Ok(GroupView {
             group_id,
             name: details.name.as_ref().unwrap_or(&descriptor.name).clone(),
             state: record.state,
             member_count: record.member_count - record.mirror_count,
-            mirror_count: details.mirror_ids.len(),
-            mirror_ids: details.mirror_ids.clone(),
+            mirror_count: mirror_ids.len(),
+            mirror_ids,
             waiting_for: self.find_waiting_reason(group_id, record),
             inviter_name: details.inviter_name.clone(),
             role: has_role.then(|| record.role.into()),
@@ -201,6 +199,16 @@ impl App {
             return Ok(Vec::new());
         }
         self.get_listed_record(group_id)?;
+        let mut members = self.list_single_group_members(group_id)?;
+        for twin_id in self.list_active_twins(group_id) {
+            members.extend(self.list_single_group_members(twin_id)?);
+        }
+        members.sort_by_key(|member| member.user_id);
+        members.dedup_by_key(|member| member.user_id);
+        Ok(members)
+    }
+
+    fn list_single_group_members(&mut self, group_id: GroupId) -> Result<Vec<MemberView>> {
         let ledger = self.load_ledger(group_id)?;
         let members = ledger.roster.iter_members();
         members

@@ -20,7 +20,7 @@ use std::collections::BTreeSet;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use shardfeed_core::codec::{decode_value, encode_value};
-use shardfeed_core::group::{Author, Claim, Role, Roster, Standing};
+use shardfeed_core::group::{Author, Role, Roster, Standing};
 use shardfeed_core::{GroupId, Topic, UserId};
 use shardfeed_store::{RecordOwner, StoreError};
 
@@ -193,7 +193,7 @@ impl App {
     ) -> Result<Option<Role>> {
         if hello.is_member
             && let Some(invitation) = &hello.invitation
-            && let Claim::Invited(membership, role) = invitation.claim
+            && let Some((membership, role)) = invitation.claim.get_invitee()
             && membership == peer.membership
             && (!self.get_record(group_id)?.is_active() || self.is_local_device_removed())
             && self.get_peer_standing(group_id, peer)? == Standing::Unknown

@@ -5,6 +5,7 @@
 
 mod received;
 mod sent;
+mod stored;
 mod watches;
 
 use shardfeed_core::GroupId;
@@ -22,7 +23,7 @@ const MAX_JOIN_REQUESTS: usize = 1000;
 
 impl App {
     pub(super) fn start_join_requests(&mut self) -> Result<()> {
-        received::migrate_requests(&mut self.store)?;
+        stored::migrate_requests(&mut self.store)?;
         self.groups.sent_requests = SentRequests::load(&mut self.store)?;
         self.groups.link_watches = LinkWatches::load(&self.store)?;
         for issuer in self.groups.sent_requests.list_issuers() {

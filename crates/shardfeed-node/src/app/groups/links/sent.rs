@@ -203,7 +203,13 @@ impl App {
             let keys = request_key
                 .into_iter()
                 .chain(devices.iter().map(|device| device.encryption_key));
-            let envelope = request.seal(&proof, &issuer, keys, &mut self.rng);
+            let admission = (self.get_record(group_id)).map_or(0, |record| {
+                record
+                    .membership
+                    .admission
+                    .saturating_add(record.has_ended().into())
+            });
+            let envelope = request.seal(&proof, admission, &issuer, keys, &mut self.rng);
             self.send_notice(issuer, envelope)?;
             let sent = SentRequest {
                 nonce: Some(nonce),

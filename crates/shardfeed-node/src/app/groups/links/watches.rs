@@ -74,6 +74,7 @@ impl App {
         group_id: GroupId,
         ledger: &Ledger,
     ) -> Result<()> {
+        self.review_join_requests(group_id, ledger)?;
         let (record, moderation) = (self.get_record(group_id)?, ledger.roster.get_moderation());
         let mut links = moderation.get_published_links().clone();
         links.retain(|(_, epoch_id)| record.keys.get(epoch_id).is_some_and(|key| key.can_read()));

@@ -64,6 +64,14 @@ impl App {
         self.get_listed_record(group_id)?
             .require_role(Role::Admin)?;
         let mirror_ids = self.validate_mirror_ids(mirror_ids)?;
+        for twin_id in self.list_active_twins(group_id) {
+            let permission = self.get_record(twin_id)?.require_role(Role::Admin);
+            let has_other_mirror =
+                (self.list_mirror_ids(twin_id)?.iter()).any(|id| !mirror_ids.contains(id));
+            if permission.is_ok() || has_other_mirror {
+                permission.and_then(|()| self.replace_mirrors(twin_id, &mirror_ids))?;
+            }
+        }
         self.replace_mirrors(group_id, &mirror_ids)
     }
 
@@ -71,7 +79,18 @@ impl App {
     /// accepts by its policy. The operator of any other node accepts by joining.
     pub fn add_mirror(&mut self, group_id: GroupId, user_id: UserId) -> Result<String> {
         self.get_listed_record(group_id)?;
-        self.validate_mirror_ids(&[self.list_mirror_ids(group_id)?, &[user_id]].concat())?;
+        self.validate_mirror_ids(
+            &[self.list_merged_mirror_ids(group_id)?, vec![user_id]].concat(),
+        )?;
+        for twin_id in self.list_active_twins(group_id) {
+            if self.get_record(twin_id)?.require_role(Role::Admin).is_ok() {
+                self.invite_mirror(twin_id, user_id)?;
+            }
+        }
+        self.invite_mirror(group_id, user_id)
+    }
+
+    fn invite_mirror(&mut self, group_id: GroupId, user_id: UserId) -> Result<String> {
         self.add_mirrors(group_id, &[user_id].into())?;
         self.invite_in_role(group_id, user_id, Role::Mirror)
     }

@@ -1,13 +1,16 @@
-//! What a mirror keeps of a group that it has deleted: the admission that ended.
+//! What a mirror keeps of a group that it has deleted: the admission that ended, and blinded tags
+//! of the removed parties.
 //!
-//! The removals that the mirror knew are deleted with the group. If it joined again on the roster of
-//! a member that missed them, it would serve the removed parties.
+//! If it joined again on the roster of a member that missed a removal, it would otherwise serve
+//! the removed party.
 
 use serde::{Deserialize, Serialize};
 use shardfeed_core::GroupId;
 use shardfeed_core::codec::encode_value;
 use shardfeed_core::crypto::compute_hash;
-use shardfeed_core::group::{GroupDescriptor, GroupKind, Membership, Role};
+use shardfeed_core::group::{
+    Author, BlindedRemovals, GroupDescriptor, GroupKind, Membership, Role,
+};
 use shardfeed_store::Store;
 
 use crate::app::groups::GroupState;
@@ -15,6 +18,8 @@ use crate::app::groups::ledger::Ledger;
 use crate::{App, Result};
 
 const TOMBSTONE_NAMESPACE: &str = "mirror tombstones/v1";
+/// Maps the key of a tombstone to its [`BlindedRemovals`], which outlast a new join.
+const REMOVALS_NAMESPACE: &str = "mirror tombstone removals/v1";
 /// Holds the `sequence` of the last tombstone, under an empty key.
 const SEQUENCE_NAMESPACE: &str = "mirror tombstone sequence/v1";
 /// A tombstone is kept for this many later ones, and for up to a tenth more.
@@ -52,6 +57,7 @@ fn insert_tombstone(
         for (key, (stored_sequence, _)) in tombstones {
             if stored_sequence + retained_count <= sequence {
                 store.delete_value(TOMBSTONE_NAMESPACE, &key)?;
+                store.delete_value(REMOVALS_NAMESPACE, &key)?;
             }
         }
     }
@@ -74,7 +80,30 @@ impl App {
                 && self.get_details(group_id)?.is_invitation_void,
         };
         let key = compute_key(&record.descriptor);
+        let mut removals: BlindedRemovals =
+            (self.store.get_value(REMOVALS_NAMESPACE, &key)?).unwrap_or_default();
+        removals.insert_removals(&record.descriptor, &ledger.roster, &ledger.graph);
+        self.store.put_value(REMOVALS_NAMESPACE, &key, &removals)?;
         insert_tombstone(&mut self.store, &key, tombstone, RETAINED_TOMBSTONE_COUNT)
+    }
+
+    /// Whether this mirror deleted a removal of `peer` with the group, and `ledger` lacks it.
+    pub(in crate::app::groups) fn has_deleted_removal(
+        &self,
+        group_id: GroupId,
+        peer: &Author,
+        ledger: &Ledger,
+    ) -> Result<bool> {
+        let record = self.get_record(group_id)?;
+        if record.role != Role::Mirror {
+            return Ok(false);
+        }
+        let removals: Option<BlindedRemovals> = self
+            .store
+            .get_value(REMOVALS_NAMESPACE, &compute_key(&record.descriptor))?;
+        Ok(removals.is_some_and(|removals| {
+            removals.is_removal_missing(&record.descriptor, peer, &ledger.graph)
+        }))
     }
 
     pub(super) fn find_tombstone(&self, descriptor: &GroupDescriptor) -> Result<Option<Tombstone>> {

@@ -1,0 +1,110 @@
+//! The heads of a user's membership logs, which its devices announce in the settings.
+//!
+//! A device and the members that it reaches may all lack what the user did on another device. The
+//! announced heads let it leave or resign without voiding those operations.
+
+use std::collections::BTreeMap;
+
+use shardfeed_core::codec::encode_value;
+use shardfeed_core::group::{CutOff, Membership, Role};
+use shardfeed_core::{GroupId, Hash};
+
+use super::ledger::{Ledger, MAX_CUT_OFFS};
+use super::register::{MEMBERSHIP_HEAD_TAG, REGISTER_NAMESPACE, Register, Setting};
+use crate::{App, Result};
+
+impl App {
+    /// Announces the last operation in each of this device's logs that used an admin's or inviter's rights.
+    pub(super) fn announce_membership_heads(
+        &mut self,
+        group_id: GroupId,
+        ledger: &Ledger,
+    ) -> Result<()> {
+        if self.is_own_devices_group(group_id)
+            || self.get_record(group_id)?.role == Role::Mirror
+            || self.require_active_device().is_err()
+        {
+            return Ok(());
+        }
+        let (device_id, mut registers) = (self.get_device_id(), BTreeMap::<_, Register>::new());
+        for operation in ledger.graph.iter() {
+            let source = &operation.source;
+            if source.author.device_id == device_id
+                && *operation.get_signer() == source.author
+                && operation.needs_rights()
+                && operation.excluder.is_none()
+                && (registers.get(&source.log_id)).is_none_or(|held| held.version < source.sequence)
+            {
+                let head = CutOff {
+                    log_id: source.log_id,
+                    sequence: source.sequence,
+                    hash: source.id,
+                };
+                let setting = Setting::MembershipHead(group_id, source.author, head);
+                registers.insert(
+                    source.log_id,
+                    Register {
+                        version: head.sequence,
+                        setting,
+                    },
+                );
+            }
+        }
+        if !registers.is_empty() && self.has_other_live_device() {
+            return self.publish_registers(registers.into_values().collect());
+        }
+        // A device that is linked later gets the stored settings.
+        (registers.values()).try_for_each(|register| self.merge_register(register).map(drop))
+    }
+
+    /// Lists the cut-offs of this user's `membership` that keep every held or announced entry.
+    pub(super) fn list_own_cut_offs(
+        &self,
+        group_id: GroupId,
+        membership: Membership,
+    ) -> Result<Vec<CutOff>> {
+        let mut cut_offs = self.list_cut_offs(group_id, membership.user_id, |author| {
+            author.membership == membership
+        })?;
+        for head in self.list_announced_heads(group_id, membership)? {
+            match cut_offs.iter_mut().find(|held| held.log_id == head.log_id) {
+                Some(held) if held.sequence < head.sequence => *held = head,
+                Some(_) => {}
+                None => cut_offs.insert(0, head),
+            }
+        }
+        cut_offs.truncate(MAX_CUT_OFFS);
+        Ok(cut_offs)
+    }
+
+    /// Lists the ids of the announced operations that `ledger` lacks.
+    pub(super) fn list_missing_head_ids(
+        &self,
+        group_id: GroupId,
+        ledger: &Ledger,
+    ) -> Result<Vec<Hash>> {
+        let heads = self.list_announced_heads(group_id, self.get_record(group_id)?.membership)?;
+        let ids = heads.into_iter().map(|head| head.hash);
+        Ok(ids.filter(|id| ledger.graph.get(id).is_none()).collect())
+    }
+
+    fn list_announced_heads(
+        &self,
+        group_id: GroupId,
+        membership: Membership,
+    ) -> Result<Vec<CutOff>> {
+        let prefix = encode_value(&(MEMBERSHIP_HEAD_TAG, group_id.0));
+        let registers = self
+            .store
+            .list_values::<Register>(REGISTER_NAMESPACE, &prefix)?;
+        let heads = registers
+            .into_iter()
+            .filter_map(|(_, register)| match register.setting {
+                Setting::MembershipHead(_, author, head) if author.membership == membership => {
+                    Some(head)
+                }
+                _ => None,
+            });
+        Ok(heads.collect())
+    }
+}

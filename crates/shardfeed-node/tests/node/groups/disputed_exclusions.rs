@@ -1,0 +1,98 @@
+//! An excluded device and the members agree, although they hold different operations.
+
+use shardfeed_node::App;
+use shardfeed_node::app::groups::{GroupEventKind, GroupState};
+use shardfeed_node::app::identity::IdentitySource;
+
+use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY};
+use super::mirror_refills::{copy_store, replace_store};
+
+#[test]
+fn demoted_admin_accepts_its_exclusion_by_an_admin_that_it_excluded() {
+    let mut fixture = Fixture::new(1);
+    let [senior, junior] = [LEFT_RELAY; 2].map(|relay| fixture.add_admin(relay));
+    fixture.add_member(LEFT_RELAY);
+    fixture.disconnect_nodes(&[senior]);
+    fixture.call_with_user(FOUNDER, App::demote_admin, senior);
+    fixture.disconnect_nodes(&[FOUNDER]);
+    fixture.call_with_user(junior, App::exclude_member, senior);
+    fixture.call_with_user(senior, App::exclude_member, junior);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.network.connect(senior, LEFT_RELAY);
+    fixture.wait_for_state(senior, GroupState::Excluded);
+}
+
+#[test]
+fn exclusion_after_many_successive_admins_convinces_its_target() {
+    for is_online in [true, false] {
+        let mut fixture = Fixture::new(2);
+        let excluded = fixture.add_member(LEFT_RELAY);
+        fixture.disconnect_nodes(&[excluded][usize::from(is_online)..]);
+        let mut admin = FOUNDER;
+        for _ in 0..12 {
+            let successor = fixture.add_invitee(admin, LEFT_RELAY);
+            fixture.call_with_user(admin, App::appoint_admin, successor);
+            fixture.call(admin, App::leave_group);
+            fixture.network.run_for(DELIVERY_TIMEOUT);
+            admin = successor;
+        }
+        fixture.call_with_user(admin, App::exclude_member, excluded);
+        fixture.reconnect_nodes(&[excluded][usize::from(is_online)..]);
+        fixture.wait_for_state(excluded, GroupState::Excluded);
+    }
+}
+
+#[test]
+fn excluded_device_restores_an_exclusion_that_its_author_lost() {
+    let mut fixture = Fixture::new(3);
+    let [member, excluded] = [LEFT_RELAY; 2].map(|relay| fixture.add_member(relay));
+    fixture.disconnect_nodes(&[member]);
+    let backup = copy_store(&mut fixture, FOUNDER);
+    fixture.call_with_user(FOUNDER, App::exclude_member, excluded);
+    fixture.disconnect_nodes(&[excluded]);
+    replace_store(&mut fixture, FOUNDER, backup);
+    fixture.reconnect_nodes(&[member]);
+    fixture.call(FOUNDER, App::leave_group);
+    fixture.disconnect_nodes(&[FOUNDER]);
+    fixture.network.connect(excluded, LEFT_RELAY);
+    fixture.assert_agreement(&[member]);
+    fixture.wait_for_state(excluded, GroupState::Excluded);
+    let expected = (fixture.get_user_id(FOUNDER), fixture.get_user_id(excluded));
+    let mut events = fixture.call(member, App::list_group_events).into_iter();
+    let event = events.find(|event| event.kind == GroupEventKind::Removed);
+    assert_eq!(
+        event.map(|event| (event.author, event.user_id)),
+        Some(expected)
+    );
+}
+
+#[test]
+fn excluded_device_admits_no_newcomer() {
+    let mut fixture = Fixture::new(4);
+    let excluded = fixture.add_member(LEFT_RELAY);
+    fixture.send_message(excluded, "history");
+    let newcomer = fixture.add_device(LEFT_RELAY, IdentitySource::NewUser);
+    let code = fixture.call_with_user(FOUNDER, App::invite_member, newcomer);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.call_with_user(FOUNDER, App::exclude_member, excluded);
+    fixture.disconnect_nodes(&[FOUNDER]);
+    // The next removal check of `excluded` opens its control channel.
+    fixture.network.run_for(DELIVERY_TIMEOUT * 3);
+    fixture.call(newcomer, |app, _| app.join_group_by_code(&code));
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.wait_for_state(newcomer, GroupState::Joining);
+    fixture.network.connect(FOUNDER, LEFT_RELAY);
+    fixture.assert_agreement(&[FOUNDER, newcomer]);
+}
+
+#[test]
+fn device_learns_at_once_that_a_restore_lost_its_old_exclusion() {
+    let mut fixture = Fixture::new(5);
+    let excluded = fixture.add_member(LEFT_RELAY);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    let backup = copy_store(&mut fixture, FOUNDER);
+    fixture.call_with_user(FOUNDER, App::exclude_member, excluded);
+    fixture.network.run_for(DELIVERY_TIMEOUT * 80);
+    replace_store(&mut fixture, FOUNDER, backup);
+    fixture.assert_agreement(&[FOUNDER, excluded]);
+}

@@ -1,0 +1,86 @@
+//! The list of requests to join follows the roster, in whatever order both arrive.
+
+use shardfeed_node::App;
+use shardfeed_node::app::groups::GroupState;
+use shardfeed_node::app::identity::IdentitySource;
+use shardfeed_node::testing::NodeIndex;
+
+use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY};
+
+fn send_request(fixture: &mut Fixture, requester: NodeIndex, code: &str) {
+    fixture.call(requester, |app, _| app.join_group_by_code(code));
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+}
+
+fn count_requests(fixture: &mut Fixture, admin: NodeIndex) -> usize {
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.call(admin, App::list_join_requests).len()
+}
+
+#[test]
+fn admin_that_gets_a_request_before_the_roster_lists_it_only_if_it_is_open() {
+    for is_link_reset in [false, true] {
+        let mut fixture = Fixture::new(1);
+        let code = fixture.call(FOUNDER, App::create_group_link);
+        let admin = fixture.add_admin(LEFT_RELAY);
+        fixture.disconnect_nodes(&[admin]);
+        let requester = fixture.add_device(LEFT_RELAY, IdentitySource::NewUser);
+        if is_link_reset {
+            fixture.call(FOUNDER, App::reset_group_links);
+        } else {
+            send_request(&mut fixture, requester, &code);
+            fixture.call_with_user(FOUNDER, App::invite_member, requester);
+            fixture.wait_for_state(requester, GroupState::Member);
+            fixture.call(requester, App::leave_group);
+        }
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        send_request(&mut fixture, requester, &code);
+        fixture.disconnect_nodes(&[FOUNDER, requester]);
+        fixture.reconnect_nodes(&[admin]);
+        fixture.reconnect_nodes(&[FOUNDER]);
+        for node in [FOUNDER, admin] {
+            assert_eq!(
+                count_requests(&mut fixture, node),
+                usize::from(!is_link_reset)
+            );
+        }
+    }
+}
+
+#[test]
+fn repeated_request_is_not_listed_after_its_answer() {
+    for is_granted in [true, false] {
+        let mut fixture = Fixture::new(2);
+        let code = fixture.call(FOUNDER, App::create_group_link);
+        let requester = fixture.add_device(LEFT_RELAY, IdentitySource::NewUser);
+        for _ in 0..3 {
+            send_request(&mut fixture, requester, &code);
+        }
+        assert_eq!(count_requests(&mut fixture, FOUNDER), 1);
+        if is_granted {
+            fixture.call_with_user(FOUNDER, App::invite_member, requester);
+            fixture.wait_for_state(requester, GroupState::Member);
+            fixture.call_with_user(FOUNDER, App::exclude_member, requester);
+        } else {
+            fixture.call_with_user(FOUNDER, App::dismiss_join_request, requester);
+        }
+        fixture.call(FOUNDER, App::create_group_link);
+        for admin in [FOUNDER, fixture.add_admin(LEFT_RELAY)] {
+            assert_eq!(count_requests(&mut fixture, admin), 0);
+        }
+    }
+}
+
+#[test]
+fn request_that_a_member_granted_is_not_listed_by_a_later_admin() {
+    let mut fixture = Fixture::new(3);
+    let code = fixture.call(FOUNDER, App::create_group_link);
+    let member = fixture.add_member(LEFT_RELAY);
+    let requester = fixture.add_device(LEFT_RELAY, IdentitySource::NewUser);
+    send_request(&mut fixture, requester, &code);
+    fixture.call_with_user(member, App::invite_member, requester);
+    fixture.assert_agreement(&[FOUNDER, member, requester]);
+    fixture.call_with_user(FOUNDER, App::exclude_member, requester);
+    let admin = fixture.add_admin(LEFT_RELAY);
+    assert_eq!(count_requests(&mut fixture, admin), 0);
+}

@@ -1,0 +1,207 @@
+//! Departures of users with several devices, and the succession of admins.
+
+use std::time::Duration;
+
+use shardfeed_node::App;
+use shardfeed_node::app::groups::{GroupState, MemberRole};
+use shardfeed_node::app::identity::IdentitySource;
+use shardfeed_node::testing::NodeIndex;
+
+use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY, RIGHT_RELAY};
+
+#[track_caller]
+fn wait_for_role(fixture: &mut Fixture, node: NodeIndex, role: MemberRole) {
+    fixture.wait_for_value(Some(role), |fixture| fixture.get_view(node)?.role);
+}
+
+/// Returns the founder's laptop and a member, which are offline, and an admin and a member that
+/// the founder's phone has added since.
+fn create_stale_laptop(fixture: &mut Fixture) -> [NodeIndex; 4] {
+    let stale = fixture.add_member(LEFT_RELAY);
+    let laptop = fixture.link_device(FOUNDER, LEFT_RELAY);
+    fixture.disconnect_nodes(&[stale, laptop]);
+    let admin = fixture.add_admin(LEFT_RELAY);
+    [laptop, stale, admin, fixture.add_member(LEFT_RELAY)]
+}
+
+#[test]
+fn departure_through_a_stale_member_keeps_the_operations_of_other_devices() {
+    for is_excluded in [false, true] {
+        let mut fixture = Fixture::new(1);
+        let [laptop, stale, admin, member] = create_stale_laptop(&mut fixture);
+        if is_excluded {
+            fixture.call_with_user(FOUNDER, App::exclude_member, stale);
+        }
+        fixture.disconnect_nodes(&[FOUNDER, admin, member]);
+        fixture.call(laptop, App::leave_group);
+        fixture.reconnect_nodes(&[stale, laptop]);
+        assert_eq!(fixture.list_user_ids(stale).len(), 1);
+        fixture.reconnect_nodes(&[FOUNDER, admin, member]);
+        fixture.assert_agreement(&[stale, admin, member][usize::from(is_excluded)..]);
+        wait_for_role(&mut fixture, admin, MemberRole::Admin);
+    }
+}
+
+#[test]
+fn excluded_successor_does_not_take_over() {
+    let mut fixture = Fixture::new(2);
+    let [laptop, excluded, admin, member] = create_stale_laptop(&mut fixture);
+    fixture.call_with_user(admin, App::exclude_member, excluded);
+    fixture.send_message(admin, "members only");
+    fixture.disconnect_nodes(&[FOUNDER, admin, member]);
+    fixture.call(laptop, App::leave_group);
+    fixture.reconnect_nodes(&[excluded, laptop]);
+    fixture.reconnect_nodes(&[FOUNDER, admin, member]);
+    fixture.assert_agreement(&[admin, member]);
+    fixture.wait_for_state(excluded, GroupState::Excluded);
+    fixture.wait_for_texts(excluded, &[]);
+}
+
+#[test]
+fn departure_waits_for_the_settings_of_other_devices() {
+    let mut fixture = Fixture::new(3);
+    let [laptop, stale, admin, member] = create_stale_laptop(&mut fixture);
+    fixture.disconnect_nodes(&[FOUNDER, admin, member]);
+    fixture.network.connect(laptop, stale);
+    fixture.call(laptop, App::leave_group);
+    fixture.network.run_for(DELIVERY_TIMEOUT * 5);
+    fixture.reconnect_nodes(&[laptop]);
+    assert_eq!(fixture.list_user_ids(stale).len(), 1);
+    fixture.reconnect_nodes(&[stale, admin, member]);
+    fixture.assert_agreement(&[stale, admin, member]);
+}
+
+#[test]
+fn departure_without_a_relay_or_another_device_is_appended_after_a_day() {
+    let mut fixture = Fixture::new(4);
+    let member = fixture.add_member(LEFT_RELAY);
+    let laptop = fixture.link_device(FOUNDER, LEFT_RELAY);
+    fixture.disconnect_nodes(&[FOUNDER, laptop, member]);
+    fixture.network.connect(laptop, member);
+    fixture.call(laptop, App::leave_group);
+    fixture.network.run_for(Duration::from_hours(12));
+    let store = fixture.network.stop_node(laptop);
+    fixture.network.start_node(laptop, store).unwrap();
+    fixture.network.run_for(Duration::from_hours(12));
+    fixture.assert_agreement(&[member]);
+}
+
+#[test]
+fn unannounced_operations_that_would_empty_the_roster_stay_valid() {
+    let mut fixture = Fixture::new(5);
+    let excluded = fixture.add_member(RIGHT_RELAY);
+    let laptop = fixture.link_device(FOUNDER, RIGHT_RELAY);
+    fixture.start_partition();
+    let members = [LEFT_RELAY; 2].map(|relay| fixture.add_member(relay));
+    fixture.call_with_user(FOUNDER, App::exclude_member, excluded);
+    fixture.call(laptop, App::leave_group);
+    fixture.end_partition();
+    fixture.assert_agreement(&members);
+    wait_for_role(&mut fixture, members[0], MemberRole::Admin);
+    fixture.send_message(members[1], "members only");
+    let newcomer = fixture.add_invitee(members[0], RIGHT_RELAY);
+    fixture.wait_for_texts(newcomer, &["members only"]);
+    fixture.wait_for_state(excluded, GroupState::Excluded);
+    fixture.wait_for_texts(excluded, &[]);
+}
+
+#[test]
+fn demotion_on_a_stale_device_keeps_the_announced_operations() {
+    let mut fixture = Fixture::new(6);
+    let successor = fixture.add_admin(LEFT_RELAY);
+    let [laptop, stale, admin, member] = create_stale_laptop(&mut fixture);
+    fixture.disconnect_nodes(&[FOUNDER, successor, admin, member]);
+    // The relay drops the updates that it holds in memory.
+    let store = fixture.network.stop_node(LEFT_RELAY);
+    fixture.network.start_node(LEFT_RELAY, store).unwrap();
+    fixture.reconnect_nodes(&[laptop, stale]);
+    assert_eq!(fixture.list_user_ids(laptop).len(), 3);
+    fixture.call_with_user(laptop, App::demote_admin, FOUNDER);
+    fixture.reconnect_nodes(&[FOUNDER, successor, admin, member]);
+    fixture.assert_agreement(&[FOUNDER, successor, stale, admin, member]);
+}
+
+#[test]
+fn another_device_delivers_a_departure() {
+    let mut fixture = Fixture::new(7);
+    let member = fixture.add_member(LEFT_RELAY);
+    let laptop = fixture.link_device(FOUNDER, LEFT_RELAY);
+    fixture.disconnect_nodes(&[member]);
+    fixture.call(laptop, App::leave_group);
+    fixture.disconnect_nodes(&[laptop]);
+    fixture.network.connect(member, LEFT_RELAY);
+    fixture.assert_agreement(&[member]);
+    wait_for_role(&mut fixture, member, MemberRole::Admin);
+}
+
+#[test]
+fn device_that_missed_a_departure_accepts_no_later_invitation() {
+    let mut fixture = Fixture::new(8);
+    let phone = fixture.add_member(LEFT_RELAY);
+    let laptop = fixture.link_device(phone, LEFT_RELAY);
+    fixture.disconnect_nodes(&[laptop]);
+    fixture.call(phone, App::leave_group);
+    fixture.assert_agreement(&[FOUNDER]);
+    fixture.call_with_user(FOUNDER, App::invite_member, phone);
+    fixture.disconnect_nodes(&[FOUNDER]);
+    fixture.network.connect(laptop, FOUNDER);
+    fixture.wait_for_state(laptop, GroupState::Left);
+    fixture.reconnect_nodes(&[FOUNDER, laptop]);
+    fixture.wait_for_state(phone, GroupState::Invited);
+    fixture.accept_invitation(laptop);
+    fixture.assert_agreement(&[FOUNDER, phone, laptop]);
+}
+
+#[test]
+fn member_that_has_joined_succeeds_the_last_admins() {
+    let resignations: [fn(&mut Fixture, NodeIndex); 2] = [
+        |fixture, node| fixture.call(node, App::leave_group),
+        |fixture, node| fixture.call_with_user(node, App::demote_admin, node),
+    ];
+    for (resign_role, is_admin) in [(0, true), (0, false), (1, true)] {
+        let mut fixture = Fixture::new(9);
+        let invitee = fixture.network.add_device();
+        fixture.call_with_user(FOUNDER, App::invite_member, invitee);
+        let [second, successor, excluded] = [LEFT_RELAY; 3].map(|relay| fixture.add_member(relay));
+        if is_admin {
+            fixture.call_with_user(FOUNDER, App::appoint_admin, second);
+        }
+        fixture.disconnect_nodes(&[second, successor]);
+        fixture.start_partition();
+        for node in [second, successor] {
+            fixture.network.connect(node, RIGHT_RELAY);
+        }
+        for node in [FOUNDER, second] {
+            resignations[resign_role](&mut fixture, node);
+        }
+        fixture.end_partition();
+        wait_for_role(&mut fixture, successor, MemberRole::Admin);
+        fixture.call_with_user(successor, App::exclude_member, excluded);
+        fixture.wait_for_state(excluded, GroupState::Excluded);
+    }
+}
+
+#[test]
+fn decline_on_a_stale_device_yields_to_an_acceptance() {
+    for is_accepted in [true, false] {
+        let mut fixture = Fixture::new(10);
+        let phone = fixture.add_device(LEFT_RELAY, IdentitySource::NewUser);
+        fixture.call_with_user(FOUNDER, App::invite_member, phone);
+        fixture.wait_for_state(phone, GroupState::Invited);
+        let laptop = fixture.link_device(phone, LEFT_RELAY);
+        fixture.disconnect_nodes(&[laptop]);
+        if is_accepted {
+            fixture.accept_invitation(phone);
+            fixture.send_message(phone, "accepted");
+        }
+        fixture.call(laptop, App::decline_invitation);
+        fixture.reconnect_nodes(&[laptop]);
+        if is_accepted {
+            fixture.assert_agreement(&[FOUNDER, phone, laptop]);
+            fixture.wait_for_texts(laptop, &["accepted"]);
+        } else {
+            fixture.assert_agreement(&[FOUNDER]);
+            fixture.wait_for_state(phone, GroupState::Left);
+        }
+    }
+}

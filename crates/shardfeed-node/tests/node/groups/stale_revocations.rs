@@ -1,0 +1,73 @@
+//! A revocation by a device that has not synced the group reverts none of its settings.
+
+use shardfeed_node::App;
+use shardfeed_node::app::groups::{GroupState, RefusalReason};
+use shardfeed_node::app::identity::IdentitySource;
+use shardfeed_node::testing::NodeIndex;
+
+use super::devices::revoke_device;
+use super::fixture::{FOUNDER, Fixture, LEFT_RELAY};
+use super::mirrors::create_mirrored_group;
+use super::settings::{rename_group, restrict_posting};
+
+#[track_caller]
+fn assert_link_invalid(fixture: &mut Fixture, code: &str) {
+    let stranger = fixture.add_device(LEFT_RELAY, IdentitySource::NewUser);
+    fixture.call(stranger, |app, _| app.join_group_by_code(code));
+    fixture.wait_for_value(Some(RefusalReason::LinkInvalid), |fixture| {
+        fixture.get_view(stranger)?.refusal
+    });
+}
+
+#[test]
+fn settings_by_a_lost_device_outlast_its_revocation() {
+    let mut fixture = Fixture::new(1);
+    let member = fixture.add_member(LEFT_RELAY);
+    let phone = fixture.link_device(FOUNDER, LEFT_RELAY);
+    let code = fixture.call(FOUNDER, App::create_group_link);
+    fixture.disconnect_nodes(&[FOUNDER]);
+    fixture.call(phone, App::reset_group_links);
+    rename_group(&mut fixture, phone, "Announcements");
+    let update = shardfeed_node::app::groups::GroupUpdate {
+        name: None,
+        only_admins_post: Some(true),
+    };
+    fixture.call(phone, |app, group_id| app.update_group(group_id, &update));
+    fixture.disconnect_nodes(&[phone]);
+    revoke_device(&mut fixture, FOUNDER, phone);
+    fixture.reconnect_nodes(&[FOUNDER]);
+    let view = fixture.get_view(member).unwrap();
+    assert_eq!(
+        (view.name.as_str(), view.only_admins_post),
+        ("Announcements", true)
+    );
+    assert_link_invalid(&mut fixture, &code);
+
+    restrict_posting(&mut fixture, false);
+    fixture.wait_for_value(false, |fixture| {
+        fixture.get_view(member).unwrap().only_admins_post
+    });
+    fixture.call_with_user(FOUNDER, App::lift_suspensions, FOUNDER);
+    assert_link_invalid(&mut fixture, &code);
+}
+
+#[test]
+fn revocation_by_a_later_primary_cuts_no_live_device() {
+    let mut fixture = Fixture::new(2);
+    let phrase = fixture.call(FOUNDER, |app, _| app.get_recovery_phrase());
+    let primary = fixture.link_device(FOUNDER, LEFT_RELAY);
+    fixture.call(primary, |app, _| app.claim_primary(&phrase));
+    fixture.reconnect_nodes(&[]);
+    let [tablet, lost]: [NodeIndex; 2] = [(); 2].map(|()| fixture.link_device(primary, LEFT_RELAY));
+    fixture.disconnect_nodes(&[tablet, lost]);
+    create_mirrored_group(&mut fixture, &[]);
+    let member = fixture.add_member(LEFT_RELAY);
+    fixture.disconnect_nodes(&[FOUNDER, primary]);
+    fixture.reconnect_nodes(&[tablet]);
+    fixture.wait_for_state(tablet, GroupState::Member);
+    fixture.send_message(tablet, "from the tablet");
+    fixture.disconnect_nodes(&[tablet]);
+    revoke_device(&mut fixture, primary, lost);
+    fixture.reconnect_nodes(&[primary]);
+    assert_eq!(fixture.list_late_texts(member), [""; 0]);
+}

@@ -1,0 +1,85 @@
+//! Two direct conversations of one pair of users behave as one.
+
+use shardfeed_core::GroupId;
+use shardfeed_node::App;
+use shardfeed_node::app::identity::IdentitySource;
+use shardfeed_node::testing::NodeIndex;
+
+use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY, RIGHT_RELAY};
+
+impl Fixture {
+    /// Starts or resumes the conversation of `node` with `partner`, and selects it.
+    pub(super) fn open_chat(&mut self, node: NodeIndex, partner: NodeIndex) -> GroupId {
+        let user_id = self.get_user_id(partner);
+        self.group_id = self.call(node, |app, _| app.create_direct_group(user_id, None));
+        self.group_id
+    }
+}
+
+/// Returns the founder's partner and the two groups, each with the message of its creator.
+fn create_twins(fixture: &mut Fixture, mirrors: [&[NodeIndex]; 2]) -> (NodeIndex, [GroupId; 2]) {
+    let partner = fixture.add_device(RIGHT_RELAY, IdentitySource::NewUser);
+    fixture.start_partition();
+    let nodes = [FOUNDER, partner];
+    let group_ids = [0, 1].map(|index| {
+        let group_id = fixture.open_chat(nodes[index], nodes[1 - index]);
+        fixture.choose_mirrors(nodes[index], mirrors[index]);
+        fixture.send_message(nodes[index], ["first", "second"][index]);
+        group_id
+    });
+    fixture.end_partition();
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    (partner, group_ids)
+}
+
+#[test]
+fn mirrors_of_both_twins_are_listed_and_removed() {
+    for index in 0..2 {
+        let mut fixture = Fixture::new(1);
+        let (_, group_ids) = create_twins(&mut fixture, [&[LEFT_RELAY], &[RIGHT_RELAY]]);
+        fixture.group_id = group_ids[index];
+        assert_eq!(fixture.get_view(FOUNDER).unwrap().mirror_count, 2);
+        assert_eq!(fixture.call(FOUNDER, App::list_members).len(), 4);
+        fixture.call_with_user(FOUNDER, App::exclude_member, LEFT_RELAY);
+        assert_eq!(fixture.get_view(FOUNDER).unwrap().mirror_count, 1);
+        fixture.choose_mirrors(FOUNDER, &[]);
+        for (group_id, mirror) in group_ids.into_iter().zip([LEFT_RELAY, RIGHT_RELAY]) {
+            fixture.group_id = group_id;
+            fixture.wait_for_value(None, |fixture| fixture.get_view(mirror));
+        }
+    }
+}
+
+#[test]
+fn partner_that_returns_gets_both_twins() {
+    for uses_group_id in [false, true] {
+        let mut fixture = Fixture::new(2);
+        let (partner, group_ids) = create_twins(&mut fixture, [&[], &[]]);
+        fixture.call(partner, App::leave_group);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        if uses_group_id {
+            fixture.call_with_user(FOUNDER, App::invite_member, partner);
+        } else {
+            fixture.open_chat(FOUNDER, partner);
+        }
+        fixture.accept_invitation(partner);
+        for (group_id, text) in group_ids.into_iter().zip(["third", "fourth"]) {
+            fixture.group_id = group_id;
+            fixture.send_message(FOUNDER, text);
+        }
+        fixture.wait_for_texts(partner, &["first", "second", "third", "fourth"]);
+    }
+}
+
+#[test]
+fn message_to_an_earlier_group_reaches_a_partner_that_started_another() {
+    let mut fixture = Fixture::new(3);
+    let (partner, group_ids) = create_twins(&mut fixture, [&[], &[]]);
+    fixture.call(partner, App::leave_group);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.open_chat(partner, FOUNDER);
+    fixture.accept_invitation(FOUNDER);
+    fixture.group_id = group_ids[0];
+    fixture.send_message(FOUNDER, "third");
+    fixture.wait_for_texts(partner, &["first", "second", "third"]);
+}
