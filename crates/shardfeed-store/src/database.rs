@@ -88,8 +88,11 @@ impl Database {
             let result = (self.connection.prepare_cached("COMMIT"))
                 .and_then(|mut statement| statement.execute([]));
             if let Err(error) = result {
-                // A write that finds no space leaves the commit frame incomplete.
-                if error.sqlite_error_code() == Some(ErrorCode::SystemIoFailure) {
+                // A write that finds no space leaves the commit frame incomplete, except in a
+                // host's file system, where SQLite pads the WAL after that frame.
+                if error.sqlite_error_code() == Some(ErrorCode::SystemIoFailure)
+                    || self.directory.is_none()
+                {
                     self.discard_failed_commit();
                 }
                 let error = error.into();
@@ -109,7 +112,17 @@ impl Database {
             self.rollback()
                 .and_then(|()| truncate_wal_file(directory, self.read_wal_length()?))
                 .expect("the frames of a failed commit can be removed from the WAL");
+        } else if self.rollback().is_ok() {
+            // This write fails only beyond its frame, or if the failed commit wrote no whole frame.
+            drop(self.overwrite_next_frame());
         }
+    }
+
+    /// Commits the unchanged first page, which invalidates the checksums of all later frames.
+    fn overwrite_next_frame(&self) -> rusqlite::Result<()> {
+        let version: i64 =
+            (self.connection).query_row("PRAGMA user_version", [], |row| row.get(0))?;
+        (self.connection).execute_batch(&format!("PRAGMA user_version = {version}"))
     }
 
     /// Returns the length in bytes of the committed part of the WAL. No transaction may be open.

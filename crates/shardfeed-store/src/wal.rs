@@ -49,11 +49,18 @@ pub(crate) struct Wal {
 impl Wal {
     /// Reads the WAL in `directory`. No connection to the database may be open.
     pub(crate) fn read_file(directory: &Path) -> io::Result<Self> {
-        let mut header = [0; HEADER_BYTES];
-        let mut reader = match File::open(directory.join(WAL_FILE_NAME)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Self::default()),
-            file => BufReader::new(file?),
-        };
+        match File::open(directory.join(WAL_FILE_NAME)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Self::default()),
+            file => Self::from_reader(file?, || read_page_size(directory)),
+        }
+    }
+
+    /// `get_page_size` is called if the header is invalid.
+    pub(crate) fn from_reader(
+        reader: impl Read,
+        get_page_size: impl FnOnce() -> usize,
+    ) -> io::Result<Self> {
+        let (mut reader, mut header) = (BufReader::new(reader), [0; HEADER_BYTES]);
         if !fill_buffer(&mut reader, &mut header)? {
             return Ok(Self::default());
         }
@@ -63,7 +70,7 @@ impl Wal {
             && extend_checksum([0; 2], &header[..24], magic != MAGIC) == checksum;
         let (page_bytes, is_big_endian) = match has_valid_header {
             true => (page_bytes as usize, magic != MAGIC),
-            false => (read_page_size(directory), cfg!(target_endian = "big")),
+            false => (get_page_size(), cfg!(target_endian = "big")),
         };
         let (mut frames, mut bytes) = (Vec::new(), vec![0; FRAME_HEADER_BYTES + page_bytes]);
         while fill_buffer(&mut reader, &mut bytes)? {

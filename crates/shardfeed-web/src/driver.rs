@@ -7,18 +7,18 @@ use axum::Router;
 use js_sys::Promise;
 use shardfeed_api::ApiState;
 use shardfeed_core::{Instant, SeededRng};
-use shardfeed_node::Node;
 use shardfeed_node::engine::{
     AddressKind, Clock, DialConfig, Engine, EngineConfig, Input, LinkId, Output,
 };
 use shardfeed_node::handle::{CallBatch, CallQueue};
-use shardfeed_store::Store;
-use sqlite_wasm_vfs::sahpool::{self, OpfsSAHPoolCfg};
+use shardfeed_node::{Error, Node};
+use shardfeed_store::StoreError;
 use tokio::sync::{mpsc, watch};
 use wasm_bindgen::prelude::{JsError, wasm_bindgen};
 use wasm_bindgen_futures::{JsFuture, future_to_promise, spawn_local};
 
 use crate::exchange::{Exchange, TOKEN, serve_exchange};
+use crate::store_files::{mark_damaged, open_store};
 
 const PAGE_CACHE_BYTES: u64 = 8 << 20;
 /// Browsers give an origin a share of the free disk, and evict the largest origins first.
@@ -45,6 +45,9 @@ extern "C" {
     #[wasm_bindgen(method, js_name = yieldTask)]
     fn yield_task(this: &Host) -> Promise;
 
+    #[wasm_bindgen(method, js_name = reportFailure)]
+    fn report_failure(this: &Host, message: &str);
+
     #[wasm_bindgen(js_namespace = performance, js_name = now)]
     fn read_elapsed_ms() -> f64;
 }
@@ -60,13 +63,16 @@ pub struct Device {
 }
 
 /// Opens the store in the origin's private file system and dials `relay_address`. No other worker of
-/// the origin may do the same until this one has ended.
+/// the origin may do the same until this one has ended. `file_identity` differs in a copy of the files.
 #[wasm_bindgen(js_name = startDevice)]
-pub async fn start_device(host: Host, relay_address: String) -> Result<Device, JsError> {
+pub async fn start_device(
+    host: Host,
+    relay_address: String,
+    file_identity: String,
+) -> Result<Device, JsError> {
     crate::console::initialize_logging();
-    sahpool::install::<sqlite_wasm_rs::WasmOsCallback>(&OpfsSAHPoolCfg::default(), true).await?;
     let mut rng = SeededRng::from_system();
-    let mut store = Store::open_hosted(&mut rng)?;
+    let mut store = open_store(file_identity.as_bytes(), &mut rng).await?;
     store.set_cache_size(PAGE_CACHE_BYTES)?;
     store.get_blobs().set_cache_quota(FILE_CACHE_BYTES);
     let config = EngineConfig {
@@ -77,7 +83,11 @@ pub async fn start_device(host: Host, relay_address: String) -> Result<Device, J
         },
         ..EngineConfig::default()
     };
-    let mut engine = Engine::open(config, store, rng, read_clock())?;
+    let mut engine = Engine::open(config, store, rng, read_clock()).inspect_err(|error| {
+        if let Error::Store(StoreError::Damaged(_)) = error {
+            drop(mark_damaged());
+        }
+    })?;
     engine.set_stopwatch(Arc::new(read_time));
 
     let (node, calls) = Node::create_handle(engine.get_peer_key(), None);
@@ -201,6 +211,11 @@ async fn run_steps(
         }
         let is_last_step = replies.is_shutting_down();
         replies.send_replies(&result);
+        if let Err(error @ StoreError::Damaged(_)) = result
+            && mark_damaged().is_ok()
+        {
+            return host.report_failure(&error.to_string());
+        }
         if is_last_step {
             return drop(engine.shut_down());
         }

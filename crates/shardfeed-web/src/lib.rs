@@ -12,6 +12,8 @@ mod driver;
 mod exchange;
 #[cfg(not(target_family = "wasm"))]
 mod files;
+#[cfg(target_family = "wasm")]
+mod store_files;
 
 #[cfg(target_family = "wasm")]
 pub use driver::{Device, start_device};

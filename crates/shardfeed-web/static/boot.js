@@ -1,19 +1,28 @@
 /** Starts the node in this browser, routes the app's requests to it, and then starts the app. */
 
 import { isIosBrowserTab, waitForAdmission } from "./admission.js";
+import { LIVENESS_CHANNEL } from "./channels.js";
 import { NodeClient } from "./client.js";
 import { showNotice, showProgress } from "./notices.js";
 
 const APP_URL = "/app/js/main.js";
 const WORKER_URL = "/host/worker.js";
-const SERVICE_WORKER_URL = "/service-worker.js";
+/** The relay replaces this by the version to which the engine migrates the store. */
+const STORE_VERSION = "%STORE_VERSION%";
+/** A relay whose release would refuse the store lacks this path, so the browser never installs that release. */
+const SERVICE_WORKER_URL = `/service-worker-${STORE_VERSION}.js`;
+/** Every release has this path. */
+const LEGACY_SERVICE_WORKER_URL = "/service-worker.js";
+const STORE_VERSION_KEY = "shardfeed.storeVersion";
 const API_PATH_PATTERN = /^\/(v1\/|app\/qr\/|metrics$)/;
 const DISMISSED_KEY = "shardfeed.storageNoticeDismissed";
 /** The store's files stay locked for a moment after the previous worker has ended. */
 const RESTART_DELAY_MS = 200;
 const MAX_FAILURE_COUNT = 8;
 const UPDATE_TIMEOUT_MS = 2000;
-const WAITING_NOTICE_DELAY_MS = 5000;
+const UPDATE_RETRY_DELAY_MS = 5000;
+const PING_INTERVAL_MS = 2000;
+const MAX_MISSED_PING_COUNT = 3;
 
 /** The page's policy requires Trusted Types, which not every browser has. */
 const scriptPolicy = /** @type {any} */ (globalThis).trustedTypes?.createPolicy("host", {
@@ -25,6 +34,31 @@ function trustScriptUrl(url) {
   return scriptPolicy?.createScriptURL(url) ?? url;
 }
 
+/**
+ * Tells the user and the app while the tab that has the node does not answer. A suspended tab keeps
+ * the store's files locked, so no other can take over.
+ * @param {() => boolean} isExempt Whether this page waits for no other tab.
+ */
+function monitorLiveness(isExempt) {
+  const channel = new BroadcastChannel(LIVENESS_CHANNEL);
+  let missedCount = 0;
+  /** @type {HTMLElement | undefined} */
+  let notice;
+  /** @param {number} count */
+  function setMissedCount(count) {
+    missedCount = count;
+    if (count === 0) notice?.remove();
+    if (count === MAX_MISSED_PING_COUNT + 1) notice = showNotice("waiting");
+    document.documentElement.toggleAttribute("data-unresponsive", count > MAX_MISSED_PING_COUNT);
+  }
+  channel.onmessage = ({ data }) => data === "pong" && setMissedCount(0);
+  setInterval(() => {
+    if (document.hidden || isExempt()) return setMissedCount(0);
+    setMissedCount(missedCount + 1);
+    channel.postMessage("ping");
+  }, PING_INTERVAL_MS);
+}
+
 /** Keeps a worker running while the page is, and returns the client of the origin's node. */
 function startNode() {
   /** @type {Worker | undefined} */
@@ -33,11 +67,8 @@ function startNode() {
   let failureCount = 0;
   /** @type {HTMLElement | undefined} */
   let notice;
-  const waitingTimer = setTimeout(() => {
-    if (!isNodeHere) notice ??= showNotice("waiting");
-  }, WAITING_NOTICE_DELAY_MS);
+  monitorLiveness(() => isNodeHere || failureCount >= MAX_FAILURE_COUNT);
   const client = new NodeClient(({ nodeId, downloadShare }) => {
-    clearTimeout(waitingTimer);
     notice?.remove();
     if (downloadShare) showProgress(downloadShare);
     if (!nodeId) return;
@@ -129,6 +160,46 @@ async function applyUpdate() {
   if (update) await new Promise((resolve) => setTimeout(resolve, UPDATE_TIMEOUT_MS));
 }
 
+/** Continues each download of a release that fails. Chromium ends one after five minutes. */
+async function retryFailedUpdates() {
+  const registration = await navigator.serviceWorker.ready;
+  let failureCount = 0;
+  function watchInstallation() {
+    const worker = registration.installing;
+    const retryIfFailed = () => {
+      if (worker?.state !== "redundant") return;
+      const update = () =>
+        registration.update().catch((error) => console.info("cannot check for an update", error));
+      setTimeout(update, UPDATE_RETRY_DELAY_MS * 2 ** failureCount++);
+    };
+    worker?.addEventListener("statechange", retryIfFailed, { once: true });
+  }
+  registration.addEventListener("updatefound", watchInstallation);
+  watchInstallation();
+}
+
+/** Returns to the relay's release if the relay was rolled back before this one migrated the store. */
+async function followRollback() {
+  const timeout = new AbortController();
+  setTimeout(() => timeout.abort(), 2 * UPDATE_TIMEOUT_MS);
+  const fetchStatus = (/** @type {string} */ url) =>
+    fetch(url, { method: "HEAD", signal: timeout.signal }).then(
+      ({ status }) => status,
+      () => 0,
+    );
+  if (
+    localStorage.getItem(STORE_VERSION_KEY) !== STORE_VERSION &&
+    navigator.serviceWorker.controller?.scriptURL.endsWith(SERVICE_WORKER_URL) === false &&
+    (await fetchStatus(SERVICE_WORKER_URL)) === 404 &&
+    (await fetchStatus(LEGACY_SERVICE_WORKER_URL)) === 200 &&
+    (await (await navigator.serviceWorker.getRegistration())?.unregister())
+  ) {
+    location.reload();
+    await new Promise(() => {});
+  }
+  localStorage.setItem(STORE_VERSION_KEY, STORE_VERSION);
+}
+
 async function requestPersistence() {
   if ((await navigator.storage.persist()) || localStorage.getItem(DISMISSED_KEY)) return;
   const notice = showNotice(isIosBrowserTab ? "not_persistent_ios" : "not_persistent", {
@@ -142,6 +213,8 @@ async function requestPersistence() {
 
 await waitForAdmission();
 await applyUpdate();
+await followRollback();
+retryFailedUpdates();
 routeRequests(startNode());
 document.documentElement.dataset.host = "browser";
 requestPersistence();

@@ -12,6 +12,8 @@ export const NODE_LOCK = "shardfeed.node";
 export const REQUEST_CHANNEL = `shardfeed.${VERSION}.requests`;
 /** From that worker to all pages: a `NodeAnnouncement`. */
 export const READY_CHANNEL = `shardfeed.${VERSION}.ready`;
+/** A page posts `ping`, and that worker answers `pong`, also while it starts. */
+export const LIVENESS_CHANNEL = `shardfeed.${VERSION}.liveness`;
 
 /**
  * Names a page's channel for responses, and the lock that it holds while it exists.

@@ -12,6 +12,7 @@ const scope = /** @type {ServiceWorkerGlobalScope} */ (/** @type {unknown} */ (g
 async function downloadRelease() {
   const cache = await caches.open(VERSION);
   const downloads = PATHS.map(async (path) => {
+    if (await cache.match(path, { ignoreVary: true })) return;
     const response = await fetch(path, { cache: "no-cache" });
     if (!response.ok || !response.headers.get("etag")?.includes(VERSION)) {
       throw new Error(`${path} is not of release ${VERSION}`);

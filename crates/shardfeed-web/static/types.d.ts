@@ -9,6 +9,8 @@ interface Host {
   resetTimer(delayMs: number): Promise<void>;
   /** Resolves after the tasks that are already queued. */
   yieldTask(): Promise<void>;
+  /** Makes the page replace the worker. */
+  reportFailure(message: string): void;
 }
 
 /** One request and its response. Headers are names and values in turn. */
@@ -37,7 +39,7 @@ interface Device {
 /** The module that `scripts/build-browser-engine` generates. */
 interface EngineModule {
   default(options: { module_or_path: Response }): Promise<unknown>;
-  startDevice(host: Host, relayAddress: string): Promise<Device>;
+  startDevice(host: Host, relayAddress: string, fileIdentity: string): Promise<Device>;
 }
 
 /** From the worker that holds the lock to all pages. */

@@ -3,7 +3,14 @@
  * wait to take over.
  */
 
-import { formatPageName, NODE_LOCK, READY_CHANNEL, REQUEST_CHANNEL } from "./channels.js";
+import {
+  formatPageName,
+  LIVENESS_CHANNEL,
+  NODE_LOCK,
+  READY_CHANNEL,
+  REQUEST_CHANNEL,
+} from "./channels.js";
+import { readFileIdentity } from "./file-identity.js";
 
 const ENGINE_URL = "./engine.js";
 const ENGINE_BINARY_URL = "./engine_bg.wasm";
@@ -11,8 +18,8 @@ const ENGINE_BINARY_URL = "./engine_bg.wasm";
 const ENGINE_BYTES = Number("%ENGINE_BYTES%");
 const PROGRESS_INTERVAL_MS = 500;
 const BODY_CHUNK_BYTES = 1 << 20;
-/** The largest WebSocket message that a relay accepts. */
-const MAX_MESSAGE_BYTES = 65_536;
+/** A relay sees only whole messages, and a large one would make a slow link look dead. */
+const MAX_MESSAGE_BYTES = 1024;
 const isSecure = location.protocol === "https:";
 const readyChannel = new BroadcastChannel(READY_CHANNEL);
 
@@ -63,6 +70,7 @@ function createHost(getDevice) {
         finishTimer = () => resolve(clearTimeout(timer));
       });
     },
+    reportFailure,
     yieldTask() {
       return new Promise((resolve) => {
         taskChannel.port1.onmessage = () => resolve();
@@ -181,6 +189,8 @@ async function reportProgress({ body }) {
 async function runNode() {
   postMessage({ type: "starting" });
   announceNode({ nodeId: "" });
+  const livenessChannel = new BroadcastChannel(LIVENESS_CHANNEL);
+  livenessChannel.onmessage = () => livenessChannel.postMessage("pong");
   /** @type {[EngineModule, Response]} */
   const [engine, binary] = await Promise.all([import(ENGINE_URL), fetch(ENGINE_BINARY_URL)]);
   await Promise.all([reportProgress(binary.clone()), engine.default({ module_or_path: binary })]);
@@ -189,6 +199,7 @@ async function runNode() {
   const device = await engine.startDevice(
     createHost(() => device),
     relayAddress,
+    await readFileIdentity(),
   );
   servePages(device);
   // The lock is released when the worker ends.

@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::io::Write;
+use std::ops::RangeInclusive;
 use std::sync::LazyLock;
 
 use axum::Router;
@@ -11,6 +12,7 @@ use axum::http::{HeaderMap, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use data_encoding::HEXLOWER;
+use shardfeed_store::Store;
 
 use crate::web_app::StaticFiles;
 
@@ -43,7 +45,7 @@ struct AppFile {
 }
 
 struct Release {
-    /// A hash of all files. It is also the entity tag of each.
+    /// A hash of all files. The entity tag of each contains it.
     version: String,
     files: BTreeMap<String, AppFile>,
 }
@@ -104,11 +106,14 @@ fn assemble_release() -> Option<Release> {
         let get_text = || String::from_utf8_lossy(&file.data);
         let content = match path.as_str() {
             "/" => get_text().replace(APP_SCRIPT_TAG, &host_tags).into(),
-            SERVICE_WORKER_PATH | "/host/channels.js" | "/host/worker.js" => get_text()
-                .replace("%ENGINE_BYTES%", &engine_bytes)
-                .replace("%VERSION%", &version)
-                .replace("%PATHS%", &cached_paths)
-                .into(),
+            SERVICE_WORKER_PATH | "/host/boot.js" | "/host/channels.js" | "/host/worker.js" => {
+                get_text()
+                    .replace("%ENGINE_BYTES%", &engine_bytes)
+                    .replace("%STORE_VERSION%", &Store::SCHEMA_VERSION.to_string())
+                    .replace("%VERSION%", &version)
+                    .replace("%PATHS%", &cached_paths)
+                    .into()
+            }
             _ => convert_bytes(file.data),
         };
         let precompressed = compressed.remove(&format!("{path}.br"));
@@ -145,11 +150,32 @@ fn compress_bytes(bytes: &[u8]) -> Bytes {
     writer.into_inner().into()
 }
 
+/// A browser whose store has version N asks for `/service-worker-N.js`. Only a release that can open
+/// that store answers.
+fn resolve_path(path: &str) -> &str {
+    let version = (path.strip_prefix("/service-worker-"))
+        .and_then(|rest| rest.strip_suffix(".js")?.parse().ok());
+    match version {
+        Some(0..=Store::SCHEMA_VERSION) => SERVICE_WORKER_PATH,
+        _ => path,
+    }
+}
+
+/// Returns the only range that `text` selects in a file of `size` bytes.
+fn parse_range(text: &str, size: usize) -> Option<RangeInclusive<usize>> {
+    let ranges = http_range_header::parse_range_header(text).ok()?;
+    match &ranges.validate(size as u64).ok()?[..] {
+        [range] => Some(*range.start() as usize..=*range.end() as usize),
+        _ => None,
+    }
+    .filter(|range| !range.is_empty() && *range.end() < size)
+}
+
 async fn serve_file(uri: Uri, request_headers: HeaderMap) -> Response {
     let Some(release) = RELEASE.as_ref() else {
         return (StatusCode::NOT_FOUND, MISSING_APP_MESSAGE).into_response();
     };
-    let Some(file) = release.files.get(uri.path()) else {
+    let Some(file) = release.files.get(resolve_path(uri.path())) else {
         return (StatusCode::NOT_FOUND, "the browser app has no such file").into_response();
     };
     let get_header = |name| {
@@ -158,8 +184,16 @@ async fn serve_file(uri: Uri, request_headers: HeaderMap) -> Response {
             .and_then(|value| value.to_str().ok())
             .unwrap_or_default()
     };
-    let entity_tag = format!("W/\"{}\"", release.version);
+    let accepts_brotli =
+        (get_header(header::ACCEPT_ENCODING).split(',')).any(|coding| coding.trim() == "br");
+    // A browser resumes an interrupted download only with a strong entity tag.
+    let (content, entity_tag) = match accepts_brotli {
+        true => (&file.brotli_content, format!("\"{}-br\"", release.version)),
+        false => (&file.content, format!("\"{}\"", release.version)),
+    };
+    let encoding = accepts_brotli.then_some([(header::CONTENT_ENCODING, "br")]);
     let headers = [
+        (header::ACCEPT_RANGES, "bytes"),
         (header::CACHE_CONTROL, "no-cache"),
         (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY),
         (header::CONTENT_TYPE, &file.media_type),
@@ -170,18 +204,21 @@ async fn serve_file(uri: Uri, request_headers: HeaderMap) -> Response {
     ];
     if get_header(header::IF_NONE_MATCH).contains(&release.version) {
         (StatusCode::NOT_MODIFIED, headers).into_response()
-    } else if get_header(header::ACCEPT_ENCODING)
-        .split(',')
-        .any(|coding| coding.trim() == "br")
+    } else if ["", &entity_tag].contains(&get_header(header::IF_RANGE))
+        && let Some(range) = parse_range(get_header(header::RANGE), content.len())
     {
+        let content_range = format!("bytes {}-{}/{}", range.start(), range.end(), content.len());
+        let range_header = [(header::CONTENT_RANGE, content_range)];
         (
+            StatusCode::PARTIAL_CONTENT,
             headers,
-            [(header::CONTENT_ENCODING, "br")],
-            file.brotli_content.clone(),
+            encoding,
+            range_header,
+            content.slice(range),
         )
             .into_response()
     } else {
-        (headers, file.content.clone()).into_response()
+        (headers, encoding, content.clone()).into_response()
     }
 }
 

@@ -5,17 +5,22 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use axum::Extension;
+use axum::body::Bytes;
 use axum::extract::ws::{Message, WebSocket};
 use axum::extract::{State, WebSocketUpgrade};
 use axum::http::HeaderMap;
 use axum::response::Response;
-use futures_util::{SinkExt, StreamExt, TryStreamExt, future};
+use futures_util::{SinkExt, StreamExt, TryStreamExt, future, stream};
 use shardfeed_node::runtime::{BoxedFuture, BoxedStream, Transport};
 use tokio::sync::{Mutex, mpsc};
 use tokio_util::io::{CopyToBytes, SinkWriter, StreamReader};
 
 /// The largest message from a browser.
 const MAX_MESSAGE_BYTES: usize = 64 * 1024;
+/// A browser sees only whole messages, and a large one would make a slow link look dead.
+const SENT_MESSAGE_BYTES: usize = 1024;
+/// The messages of one write share system calls. A flush follows each write.
+const WRITE_BUFFER_BYTES: usize = 16 * 1024;
 const READ_BUFFER_BYTES: usize = 4 * 1024;
 const BACKLOG_LENGTH: usize = 4096;
 
@@ -69,7 +74,7 @@ pub(super) async fn upgrade_request(
         .max_message_size(MAX_MESSAGE_BYTES)
         .max_frame_size(MAX_MESSAGE_BYTES)
         .read_buffer_size(READ_BUFFER_BYTES)
-        .write_buffer_size(0)
+        .write_buffer_size(WRITE_BUFFER_BYTES)
         .max_write_buffer_size(64 * MAX_MESSAGE_BYTES)
         .on_upgrade(async move |socket| {
             drop(listener.sender.try_send((convert_socket(socket), address)))
@@ -109,7 +114,13 @@ fn convert_socket(socket: WebSocket) -> BoxedStream {
         });
     let sink = sink
         .sink_map_err(io::Error::other)
-        .with(|bytes| future::ok::<_, io::Error>(Message::Binary(bytes)));
+        .with_flat_map(|bytes: Bytes| {
+            let starts = (0..bytes.len()).step_by(SENT_MESSAGE_BYTES);
+            stream::iter(starts.map(move |start| {
+                let end = bytes.len().min(start + SENT_MESSAGE_BYTES);
+                Ok::<_, io::Error>(Message::Binary(bytes.slice(start..end)))
+            }))
+        });
     Box::new(tokio::io::join(
         StreamReader::new(chunks),
         SinkWriter::new(CopyToBytes::new(sink)),

@@ -1,22 +1,34 @@
 //! Sparse files in an SQLite database of their own, for hosts without a file system.
 
+mod reserve;
+
 use std::ops::Range;
 use std::sync::Mutex;
 
 use rusqlite::{Connection, OptionalExtension};
 use shardfeed_core::BlobId;
+use shardfeed_core::blob::BLOCK_BYTES;
 
+use self::reserve::Reserve;
 use super::{BlobArea, BlobPath, BlobStorage, lock_mutex};
 use crate::StoreError;
 
+const IN_MEMORY_PATH: &str = ":memory:";
+const PAGE_BYTES: usize = 16384;
+/// The most by which one checkpoint extends the database file.
+const CHECKPOINT_INTERVAL_BYTES: usize = 2 << 20;
+/// The number of extents that one transaction deletes. As many move through the WAL into the gap.
+const SLICE_EXTENT_COUNT: usize = (1 << 20) / BLOCK_BYTES;
+/// The `area` of a removed file whose extents are still to be deleted.
+const REMOVED_AREA: u8 = u8::MAX;
+
 /// A commit does not flush, which would cost tens of milliseconds for every block of a file.
+/// `auto_vacuum` overwrites or truncates every freed page, so `secure_delete` need not.
 const SCHEMA: &str = "
-    PRAGMA locking_mode = EXCLUSIVE;
-    PRAGMA page_size = 16384;
-    PRAGMA auto_vacuum = FULL;
     PRAGMA journal_mode = WAL;
+    PRAGMA wal_autocheckpoint = 0;
     PRAGMA synchronous = NORMAL;
-    PRAGMA secure_delete = ON;
+    PRAGMA secure_delete = FAST;
     PRAGMA foreign_keys = ON;
     CREATE TABLE IF NOT EXISTS files (
         key INTEGER PRIMARY KEY,
@@ -32,12 +44,19 @@ const SCHEMA: &str = "
         UNIQUE (file, start)
     );
 ";
-const DELETE_FILE: &str = "DELETE FROM files WHERE area = ? AND blob_id = ?";
 
 /// Files in a database, which is opened on first use.
 pub struct DatabaseStorage {
     path: String,
-    connection: Mutex<Option<Connection>>,
+    database: Mutex<Option<FileDatabase>>,
+}
+
+struct FileDatabase {
+    connection: Connection,
+    reserve: Reserve,
+    /// The bytes written since the last checkpoint.
+    wal_bytes: usize,
+    may_have_removed_files: bool,
 }
 
 impl DatabaseStorage {
@@ -45,41 +64,145 @@ impl DatabaseStorage {
     pub fn new(path: &str) -> Self {
         Self {
             path: path.into(),
-            connection: Mutex::new(None),
+            database: Mutex::new(None),
         }
     }
 
     /// Creates an empty storage in memory, for tests and simulation.
     pub fn in_memory() -> Self {
-        Self::new(":memory:")
+        Self::new(IN_MEMORY_PATH)
+    }
+
+    fn access_database<T>(
+        &self,
+        operation: impl FnOnce(&mut FileDatabase) -> rusqlite::Result<T>,
+    ) -> Result<T, StoreError> {
+        let mut slot = lock_mutex(&self.database);
+        let database = match &mut *slot {
+            Some(database) => database,
+            None => slot.insert(FileDatabase::open(&self.path)?),
+        };
+        Ok(operation(database)?)
+    }
+
+    fn run_query<T>(
+        &self,
+        query: impl FnOnce(&Connection) -> rusqlite::Result<T>,
+    ) -> Result<T, StoreError> {
+        self.access_database(|database| query(&database.connection))
+    }
+}
+
+impl FileDatabase {
+    /// Succeeds on a full disk if the database at `path` exists.
+    fn open(path: &str) -> rusqlite::Result<Self> {
+        let connection = Connection::open(path)?;
+        connection.execute_batch("PRAGMA locking_mode = EXCLUSIVE")?;
+        // The pragma `auto_vacuum` writes.
+        if connection.query_row("PRAGMA page_count", [], |row| row.get::<_, u64>(0))? == 0 {
+            connection.execute_batch(&format!(
+                "PRAGMA page_size = {PAGE_BYTES}; PRAGMA auto_vacuum = FULL"
+            ))?;
+        }
+        connection.execute_batch(SCHEMA)?;
+        let mut database = Self {
+            connection,
+            reserve: Reserve::new((path != IN_MEMORY_PATH).then(|| format!("{path}.reserve"))),
+            wal_bytes: CHECKPOINT_INTERVAL_BYTES,
+            may_have_removed_files: true,
+        };
+        database.free_removed_files();
+        Ok(database)
     }
 
     fn run_transaction<T>(
-        &self,
+        &mut self,
         operation: impl FnOnce(&Connection) -> rusqlite::Result<T>,
-    ) -> Result<T, StoreError> {
-        let mut slot = lock_mutex(&self.connection);
-        let connection = match &mut *slot {
-            Some(connection) => connection,
-            None => {
-                let connection = Connection::open(&self.path)?;
-                connection.execute_batch(SCHEMA)?;
-                slot.insert(connection)
-            }
-        };
-        let transaction = connection.transaction()?;
+    ) -> rusqlite::Result<T> {
+        let transaction = self.connection.transaction()?;
         let output = operation(&transaction)?;
         transaction.commit()?;
         Ok(output)
     }
 
-    /// Makes every commit durable, and erases deleted bytes from the write-ahead log.
-    fn flush_commits(&self) -> Result<(), StoreError> {
-        if let Some(connection) = &*lock_mutex(&self.connection) {
-            connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |_| Ok(()))?;
+    /// Like [`Self::run_transaction`], but repeats a failed `operation` with the reserved space.
+    fn run_with_reserve<T>(
+        &mut self,
+        operation: impl Fn(&Connection) -> rusqlite::Result<T>,
+    ) -> rusqlite::Result<T> {
+        self.run_transaction(&operation).or_else(|_| {
+            self.reserve.release_space()?;
+            drop(self.truncate_wal());
+            self.run_transaction(&operation)
+        })
+    }
+
+    /// Changes the paths of files. The commit makes `operation` and all earlier writes durable.
+    fn rename_files(
+        &mut self,
+        operation: impl Fn(&Connection) -> rusqlite::Result<()>,
+    ) -> rusqlite::Result<()> {
+        self.connection.execute_batch("PRAGMA synchronous = FULL")?;
+        let result = self.run_with_reserve(operation);
+        drop(self.connection.execute_batch("PRAGMA synchronous = NORMAL"));
+        self.may_have_removed_files = true;
+        self.free_removed_files();
+        result
+    }
+
+    /// After a failure, the next write or start continues.
+    fn free_removed_files(&mut self) {
+        if self.may_have_removed_files {
+            match self.delete_removed_extents() {
+                Ok(()) => self.may_have_removed_files = false,
+                Err(error) => tracing::warn!(%error, "cannot free the space of removed files"),
+            }
+            drop(self.reserve.allocate_space());
         }
+    }
+
+    /// Deletes the newest extents first: those at the end of the database need no pages to move.
+    fn delete_removed_extents(&mut self) -> rusqlite::Result<()> {
+        let delete_slice = |connection: &Connection| {
+            let sql = "DELETE FROM extents WHERE rowid IN (
+                           SELECT rowid FROM extents WHERE file = (SELECT max(key) FROM files WHERE area = ?)
+                           ORDER BY start DESC LIMIT ?)";
+            let extent_count = connection.execute(sql, (REMOVED_AREA, SLICE_EXTENT_COUNT))?;
+            let sql = "DELETE FROM files WHERE area = ? AND NOT EXISTS (SELECT 1 FROM extents WHERE file = key)";
+            Ok(extent_count + connection.execute(sql, [REMOVED_AREA])?)
+        };
+        while self.run_with_reserve(delete_slice)? > 0 {
+            // The database may fit only after further slices.
+            drop(self.truncate_wal());
+        }
+        self.truncate_wal()
+    }
+
+    /// Moves all commits into the database file, which erases deleted bytes from the WAL.
+    fn truncate_wal(&mut self) -> rusqlite::Result<()> {
+        (self.connection).query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |_| Ok(()))?;
+        self.wal_bytes = 0;
         Ok(())
     }
+
+    /// Fails unless a file could still be removed after a write of `byte_count` bytes.
+    fn prepare_write(&mut self, byte_count: usize) -> rusqlite::Result<()> {
+        self.free_removed_files();
+        self.reserve.allocate_space()?;
+        if self.wal_bytes >= CHECKPOINT_INTERVAL_BYTES {
+            self.truncate_wal()?;
+        }
+        self.wal_bytes += byte_count.max(PAGE_BYTES);
+        Ok(())
+    }
+}
+
+fn mark_removed(connection: &Connection, path: BlobPath) -> rusqlite::Result<()> {
+    let (area, blob_id) = encode_path(path);
+    let sql = "UPDATE files SET area = ?, blob_id = key WHERE area = ? AND blob_id = ?";
+    connection
+        .execute(sql, (REMOVED_AREA, area, blob_id))
+        .map(drop)
 }
 
 fn encode_path((area, blob_id): BlobPath) -> (u8, [u8; 32]) {
@@ -94,7 +217,7 @@ impl BlobStorage for DatabaseStorage {
                    WHERE file = (SELECT key FROM files WHERE area = ?1 AND blob_id = ?2) AND start <= ?3
                    ORDER BY start DESC LIMIT 1";
         let bytes: Option<Vec<u8>> = self
-            .run_transaction(|connection| {
+            .run_query(|connection| {
                 let parameters = (area, blob_id, range.start, length);
                 connection
                     .prepare_cached(sql)?
@@ -107,42 +230,47 @@ impl BlobStorage for DatabaseStorage {
 
     fn write_range(&self, path: BlobPath, offset: u64, bytes: &[u8]) -> Result<u64, StoreError> {
         let (area, blob_id) = encode_path(path);
-        self.run_transaction(|connection| {
+        let write_extent = |connection: &Connection| {
             let sql = "INSERT INTO files (area, blob_id, size) VALUES (?1, ?2, ?4) ON CONFLICT DO UPDATE
                        SET size = size + ?4
                            - ifnull((SELECT length(bytes) FROM extents WHERE file = key AND start = ?3), 0)
                        RETURNING key, size";
             let parameters = (area, blob_id, offset, bytes.len());
-            let (key, size): (i64, u64) =
-                connection.prepare_cached(sql)?.query_row(parameters, |row| row.try_into())?;
-            let mut statement = connection.prepare_cached("REPLACE INTO extents VALUES (?, ?, ?)")?;
+            let (key, size): (i64, u64) = connection
+                .prepare_cached(sql)?
+                .query_row(parameters, |row| row.try_into())?;
+            let mut statement =
+                connection.prepare_cached("REPLACE INTO extents VALUES (?, ?, ?)")?;
             statement.execute((key, offset, bytes)).map(|_| size)
+        };
+        self.access_database(|database| {
+            database.prepare_write(bytes.len())?;
+            database.run_transaction(write_extent)
         })
     }
 
     fn persist_file(&self, source: BlobPath, destination: BlobPath) -> Result<(), StoreError> {
-        let (source, destination) = (encode_path(source), encode_path(destination));
-        self.run_transaction(|connection| {
-            connection.execute(DELETE_FILE, destination)?;
+        let replace_file = |connection: &Connection| {
+            mark_removed(connection, destination)?;
+            let (source, destination) = (encode_path(source), encode_path(destination));
             let sql = "UPDATE files SET area = ?, blob_id = ? WHERE area = ? AND blob_id = ? RETURNING key";
             let parameters = (destination.0, destination.1, source.0, source.1);
             connection.query_row(sql, parameters, |_| Ok(()))
-        })?;
-        self.flush_commits()
+        };
+        self.access_database(|database| database.rename_files(replace_file))
     }
 
     fn remove_file(&self, path: BlobPath) -> Result<(), StoreError> {
-        self.run_transaction(|connection| {
-            connection.execute(DELETE_FILE, encode_path(path)).map(drop)
-        })?;
-        self.flush_commits()
+        self.access_database(|database| {
+            database.rename_files(|connection| mark_removed(connection, path))
+        })
     }
 
     fn list_files(&self, area: BlobArea) -> Result<Vec<(BlobId, u64)>, StoreError> {
-        if self.path == ":memory:" && lock_mutex(&self.connection).is_none() {
+        if self.path == IN_MEMORY_PATH && lock_mutex(&self.database).is_none() {
             return Ok(Vec::new());
         }
-        self.run_transaction(|connection| {
+        self.run_query(|connection| {
             let sql = "SELECT blob_id, size FROM files WHERE area = ? ORDER BY key";
             let mut statement = connection.prepare(sql)?;
             statement

@@ -154,18 +154,27 @@ impl Store {
 pub(super) fn salvage_values(
     mut values: Values,
     are_complete: bool,
-    directory: &Path,
+    directory: Option<&Path>,
 ) -> Result<Values, StoreError> {
     values.retain(|(namespace, _), _| {
         !namespace.starts_with(VOLATILE_NAMESPACE_PREFIX)
             || SALVAGED_VOLATILE_NAMESPACES.contains(&namespace.as_str())
     });
     if !are_complete || find_owner(&values).is_none() {
-        values = (read_key_copy(directory).unwrap_or_default().into_iter())
-            .chain(values)
-            .collect();
+        values = (directory
+            .and_then(read_key_copy)
+            .unwrap_or_default()
+            .into_iter())
+        .chain(values)
+        .collect();
     }
     if find_owner(&values).is_none() {
+        let Some(directory) = directory else {
+            return Err(StoreError::Damaged(
+                "the device keys are not readable; clear the site's data, then link or recover"
+                    .into(),
+            ));
+        };
         return Err(StoreError::Damaged(format!(
             "neither the database nor {FILE_NAME} in {} has readable device keys; \
              restore a backup, or link or recover into an empty directory",

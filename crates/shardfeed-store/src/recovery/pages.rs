@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom};
 use std::path::Path;
+use std::sync::Mutex;
 
 use rusqlite::types::Value;
 
@@ -39,10 +40,14 @@ struct Page {
     cell_offsets: Vec<u16>,
 }
 
+trait ReadSeek: Read + Seek + Send {}
+
+impl<T: Read + Seek + Send> ReadSeek for T {}
+
 /// A database and its WAL, which are only read.
 pub(super) struct PageReader {
-    database_file: Option<File>,
-    wal_file: Option<File>,
+    database_file: Option<Mutex<Box<dyn ReadSeek>>>,
+    wal_file: Option<Mutex<Box<dyn ReadSeek>>>,
     wal_offsets: BTreeMap<u32, u64>,
     page_bytes: usize,
     pub(super) page_count: u32,
@@ -55,15 +60,33 @@ impl PageReader {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
             result => result.map(Some),
         };
+        Self::from_files(
+            open_file(DATABASE_FILE_NAME)?,
+            open_file(WAL_FILE_NAME)?,
+            wal,
+        )
+    }
+
+    /// `wal` describes `wal_file`.
+    pub(super) fn from_files<F: Read + Seek + Send + 'static>(
+        mut database_file: Option<F>,
+        wal_file: Option<F>,
+        wal: &Wal,
+    ) -> io::Result<Self> {
+        let file_bytes = database_file
+            .as_mut()
+            .map(|file| file.seek(SeekFrom::End(0)))
+            .transpose()?;
+        let wrap_file = |file| Mutex::new(Box::new(file) as Box<dyn ReadSeek>);
         let mut reader = Self {
-            database_file: open_file(DATABASE_FILE_NAME)?,
-            wal_file: open_file(WAL_FILE_NAME)?,
+            database_file: database_file.map(wrap_file),
+            wal_file: wal_file.map(wrap_file),
             wal_offsets: wal.list_page_offsets(),
             page_bytes: wal.page_bytes,
             page_count: wal.get_page_count().unwrap_or(0),
         };
-        if let (0, Some(file)) = (reader.page_count, &reader.database_file) {
-            reader.infer_page_size(file.metadata()?.len());
+        if let (0, Some(file_bytes)) = (reader.page_count, file_bytes) {
+            reader.infer_page_size(file_bytes);
         }
         Ok(reader)
     }
@@ -116,7 +139,7 @@ impl PageReader {
                 u64::from(index) * self.page_bytes as u64,
             ),
         };
-        let (mut file, mut bytes) = (file.as_ref()?, vec![0; self.page_bytes]);
+        let (mut file, mut bytes) = (file.as_ref()?.lock().ok()?, vec![0; self.page_bytes]);
         file.seek(SeekFrom::Start(offset)).ok()?;
         file.read_exact(&mut bytes).ok().map(|()| bytes)
     }

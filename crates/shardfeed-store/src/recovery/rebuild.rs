@@ -1,13 +1,14 @@
 //! Replacing a damaged database. The keys and settings are committed first.
 
 use std::fs::{self, File};
+use std::io::{Read, Seek};
 use std::path::Path;
 
 use rand::Rng;
 use rusqlite::{Connection, config::DbConfig};
 use shardfeed_core::SeededRng;
 
-use super::key_copy::{find_owner, salvage_values};
+use super::key_copy::{Values, find_owner, salvage_values};
 use super::pages::PageReader;
 use super::source::DamagedDatabase;
 use super::{DAMAGED_DIRECTORY_NAME, REBUILD_NAMESPACE};
@@ -17,7 +18,7 @@ use crate::directory::{
     sync_directory,
 };
 use crate::disk::remove_disk_reserve;
-use crate::open::renew_lower_bits;
+use crate::open::{PAGE_BYTES, renew_lower_bits};
 use crate::wal::{Wal, WalState};
 use crate::{DATABASE_FILE_NAME, Store, StoreError, UserList};
 
@@ -77,9 +78,8 @@ impl Store {
         let values = salvage_values(
             std::mem::take(&mut damaged.values),
             are_values_complete,
-            directory,
+            Some(directory),
         )?;
-        let owner = find_owner(&values);
         // The new file replaces the damaged one, so it is no copy that needs another peer key.
         let incarnation = match incarnation.or_else(|| previous.read_own_incarnation(directory)) {
             Some(incarnation) => renew_lower_bits(incarnation, rng.next_u64()),
@@ -92,28 +92,63 @@ impl Store {
         drop(previous);
 
         let mut store = Self::open_database_file(directory, page_bytes, incarnation)?;
+        // The flags have no checksum.
+        damaged
+            .listed_users
+            .retain(|_| !(has_list_copies && are_values_complete));
+        store.fill_from_damaged(damaged, values, Some(directory))?;
+        Ok(store)
+    }
+
+    /// Creates the store of [`Store::open_hosted`], which must not exist, from what still verifies in
+    /// the damaged `database_file` and its `wal_file`.
+    pub fn rebuild_hosted<F: Read + Seek + Send + 'static>(
+        database_file: Option<F>,
+        mut wal_file: Option<F>,
+        file_identity: &[u8],
+        rng: &mut SeededRng,
+    ) -> Result<Self, StoreError> {
+        let pages = (wal_file
+            .as_mut()
+            .map(|file| Wal::from_reader(file, || PAGE_BYTES as usize))
+            .transpose())
+        .and_then(|wal| PageReader::from_files(database_file, wal_file, &wal.unwrap_or_default()))
+        .map_err(StoreError::from_io(DATABASE_FILE_NAME))?;
+        let mut damaged = DamagedDatabase::scan_pages(pages)?;
+        let values = salvage_values(std::mem::take(&mut damaged.values), false, None)?;
+        let mut store = Self::open_hosted(file_identity, rng)?;
+        store.fill_from_damaged(damaged, values, None)?;
+        Ok(store)
+    }
+
+    /// Copies `values` and the data of `damaged` into this new store. A hosted one has no `directory`.
+    fn fill_from_damaged(
+        &mut self,
+        mut damaged: DamagedDatabase,
+        values: Values,
+        directory: Option<&Path>,
+    ) -> Result<(), StoreError> {
+        let owner = find_owner(&values);
         for ((namespace, key), value) in values {
-            store.put_encoded_value(&namespace, &key, &value)?;
+            self.put_encoded_value(&namespace, &key, &value)?;
         }
         let mut listed_users = std::mem::take(&mut damaged.listed_users);
-        // The flags have no checksum.
-        listed_users.retain(|_| !(has_list_copies && are_values_complete));
         for list in UserList::ALL {
             listed_users.extend(
-                store
-                    .list_copied_users(list)?
+                self.list_copied_users(list)?
                     .into_iter()
                     .map(|user_id| (list, user_id)),
             );
         }
         for (list, user_id) in listed_users {
-            store.set_listed(list, &user_id, true)?;
+            self.set_listed(list, &user_id, true)?;
         }
-        store.put_value(REBUILD_NAMESPACE, &[], &())?;
-        store.commit()?;
-        store.write_key_copy(directory)?;
-        store.salvage_data(&mut damaged, owner, directory)?;
-        Ok(store)
+        self.put_value(REBUILD_NAMESPACE, &[], &())?;
+        self.commit()?;
+        if let Some(directory) = directory {
+            self.write_key_copy(directory)?;
+        }
+        self.salvage_data(&mut damaged, owner, directory)
     }
 
     /// Opens `path` so that closing it does not modify it. Any read may fail.

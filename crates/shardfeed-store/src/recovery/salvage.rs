@@ -21,7 +21,7 @@ const HEADROOM_BYTES_MAX: u64 = 256 << 20;
 /// The state of the copy into a new store.
 struct Salvage<'a> {
     store: &'a mut Store,
-    directory: &'a Path,
+    directory: Option<&'a Path>,
     uncommitted_bytes: usize,
     /// The copy fails with [`StoreError::DiskFull`] once the disk has less free space.
     headroom_bytes: u64,
@@ -34,7 +34,7 @@ impl Store {
         &mut self,
         damaged: &mut DamagedDatabase,
         owner: Option<UserId>,
-        directory: &Path,
+        directory: Option<&Path>,
     ) -> Result<(), StoreError> {
         let (required_topics, optional_topics): (Vec<Topic>, Vec<Topic>) = (damaged
             .topic_keys
@@ -155,7 +155,7 @@ impl Salvage<'_> {
         if self.uncommitted_bytes >= COMMIT_INTERVAL_BYTES {
             self.uncommitted_bytes = 0;
             self.store.commit()?;
-            if read_available_bytes(self.directory) < self.headroom_bytes {
+            if self.directory.map_or(u64::MAX, read_available_bytes) < self.headroom_bytes {
                 return Err(StoreError::DiskFull);
             }
         }

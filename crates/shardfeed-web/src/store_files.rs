@@ -1,0 +1,118 @@
+//! The store's files in the origin-private file system, and the replacement of a damaged database.
+//!
+//! While the marker exists, opening the store renames the database and builds a new one from it, so a
+//! rebuild that is interrupted starts again.
+
+use std::cell::OnceCell;
+use std::io::{self, Read, Seek, SeekFrom};
+use std::rc::Rc;
+
+use shardfeed_core::SeededRng;
+use shardfeed_store::{DATABASE_FILE_NAME, Store, StoreError};
+use sqlite_wasm_rs::vfs::VfsFilesManager;
+use sqlite_wasm_rs::vfs::transfer::{DbTransfer, ExportSource};
+use sqlite_wasm_vfs::sahpool::{self, OpfsSAHPoolCfg, OpfsSAHPoolUtil};
+use wasm_bindgen::JsError;
+
+const MARKER_NAME: &str = "damaged.marker";
+const DAMAGED_DATABASE_NAME: &str = "damaged.sqlite";
+const DAMAGED_WAL_NAME: &str = "damaged.wal";
+/// Those three, two databases with their WALs, a journal and the reserve for deletions.
+const FILE_COUNT: usize = 9;
+
+thread_local! {
+    /// The pool is not `Send`, which a [`PoolFile`] must be.
+    static POOL: OnceCell<Rc<OpfsSAHPoolUtil>> = const { OnceCell::new() };
+}
+
+/// Reads a file of the pool that SQLite does not have open.
+struct PoolFile {
+    name: &'static str,
+    size: u64,
+    offset: u64,
+}
+
+/// Opens the store, and rebuilds it if it is damaged.
+pub(crate) async fn open_store(
+    file_identity: &[u8],
+    rng: &mut SeededRng,
+) -> Result<Store, JsError> {
+    let pool = sahpool::install::<sqlite_wasm_rs::WasmOsCallback>(&OpfsSAHPoolCfg::default(), true)
+        .await?;
+    let pool = POOL.with(|cell| cell.get_or_init(|| Rc::new(pool)).clone());
+    // This fails on a full disk, and only a rebuild needs more than the default capacity.
+    drop(pool.ensure_capacity(FILE_COUNT).await);
+    let intact = (!pool.contains(MARKER_NAME)?).then(|| Store::open_hosted(file_identity, rng));
+    let store = match intact {
+        None | Some(Err(StoreError::Damaged(_))) => rebuild_store(&pool, file_identity, rng)?,
+        Some(result) => result?,
+    };
+    for name in [MARKER_NAME, DAMAGED_WAL_NAME, DAMAGED_DATABASE_NAME] {
+        pool.remove(name)?;
+    }
+    Ok(store)
+}
+
+/// Makes the next [`open_store`] rebuild the store.
+pub(crate) fn mark_damaged() -> Result<(), JsError> {
+    Ok(rusqlite::Connection::open(MARKER_NAME).map(drop)?)
+}
+
+fn rebuild_store(
+    pool: &OpfsSAHPoolUtil,
+    file_identity: &[u8],
+    rng: &mut SeededRng,
+) -> Result<Store, JsError> {
+    tracing::error!("the store is damaged; rebuilding it");
+    mark_damaged()?;
+    move_database(pool)?;
+    let [database_file, wal_file] = [DAMAGED_DATABASE_NAME, DAMAGED_WAL_NAME].map(|name| {
+        let open_file = || {
+            pool.open_export(name).map(|source| PoolFile {
+                name,
+                size: source.size(),
+                offset: 0,
+            })
+        };
+        pool.contains(name)?.then(open_file).transpose()
+    });
+    let result = Store::rebuild_hosted(database_file?, wal_file?, file_identity, rng);
+    Ok(result.inspect_err(|_| drop(move_database(pool)))?)
+}
+
+/// Renames the database. If that is already done, it removes the files of an interrupted rebuild.
+fn move_database(pool: &OpfsSAHPoolUtil) -> Result<(), JsError> {
+    let is_moved = pool.contains(DAMAGED_DATABASE_NAME)?;
+    for (suffix, damaged_name) in [("-wal", DAMAGED_WAL_NAME), ("", DAMAGED_DATABASE_NAME)] {
+        let name = format!("{DATABASE_FILE_NAME}{suffix}");
+        if is_moved {
+            pool.remove(&name)?;
+        } else if pool.contains(&name)? {
+            pool.rename(&name, damaged_name)?;
+        }
+    }
+    Ok(())
+}
+
+impl Read for PoolFile {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let pool = (POOL.with(|cell| cell.get().cloned())).ok_or(io::ErrorKind::NotFound)?;
+        let byte_count = (pool.open_export(self.name))
+            .and_then(|mut source| source.read_at(self.offset, buffer))
+            .map_err(|error| io::Error::other(error.to_string()))?;
+        self.offset += byte_count as u64;
+        Ok(byte_count)
+    }
+}
+
+impl Seek for PoolFile {
+    fn seek(&mut self, position: SeekFrom) -> io::Result<u64> {
+        let offset = match position {
+            SeekFrom::Start(offset) => Some(offset),
+            SeekFrom::End(delta) => self.size.checked_add_signed(delta),
+            SeekFrom::Current(delta) => self.offset.checked_add_signed(delta),
+        };
+        self.offset = offset.ok_or(io::ErrorKind::InvalidInput)?;
+        Ok(self.offset)
+    }
+}
