@@ -36,6 +36,14 @@ struct UploadQuery {
     keep_metadata: bool,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct DeleteQuery {
+    /// Deletes only an upload that no entry of this user names, and otherwise does nothing.
+    #[serde(default)]
+    unused_upload: bool,
+}
+
 #[derive(Serialize, ToSchema)]
 struct UploadResponse {
     #[schema(value_type = String)]
@@ -107,9 +115,16 @@ async fn download_blob(
 ///
 /// The file is lost if no other node has a copy.
 #[utoipa::path(delete, path = "/v1/blobs/{blob_id}", tag = "blobs",
-    params(("blob_id" = String, Path)), responses((status = OK, body = Empty)))]
-async fn delete_blob(State(node): State<Node>, Path(blob_id): Path<BlobId>) -> ApiResult<Empty> {
-    node.delete_blob(blob_id).await?;
+    params(("blob_id" = String, Path), DeleteQuery), responses((status = OK, body = Empty)))]
+async fn delete_blob(
+    State(node): State<Node>,
+    Path(blob_id): Path<BlobId>,
+    Query(query): Query<DeleteQuery>,
+) -> ApiResult<Empty> {
+    match query.unused_upload {
+        true => node.call(move |app| app.discard_upload(blob_id)).await?,
+        false => node.delete_blob(blob_id).await?,
+    }
     Ok(Json(Empty {}))
 }
 

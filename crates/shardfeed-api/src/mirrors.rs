@@ -2,7 +2,7 @@
 
 use crate::routing::routes;
 use axum::extract::State;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use shardfeed_core::{GroupId, UserId};
 use shardfeed_node::{
     Node,
@@ -12,7 +12,7 @@ use shardfeed_node::{
 };
 use utoipa::ToSchema;
 
-use super::{ApiResult, ApiRouter, Json, Query};
+use super::{ApiResult, ApiRouter, Json, Path, Query};
 
 pub(super) fn create_router() -> ApiRouter {
     ApiRouter::new()
@@ -20,6 +20,13 @@ pub(super) fn create_router() -> ApiRouter {
         .routes(routes!(replace_mirror))
         .routes(routes!(apply_default_mirrors))
         .routes(routes!(list_hosted_groups))
+        .routes(routes!(list_departed_mirrors))
+}
+
+#[derive(Serialize, ToSchema)]
+struct DepartedMirrors {
+    #[schema(value_type = Vec<String>)]
+    mirror_ids: Vec<UserId>,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -82,4 +89,17 @@ async fn list_hosted_groups(
     Query(page): Query<PageRequest>,
 ) -> ApiResult<HostedGroupList> {
     Ok(Json(node.list_hosted_groups(page).await?))
+}
+
+/// List the former mirrors of a group that declined it or stopped mirroring it.
+#[utoipa::path(get, path = "/v1/groups/{group_id}/departed-mirrors", tag = "groups",
+    params(("group_id" = String, Path)), responses((status = OK, body = DepartedMirrors)))]
+async fn list_departed_mirrors(
+    State(node): State<Node>,
+    Path(group_id): Path<GroupId>,
+) -> ApiResult<DepartedMirrors> {
+    let mirror_ids = node
+        .call(move |app| app.list_departed_mirrors(group_id))
+        .await?;
+    Ok(Json(DepartedMirrors { mirror_ids }))
 }

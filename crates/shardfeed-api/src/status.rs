@@ -3,7 +3,10 @@
 use crate::routing::routes;
 use axum::extract::State;
 use serde::Serialize;
-use shardfeed_node::{api::Status, engine::PeerCode};
+use shardfeed_node::{
+    api::Status,
+    engine::{Engine, PeerCode},
+};
 use utoipa::ToSchema;
 
 use super::{ApiResult, ApiRouter, ApiState, Json};
@@ -24,6 +27,10 @@ struct StatusResponse {
     replica_bytes_max: u64,
     /// `peer_address`, joined with `browser_app_url` if there is one. Any device can add it as a peer.
     peer_code: Option<String>,
+    /// The `HOST:PORT` at which one of this device's relays serves the browser app.
+    relay_web_address: Option<String>,
+    /// Whether this device cannot link because another device has used its link code.
+    is_link_code_used: bool,
 }
 
 /// Get this node's ids, counts and peers.
@@ -34,7 +41,16 @@ async fn get_status(State(state): State<ApiState>) -> ApiResult<StatusResponse> 
         (Some(app_url), Some(address)) => Some(PeerCode::format_url(app_url, address)),
         _ => peer_address.clone(),
     };
+    let read_details = |engine: &mut Engine| {
+        Ok((
+            engine.find_relay_web_address(),
+            engine.call(|app| app.is_link_code_used())?,
+        ))
+    };
+    let (relay_web_address, is_link_code_used) = state.node.call_engine(read_details).await?;
     Ok(Json(StatusResponse {
+        relay_web_address,
+        is_link_code_used,
         replica_bytes_max: shardfeed_node::engine::MAX_REPLICA_BYTES,
         status: state.node.get_status().await?,
         peer_address,

@@ -227,13 +227,16 @@ test("a typed name, a wrong phrase and a used code each have a way out", async (
   await expect(page.getByRole("alert")).toContainText("in the wrong place");
   await clickButton(page, "Cancel");
   await Promise.all([page.waitForEvent("load"), enterSecret(`${"abandon ".repeat(11)}about`)]);
-  await Promise.all([page.waitForEvent("load"), enterSecret(usedCode)]);
   await expect(page.locator("header .notice")).toContainText("not linked");
-  await node.publishEntry("posts", { text: "Into the void" });
-  await enterSecret(await createCode());
-  await Promise.all([page.waitForEvent("load"), clickButton(page, "Erase and continue")]);
+  await Promise.all([page.waitForEvent("load"), enterSecret(usedCode)]);
+  await expect(page.locator("header .notice")).toContainText("has used this link code");
+  await node.publishEntry("posts", { text: "Before the link" });
+  await Promise.all([page.waitForEvent("load"), enterSecret(await createCode())]);
   await followLinks(page, "Timeline");
-  await expect(page.locator("article .text")).toHaveText(["From the phone"]);
+  await expect(page.locator("article .text")).toHaveText(["Before the link", "From the phone"]);
+  await enterSecret(`${"abandon ".repeat(11)}about`);
+  await Promise.all([page.waitForEvent("load"), clickButton(page, "Erase and continue")]);
+  await expect(page.getByText("No posts yet")).toBeVisible();
 });
 
 test("connection errors and a full relay are explained in Chinese, and a removal is confirmed", async ({

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use shardfeed_core::UserId;
 
-use super::Engine;
+use super::{AddressKind, Engine};
 use crate::Result;
 
 /// One value: the current relays, then the former ones from the most recent.
@@ -42,6 +42,17 @@ impl KnownRelays {
 }
 
 impl Engine {
+    /// Returns the `host:port` of the web port of a relay that the user chose, or of a sibling.
+    pub fn find_relay_web_address(&self) -> Option<String> {
+        let infos = self
+            .peers
+            .values()
+            .filter_map(|peer| peer.relay_info.as_ref());
+        let mut addresses = infos.flat_map(|info| &info.addresses);
+        let listed = addresses.find(|listed| listed.kind == AddressKind::Web)?;
+        Some(listed.address.clone())
+    }
+
     pub(super) fn load_known_relays(&self) -> Result<KnownRelays> {
         let current = self.list_current_relays();
         let mut former = self.read_saved_relays()?;

@@ -2,15 +2,21 @@
 
 import { ApiError, createRandomId, publishEntry, uploadFile } from "./api.js";
 import { requestConfirmation } from "./components/dialog.js";
+import {
+  accessDraftStore,
+  getDraftKey,
+  listSubmittedScopes,
+  restoreDraftStates,
+  saveDraftState,
+} from "./draft-store.js";
+import { discardUnusedUploads, recordUpload, runWithUploads } from "./draft-uploads.js";
 import { InputError, reportError } from "./errors.js";
 import { translate } from "./i18n.js";
 import { createLinkedController } from "./locks.js";
 import { preparePicture } from "./media.js";
-import { status } from "./session.js";
 
 const MAX_FILE_BYTES = 1024 ** 3;
 const MAX_FILE_COUNT = 20;
-const STORE_NAME = "files";
 
 /**
  * A draft that is being published. It is saved, so that another page can complete it.
@@ -19,44 +25,6 @@ const STORE_NAME = "files";
 
 /** @type {Map<string, Draft>} */
 const drafts = new Map();
-
-/**
- * @template Result
- * @param {IDBRequest<Result>} request
- * @returns {Promise<Result>}
- */
-function waitForRequest(request) {
-  return new Promise((resolve, reject) => {
-    request.addEventListener("success", () => resolve(request.result));
-    request.addEventListener("error", () => reject(request.error));
-  });
-}
-
-/**
- * Runs a request on the saved files. Without storage it returns `null`, and a draft's files last
- * until the page closes.
- * @param {(store: IDBObjectStore) => IDBRequest} createRequest
- */
-async function accessSavedFiles(createRequest) {
-  try {
-    const opening = indexedDB.open("shardfeed.drafts");
-    opening.addEventListener("upgradeneeded", () => opening.result.createObjectStore(STORE_NAME));
-    const database = await waitForRequest(opening);
-    const request = createRequest(
-      database.transaction(STORE_NAME, "readwrite").objectStore(STORE_NAME),
-    );
-    database.close();
-    return await waitForRequest(request);
-  } catch (error) {
-    console.warn("cannot access the files of drafts", error);
-    return null;
-  }
-}
-
-/** @param {string} scope */
-function getDraftKey(scope) {
-  return `shardfeed.draft.${status.user_id}.${scope}`;
-}
 
 /** @param {string} scope */
 export function getDraftText(scope) {
@@ -67,7 +35,7 @@ export async function clearDrafts() {
   for (const key of Object.keys(localStorage)) {
     if (key.startsWith(getDraftKey(""))) localStorage.removeItem(key);
   }
-  await accessSavedFiles((store) => store.clear());
+  await accessDraftStore((store) => store.clear());
 }
 
 /** @param {string} scope The id of a group or post, or any other name of a place to write. */
@@ -77,13 +45,12 @@ export function getDraft(scope) {
   return draft;
 }
 
-/** Completes the submissions that a closed page left in any draft. */
-export function resumeSubmissions() {
-  const [prefix, suffix] = [getDraftKey(""), ".submission"];
-  for (const key of Object.keys(localStorage)) {
-    if (key.startsWith(prefix) && key.endsWith(suffix))
-      getDraft(key.slice(prefix.length, -suffix.length));
-  }
+/** Restores the drafts, and completes the submissions that a closed page left in any of them. */
+export async function resumeSubmissions() {
+  await restoreDraftStates();
+  Promise.all(listSubmittedScopes().map((scope) => getDraft(scope).restoration)).then(
+    discardUnusedUploads,
+  );
 }
 
 /** Dispatches `change` after every change. */
@@ -102,7 +69,7 @@ class Draft extends EventTarget {
     this.scope = scope;
     this.idKey = getDraftKey(`${scope}.id`);
     this.submissionKey = getDraftKey(`${scope}.submission`);
-    this.#restore();
+    this.restoration = this.#restore();
     // Another tab may have changed or sent the draft.
     document.addEventListener("visibilitychange", () => document.hidden || this.#restore());
     window.addEventListener("storage", () => this.#notify());
@@ -117,15 +84,31 @@ class Draft extends EventTarget {
     if (text) this.#assignId();
     if (text) localStorage.setItem(getDraftKey(this.scope), text);
     else localStorage.removeItem(getDraftKey(this.scope));
+    // What the user writes next is another message, even with the same text.
+    if (!text && this.files.length === 0) localStorage.removeItem(this.idKey);
     this.#notify();
+    return saveDraftState(this.scope);
   }
 
   /** @param {OutgoingFile[]} files */
   addFiles(files) {
     const oversized = files.find(({ file }) => file.size > MAX_FILE_BYTES);
     if (oversized) throw new InputError("errorFileSize", { name: oversized.file.name });
-    if (this.files.length + files.length > MAX_FILE_COUNT)
+    this.checkFileCount(files.length);
+    return this.appendFiles(files);
+  }
+
+  /** @param {number} addedCount */
+  checkFileCount(addedCount) {
+    if (this.files.length + addedCount > MAX_FILE_COUNT)
       throw new InputError("errorFileCount", { count: MAX_FILE_COUNT });
+  }
+
+  /**
+   * Accepts `files` also above the limit, which `send` checks: a recording cannot be selected again.
+   * @param {OutgoingFile[]} files
+   */
+  appendFiles(files) {
     this.#assignId();
     return this.#setFiles([
       ...this.files,
@@ -151,25 +134,10 @@ class Draft extends EventTarget {
     const { signal } = this.sending;
     const [typedText, draftId] = [this.text, this.#assignId()];
     try {
-      /** @type {Map<OutgoingFile, object[]>} */
-      const uploaded = new Map();
-      const findNext = () => this.files.find((file) => !this.uploads.has(file));
-      for (let file = findNext(); file; file = findNext()) {
-        uploaded.set(file, await this.#upload(file, groupId, signal));
-      }
-      signal.throwIfAborted();
-      const attachments = this.files.flatMap((file) => uploaded.get(file) ?? []);
-      const text = typedText.trim();
-      if (!text && attachments.length === 0) return;
-      const content = { text, ...(attachments.length > 0 && { attachments }), ...extraContent };
-      const submission = JSON.stringify({
-        entry: groupId ? { group_id: groupId, content } : { purpose: "posts", content },
-        draftId,
-        typedText,
-        fileIds: [...uploaded.keys()].map((file) => file.id),
-      });
-      localStorage.setItem(this.submissionKey, submission);
-      await this.#completeSubmission(submission);
+      this.checkFileCount(0);
+      await runWithUploads(() =>
+        this.#submit({ typedText, draftId, groupId, extraContent }, signal),
+      );
     } finally {
       this.sending = null;
       this.uploads.clear();
@@ -178,9 +146,33 @@ class Draft extends EventTarget {
   }
 
   /**
-   * Returns the id under which the node publishes this draft once. It is saved with the first input,
-   * because a killed browser loses the last writes to local storage.
+   * @param {{typedText: string, draftId: string, groupId: string | undefined, extraContent: object}} message
+   * @param {AbortSignal} signal
    */
+  async #submit({ typedText, draftId, groupId, extraContent }, signal) {
+    /** @type {Map<OutgoingFile, object[]>} */
+    const uploaded = new Map();
+    const findNext = () => this.files.find((file) => !this.uploads.has(file));
+    for (let file = findNext(); file; file = findNext()) {
+      uploaded.set(file, await this.#upload(file, groupId, signal));
+    }
+    signal.throwIfAborted();
+    const attachments = this.files.flatMap((file) => uploaded.get(file) ?? []);
+    const text = typedText.trim();
+    if (!text && attachments.length === 0) return;
+    const content = { text, ...(attachments.length > 0 && { attachments }), ...extraContent };
+    const submission = JSON.stringify({
+      entry: groupId ? { group_id: groupId, content } : { purpose: "posts", content },
+      draftId,
+      typedText,
+      fileIds: [...uploaded.keys()].map((file) => file.id),
+    });
+    localStorage.setItem(this.submissionKey, submission);
+    await saveDraftState(this.scope);
+    await this.#completeSubmission(submission);
+  }
+
+  /** Returns the id under which the node publishes this draft once. */
   #assignId() {
     const draftId = localStorage.getItem(this.idKey) ?? createRandomId();
     localStorage.setItem(this.idKey, draftId);
@@ -198,10 +190,14 @@ class Draft extends EventTarget {
       await this.#setFiles(this.files.filter((file) => !fileIds.includes(file.id)));
       if (!isPending()) return;
       localStorage.removeItem(this.idKey);
+      localStorage.removeItem(this.submissionKey);
       // What the user typed or chose meanwhile is the start of the next message.
       this.setText(this.text.startsWith(typedText) ? this.text.slice(typedText.length) : this.text);
     } finally {
-      if (isPending()) localStorage.removeItem(this.submissionKey);
+      if (isPending()) {
+        localStorage.removeItem(this.submissionKey);
+        await saveDraftState(this.scope);
+      }
     }
   }
 
@@ -230,6 +226,7 @@ class Draft extends EventTarget {
     try {
       for (const { file, details } of parts) {
         const stored = await uploadWithConsent(file, groupId, signal);
+        await recordUpload(stored.blob_id);
         attachments.push({ ...stored, name: file.name, media_type: file.type, ...details });
       }
     } catch (error) {
@@ -240,7 +237,7 @@ class Draft extends EventTarget {
 
   async #loadFiles() {
     const previousFiles = this.files;
-    const files = await accessSavedFiles((store) => store.get(getDraftKey(this.scope)));
+    const files = await accessDraftStore((store) => store.get(getDraftKey(this.scope)));
     if (files === null || this.sending || this.files !== previousFiles) return;
     this.files = files ?? [];
     this.#notify();
@@ -251,7 +248,7 @@ class Draft extends EventTarget {
     this.files = files;
     this.#notify();
     const key = getDraftKey(this.scope);
-    await accessSavedFiles((store) =>
+    await accessDraftStore((store) =>
       files.length > 0 ? store.put(files, key) : store.delete(key),
     );
   }

@@ -105,7 +105,7 @@ async function startApp() {
   startPrefetch();
   await refreshStatus();
   await runFirstStart();
-  resumeSubmissions();
+  await resumeSubmissions();
   const renderApp = () => renderPage(html`<${App} />`);
   markHistoryEntry("");
   renderApp();

@@ -94,8 +94,11 @@ export class ScrollKeeper {
     );
   }
 
-  /** Returns the keys of the items that are on the screen. */
-  listVisibleKeys() {
+  /**
+   * Returns the keys of the items that are on the screen.
+   * @param {string} [selector] Omits an item of which only the part above this element is visible.
+   */
+  listVisibleKeys(selector) {
     const element = this.#element;
     if (!element?.isConnected) return new Set();
     const items = element.querySelectorAll("[data-key]");
@@ -108,7 +111,8 @@ export class ScrollKeeper {
     }
     const keys = new Set();
     for (let index = start; index < items.length; index++) {
-      if (measureOffset(items[index], element) >= element.clientHeight) break;
+      const part = (selector && items[index].querySelector(selector)) || items[index];
+      if (measureOffset(part, element) >= element.clientHeight) break;
       keys.add(items[index].getAttribute("data-key"));
     }
     return keys;

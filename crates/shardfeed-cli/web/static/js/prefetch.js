@@ -3,7 +3,7 @@
  * without a network. The queue is in local storage, where it outlives the page.
  */
 
-import { ApiError, downloadFile, fetchJson, fetchList } from "./api.js";
+import { ApiError, downloadFile, fetchJson, fetchList, ignoreNotFound } from "./api.js";
 import {
   getFilePath,
   isAudio,
@@ -16,14 +16,20 @@ import { nodeEvents, requestRefresh, setStatusHandler, status } from "./session.
 /** A new device fetches only this many of the newest files. */
 const MAX_QUEUE_LENGTH = 200;
 const SCAN_PAGE_SIZE = 500;
+/** The newly followed users whose entries one scan reads. */
+const SCAN_AUTHOR_COUNT = 10;
+/** The newest entries that are remembered for a file that many name. */
+const MAX_ENTRY_ID_COUNT = 8;
 /** The delay after a file's first failure. It doubles with each further one. */
 const RETRY_DELAY_MS = 10_000;
 
-/** @typedef {{cursor?: string, files: {path: string, timestamp: number}[]}} Queue */
+/** @typedef {{path: string, timestamp: number, entryIds: string[]}} QueuedFile */
+/** @typedef {{cursor?: string, files: QueuedFile[]}} Queue */
 
 /** The files whose holders were out of reach. @type {Map<string, {count: number, retryTime: number}>} */
 const failures = new Map();
 let needsScan = true;
+let needsFollowScan = true;
 let isScanning = false;
 let isDownloading = false;
 
@@ -33,7 +39,10 @@ function getQueueKey() {
 
 /** @returns {Queue} */
 function loadQueue() {
-  return JSON.parse(localStorage.getItem(getQueueKey()) ?? '{"files":[]}');
+  /** @type {Queue} */
+  const queue = JSON.parse(localStorage.getItem(getQueueKey()) ?? '{"files":[]}');
+  // The queue of release 0.3.0 names no entries, so it is built again.
+  return queue.files.every((file) => file.entryIds) ? queue : { files: [] };
 }
 
 /** @param {(queue: Queue) => Queue} update */
@@ -68,23 +77,72 @@ async function scanEntries() {
   const follows = entries.some((entry) => !entry.group_id)
     ? (await fetchList("/v1/follows", "follows")).items
     : [];
-  const added = entries
-    .filter((entry) => entry.group_id || follows.some(({ user_id }) => user_id === entry.author))
-    .flatMap((entry) =>
-      readAttachments(entry)
-        .filter((file) => (isPicture(file) || isAudio(file)) && file.size <= MAX_AUTOMATIC_BYTES)
-        .map((file) => ({
-          path: getFilePath(entry, file),
-          timestamp: Math.min(entry.timestamp, Date.now()),
-        })),
-    );
-  updateQueue(({ files }) => ({
-    cursor: page.resume,
-    files: [...new Map([...added, ...files].map((file) => [file.path, file])).values()]
-      .sort((left, right) => right.timestamp - left.timestamp)
-      .slice(0, MAX_QUEUE_LENGTH),
-  }));
+  queueFiles(
+    entries.filter(
+      (entry) => entry.group_id || follows.some(({ user_id }) => user_id === entry.author),
+    ),
+  );
+  updateQueue((queue) => ({ ...queue, cursor: page.resume }));
   return page.next !== null;
+}
+
+/** Queues the files of newly followed users, whose entries `scanEntries` may have passed before. */
+async function scanNewFollows() {
+  needsFollowScan = false;
+  const key = `${getQueueKey()}.authors`;
+  const scannedIds = new Set(localStorage.getItem(key)?.split(","));
+  /** @type {string[]} */
+  const userIds = (await fetchList("/v1/follows", "follows")).items.map(({ user_id }) => user_id);
+  const newIds = loadQueue().cursor ? userIds.filter((userId) => !scannedIds.has(userId)) : [];
+  for (const author of newIds.splice(0, SCAN_AUTHOR_COUNT)) {
+    const parameters = { author, purpose: "posts", order: "newest", limit: SCAN_PAGE_SIZE };
+    queueFiles((await fetchJson("/v1/entries", parameters)).entries);
+  }
+  const remainingIds = new Set(newIds);
+  localStorage.setItem(key, userIds.filter((userId) => !remainingIds.has(userId)).join());
+  needsFollowScan ||= remainingIds.size > 0;
+}
+
+/** Runs one slice of both scans, and returns whether any work remains. */
+async function scanForFiles() {
+  if (needsFollowScan) await scanNewFollows();
+  return (await scanEntries()) || needsFollowScan;
+}
+
+/** @param {Entry[]} entries */
+function queueFiles(entries) {
+  updateQueue((queue) => {
+    const files = new Map(queue.files.map((file) => [file.path, file]));
+    for (const entry of entries) {
+      for (const attachment of readAttachments(entry).filter(isPrefetched)) {
+        const path = getFilePath(entry, attachment);
+        const { timestamp = 0, entryIds = [] } = files.get(path) ?? {};
+        files.set(path, {
+          path,
+          timestamp: Math.max(timestamp, Math.min(entry.timestamp, Date.now())),
+          entryIds: [...new Set([entry.entry_id, ...entryIds])].slice(0, MAX_ENTRY_ID_COUNT),
+        });
+      }
+    }
+    const sorted = [...files.values()].sort((left, right) => right.timestamp - left.timestamp);
+    return { ...queue, files: sorted.slice(0, MAX_QUEUE_LENGTH) };
+  });
+}
+
+/** @param {Attachment} attachment */
+function isPrefetched(attachment) {
+  return (isPicture(attachment) || isAudio(attachment)) && attachment.size <= MAX_AUTOMATIC_BYTES;
+}
+
+/**
+ * Whether the node still lists an entry that names `file`.
+ * @param {QueuedFile} file
+ */
+async function hasEntry({ entryIds }) {
+  for (const entryId of entryIds) {
+    if (await fetchJson(`/v1/entries/${entryId}`).catch(ignoreNotFound)) return true;
+  }
+  return false;
 }
 
 async function downloadFiles() {
@@ -98,11 +156,12 @@ async function downloadFiles() {
   ) {
     const { path } = file;
     try {
-      await downloadFile(path, {
-        mediaType: "",
-        priority: "prefetched",
-        maxBytes: MAX_AUTOMATIC_BYTES,
-      });
+      if (await hasEntry(file))
+        await downloadFile(path, {
+          mediaType: "",
+          priority: "prefetched",
+          maxBytes: MAX_AUTOMATIC_BYTES,
+        });
       updateQueue((queue) => ({
         ...queue,
         files: queue.files.filter((other) => other.path !== path),
@@ -124,11 +183,11 @@ async function continuePrefetch() {
   const peers = status.peers.filter((peer) => peer.connected);
   if (peers.length === 0) failures.clear();
   if (!isEnabled() || isScanning || !peers.some((peer) => peer.synced)) return;
-  if (needsScan || hasUnscannedEntries) {
+  if (needsScan || needsFollowScan || hasUnscannedEntries) {
     [needsScan, isScanning] = [false, true];
-    hasUnscannedEntries = await scanEntries().catch((error) => {
+    hasUnscannedEntries = await scanForFiles().catch((error) => {
       console.warn("cannot scan entries for files", error);
-      needsScan = true;
+      needsScan = needsFollowScan = true;
       return false;
     });
     isScanning = false;
@@ -143,9 +202,10 @@ async function continuePrefetch() {
 }
 
 export function startPrefetch() {
-  for (const type of ["entries", "reset"]) {
+  for (const type of ["entries", "follows", "reset"]) {
     nodeEvents.addEventListener(type, () => {
       needsScan = true;
+      needsFollowScan ||= type !== "entries";
     });
   }
   setStatusHandler(continuePrefetch);

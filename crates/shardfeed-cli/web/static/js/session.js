@@ -8,12 +8,19 @@ import { useEffect, useState } from "./ui.js";
 const REFRESH_PAUSE_MS = 250;
 /** Byte counters change without an event. */
 const POLL_INTERVAL_MS = 10_000;
+/** The browser host sets this on the root element. */
+const UNRESPONSIVE_ATTRIBUTE = "data-unresponsive";
 
 /** The node's latest status. It is loaded before any view is rendered. @type {Status} */
 export let status;
 export let isNodeReachable = true;
 /** Whether the node runs inside this browser. */
 export const isBrowserDevice = document.documentElement.dataset.host === "browser";
+
+/** Whether the tab that runs this browser's node has stopped answering. */
+export function isNodeUnresponsive() {
+  return document.documentElement.hasAttribute(UNRESPONSIVE_ATTRIBUTE);
+}
 
 /** Dispatches the node's events by their type. */
 export const nodeEvents = new EventTarget();
@@ -37,6 +44,9 @@ export function setStatusHandler(handler) {
 /** @param {() => void} renderPage */
 export function startRefreshing(renderPage) {
   queries.add(async () => renderPage());
+  new MutationObserver(renderPage).observe(document.documentElement, {
+    attributeFilter: [UNRESPONSIVE_ATTRIBUTE],
+  });
   subscribeEvents((type) => {
     nodeEvents.dispatchEvent(new Event(type));
     requestRefresh();

@@ -44,6 +44,8 @@ interface Status {
   peer_address: string | null;
   peer_code: string | null;
   is_recovering: boolean;
+  is_link_code_used: boolean;
+  relay_web_address: string | null;
   replica_bytes_max: number;
   browser_app_url?: string | null;
   peers: Peer[];

@@ -7,12 +7,22 @@ import { isBrowserDevice, status } from "./session.js";
 /** Where a node on a computer serves the app by default. */
 const DEFAULT_ORIGIN = "http://127.0.0.1:7656";
 
+/** A browser device needs HTTPS, except on loopback. */
+function findRelayOrigin() {
+  const address = status.relay_web_address;
+  if (!address) return null;
+  const isLoopback = /^(localhost|127\.[\d.]+|\[::1\]):/.test(address);
+  return `${isLoopback ? "http" : "https"}://${address.replace(/:443$/, "")}`;
+}
+
 /**
  * Returns a link that opens the relay's app if there is one, and else the recipient's own node.
  * @param {string} userId
  */
 export function createFollowLink(userId) {
-  const origin = isBrowserDevice ? location.origin : (status.browser_app_url ?? DEFAULT_ORIGIN);
+  const origin = isBrowserDevice
+    ? location.origin
+    : (status.browser_app_url ?? findRelayOrigin() ?? DEFAULT_ORIGIN);
   return `${origin}/#/users/${userId}`;
 }
 

@@ -4,6 +4,7 @@ use shardfeed_core::BlobId;
 use shardfeed_store::BlobArea;
 
 use super::Reference;
+use super::release::Release;
 use crate::{App, Result};
 
 /// The ids of the uploads that no entry has named since.
@@ -35,6 +36,15 @@ impl App {
         if self.store.get_blobs().is_unattached_upload(blob_id) {
             self.store.delete_value(UPLOAD_NAMESPACE, &blob_id.0)?;
             self.store.get_blobs().set_unattached(blob_id, false);
+        }
+        Ok(())
+    }
+
+    /// Deletes the upload `blob_id` in the background, unless an entry of this user names it.
+    pub fn discard_upload(&mut self, blob_id: BlobId) -> Result<()> {
+        if self.store.get_blobs().is_unattached_upload(blob_id) {
+            self.mark_attached(blob_id)?;
+            self.attachments.releases.insert(Release::Upload(blob_id));
         }
         Ok(())
     }

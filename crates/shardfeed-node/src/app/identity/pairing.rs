@@ -15,12 +15,15 @@ use shardfeed_sync::CircuitId;
 use super::LinkCode;
 use super::state::{Account, Credential};
 use crate::app::{Action, CircuitInput, Service};
-use crate::{App, Error, Result};
+use crate::{App, Error, Event, Result};
 
 /// The running time of the primary device after which a link code expires.
 pub const LINK_CODE_LIFETIME: Duration = Duration::from_hours(1);
 /// The number of link codes that a device keeps. A further code replaces a used one, or else the oldest.
 pub const MAX_LINK_CODES: usize = 32;
+
+/// One value: the id of the last code that the primary refused as used.
+const USED_CODE_NAMESPACE: &str = "volatile/used link code";
 
 /// The two sides report different digests, which makes the network connect them.
 const ISSUER_DIGEST: Hash = Hash([1; 32]);
@@ -89,6 +92,28 @@ impl App {
         Ok(code)
     }
 
+    /// Whether this device cannot link because another device has used its link code.
+    pub fn is_link_code_used(&self) -> Result<bool> {
+        let Credential::LinkCode(code) = &self.identity.record.credential else {
+            return Ok(false);
+        };
+        Ok(self.store.get_value(USED_CODE_NAMESPACE, &[])? == Some(code.compute_id()))
+    }
+
+    /// Whether this device has a code of the same user as `new_code`, and the root has never listed it.
+    pub(crate) fn awaits_pairing(&self, new_code: &LinkCode) -> bool {
+        self.get_pending_code()
+            .is_ok_and(|code| code.user_id == new_code.user_id)
+            && self.get_local_device_state().is_none()
+    }
+
+    /// Replaces the pending link code by `code`. The caller must then reload all state in memory.
+    pub(crate) fn replace_link_code(&mut self, code: LinkCode) -> Result<()> {
+        self.identity.record.credential = Credential::LinkCode(code);
+        self.config.identity = Default::default();
+        self.save_identity()
+    }
+
     pub(super) fn start_pairing(&mut self) {
         self.update_issued_channels();
         if let Ok(code) = self.get_pending_code() {
@@ -152,7 +177,11 @@ impl App {
                         self.accept_grant(account, &proof, &handshake_hash)?
                     }
                     PairingMessage::CodeUsed => {
-                        self.close_pairing_channel(&self.get_pending_code()?);
+                        let code = self.get_pending_code()?;
+                        self.close_pairing_channel(&code);
+                        self.store
+                            .put_value(USED_CODE_NAMESPACE, &[], &code.compute_id())?;
+                        self.push_action(Action::Emit(Event::Devices));
                         tracing::error!(
                             "another device has used this link code; restart with a new code"
                         );

@@ -43,6 +43,13 @@ export function Composer({
     draft.addEventListener("change", rerender);
     return () => draft.removeEventListener("change", rerender);
   }, [draft]);
+  const isMounted = useRef(true);
+  useLayoutEffect(
+    () => () => {
+      isMounted.current = false;
+    },
+    [],
+  );
   const textArea = useRef(/** @type {HTMLTextAreaElement | null} */ (null));
   useLayoutEffect(() => fitHeight(textArea.current), [draft.text, recording]);
 
@@ -70,10 +77,18 @@ export function Composer({
       addFiles(files).catch(reportError);
   }
 
+  async function openRecorder() {
+    draft.checkFileCount(1);
+    const stop = await startRecording();
+    // The user may have left the screen while the browser asked for the microphone.
+    if (isMounted.current) setRecording({ stop });
+    else await stop();
+  }
+
   if (recording) {
     /** @param {OutgoingFile | null} note */
     const finishRecording = async (note) => {
-      if (note) await draft.addFiles([note]);
+      if (note) await draft.appendFiles([note]);
       setRecording(null);
     };
     return html`<${Recorder} stop=${recording.stop} handleResult=${finishRecording} />`;
@@ -106,7 +121,7 @@ export function Composer({
       }
       <div class="row align-end tight">
         <${FileButton} icon="attach" label=${translate("attachFile")} multiple handleFiles=${addFiles} />
-        ${renderIconButton("microphone", translate("recordVoice"), async () => setRecording({ stop: await startRecording() }))}
+        ${renderIconButton("microphone", translate("recordVoice"), openRecorder)}
         <textarea ref=${textArea} rows="1" dir="auto" placeholder=${placeholder} aria-label=${placeholder} value=${draft.text}
           onInput=${(/** @type {{currentTarget: HTMLTextAreaElement}} */ event) => draft.setText(event.currentTarget.value)}
           onKeyDown=${handleKey} onPaste=${handlePaste} />

@@ -28,10 +28,10 @@ function useAction(handleError) {
   return [isBusy, runAction];
 }
 
-/** @param {{action: () => unknown, children: Child}} props Others become attributes. */
-export function Button({ action, children, ...attributes }) {
+/** @param {{action: () => unknown, disabled?: boolean, children: Child}} props Others become attributes. */
+export function Button({ action, disabled, children, ...attributes }) {
   const [isBusy, runAction] = useAction(reportError);
-  return html`<button type="button" disabled=${isBusy} onClick=${() => runAction(action)} ...${attributes}>${children}</button>`;
+  return html`<button type="button" disabled=${isBusy || disabled} onClick=${() => runAction(action)} ...${attributes}>${children}</button>`;
 }
 
 /**

@@ -242,14 +242,14 @@ export function renderList(
 }
 
 /**
- * Renders again only for another item or function, so a function that is passed twice must depend on
- * nothing but the item.
+ * Renders again only for another item, function or date, so a function that is passed twice must
+ * depend on nothing else.
  * @param {{itemKey: string, item: unknown, renderItem: (item: unknown) => Child}} props
  */
 function Row({ itemKey, item, renderItem }) {
   return useMemo(
     () => html`<div data-key=${itemKey} class="item">${renderItem(item)}</div>`,
-    [item, renderItem],
+    [item, renderItem, new Date().toDateString()],
   );
 }
 

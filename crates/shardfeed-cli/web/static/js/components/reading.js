@@ -57,7 +57,7 @@ export function useReadTracking(chat, { items = [], loadPrevious }) {
   }
 
   function reviewPosition() {
-    const visibleKeys = keeper.listVisibleKeys();
+    const visibleKeys = keeper.listVisibleKeys("article");
     const isVisible = (/** @type {Entry} */ entry) => visibleKeys.has(entry.entry_id);
     const newestIndex = items.findIndex(isVisible);
     const isAtEnd = newestIndex === 0 && !loadPrevious && keeper.isAtEnd();

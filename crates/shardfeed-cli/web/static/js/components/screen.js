@@ -3,9 +3,10 @@
 import { translate } from "../i18n.js";
 import { getScrollKeeper, goBack } from "../navigation.js";
 import { countPendingFiles, hasUnscannedEntries } from "../prefetch.js";
-import { isBrowserDevice, isNodeReachable, status } from "../session.js";
+import { isBrowserDevice, isNodeReachable, isNodeUnresponsive, status } from "../session.js";
 import { html, useLayoutEffect, useMemo, useRef } from "../ui.js";
 import { renderIconButton } from "./controls.js";
+import { renderUserId } from "./user.js";
 
 /** The entry count at which the current catch-up began. @type {number | undefined} */
 let entryCountBeforeSync;
@@ -13,13 +14,14 @@ let entryCountBeforeSync;
 /**
  * @param {object} props
  * @param {string} props.title
+ * @param {string | null} [props.userId] The user whose name `title` is.
  * @param {string} [props.parentHash] Adds a back button.
  * @param {Child} [props.actions] Shown beside the title.
  * @param {Child} [props.footer]
  * @param {() => void} [props.handleScroll]
  * @param {Child} props.children
  */
-export function Screen({ title, parentHash, actions, footer, handleScroll, children }) {
+export function Screen({ title, userId, parentHash, actions, footer, handleScroll, children }) {
   const main = useRef(/** @type {HTMLElement | null} */ (null));
   const keeper = useMemo(getScrollKeeper, []);
   useLayoutEffect(() => (main.current ? keeper.attach(main.current) : undefined), []);
@@ -31,7 +33,7 @@ export function Screen({ title, parentHash, actions, footer, handleScroll, child
       <div class="row">
         ${parentHash && renderIconButton("back", translate("back"), () => goBack(parentHash))}
         <h1 class="grow truncate" dir="auto">${title}</h1>
-        ${renderSyncIndicator()}${actions}
+        ${renderUserId(userId)}${renderSyncIndicator()}${actions}
       </div>
       ${warning && html`<a class="notice" href=${warning.href}>${translate(warning.key)}</a>`}
     </header>
@@ -50,7 +52,7 @@ export function findRefusal(refusals) {
 }
 
 /**
- * Returns the condition, if any, that keeps what the user writes from reaching others.
+ * Returns the condition, if any, that keeps entries from reaching others or this device.
  * @returns {{key: import("../i18n.js").MessageKey, href: string} | undefined}
  */
 function findWarning() {
@@ -61,8 +63,10 @@ function findWarning() {
   if (chosenPeers.some((peer) => peer.key_changed))
     return { key: "keyChangedWarning", href: "#/network" };
   if (status.is_relay) return undefined;
+  if (status.is_link_code_used) return { key: "linkCodeUsed", href: "#/devices" };
   const deviceState = getDeviceState();
   if (deviceState !== "live") return { key: `deviceWarning_${deviceState}`, href: "#/devices" };
+  if (status.peers.some(exceedsLocalLimit)) return { key: "storageRefusing", href: "#/storage" };
   if (status.peers.some((peer) => peer.suggested_relay))
     return { key: "relaySuggestion", href: "#/network" };
   const relays = status.peers.filter((peer) => peer.connected && peer.is_relay);
@@ -88,14 +92,24 @@ export function getDeviceState() {
   return status.is_suspended ? "suspended" : status.is_linked ? "live" : "unlinked";
 }
 
+/**
+ * Whether a storage limit makes this device refuse entries that `peer` holds for it.
+ * @param {Peer} peer
+ */
+function exceedsLocalLimit({ refused_from_peer: { store_full, author_quota } }) {
+  return !status.is_relay && store_full + author_quota > 0;
+}
+
 /** @param {Peer} peer */
 export function getPeerState(peer) {
   if (!peer.connected) return "unreachable";
   if (peer.suggested_relay) return "notAdded";
+  if (exceedsLocalLimit(peer)) return "full";
   return findRefusal(peer.refused_by_peer) ? "refused" : peer.synced ? "synced" : "syncing";
 }
 
 function getSyncState() {
+  if (isNodeUnresponsive()) return "waiting";
   if (!isNodeReachable) return "stopped";
   const states = status.peers.map(getPeerState).filter((state) => state !== "unreachable");
   const deviceState = getDeviceState();
@@ -103,6 +117,7 @@ function getSyncState() {
   if (states.length === 0) return "offline";
   if (deviceState === "unlinked") return deviceState;
   if (states.includes("notAdded")) return "noRelay";
+  if (states.includes("full")) return "full";
   if (states.includes("syncing") || hasUnscannedEntries) return "syncing";
   return states.includes("refused") ? "refused" : "synced";
 }

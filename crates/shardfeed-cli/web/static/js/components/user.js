@@ -19,6 +19,11 @@ export function renderAvatar(id, name) {
   return html`<span class="avatar" aria-hidden="true" style=${style}>${initial.toUpperCase()}</span>`;
 }
 
+/** @param {string | null | undefined} userId */
+export function renderUserId(userId) {
+  return userId && html`<code class="user-id">${userId.slice(0, 8)}</code>`;
+}
+
 /** @param {{user_id: string, name: string | null}} user */
 export function formatUser({ user_id, name }) {
   // The isolates keep a right-to-left name from reordering the sentence around it.
@@ -33,7 +38,7 @@ export function renderUserName(userId, name) {
   return html`
     <div class="row name">
       <strong class="truncate" dir="auto">${name ?? translate("unnamedUser")}</strong>
-      <code class="user-id">${userId.slice(0, 8)}</code>
+      ${renderUserId(userId)}
     </div>`;
 }
 

@@ -27,12 +27,14 @@ export default {
     "Write down your recovery phrase. Without it, losing this device means losing your account.",
   block: "Block",
   blockHint:
-    "You will no longer see their posts, replies, messages or invitations. They are not told.",
+    "You stop following them, and will no longer see their posts, replies, messages or invitations. They are not told.",
   blockedUsers: "Blocked people",
   browserApp: "App for phones",
   browserAppHint: "Members scan this code to use Shardfeed in their phone’s browser.",
   cancel: "Cancel",
-  cancelRequest: "Withdraw the request",
+  cancelRequest: "Stop waiting",
+  cancelRequestHint:
+    "This removes the group from your chats. Admins may still see your request and send you an invitation, which you can decline.",
   chats: "Chats",
   claimPrimary: "Make this the primary device",
   claimPrimaryHint:
@@ -70,6 +72,7 @@ export default {
   device_revoked: "Revoked",
   device_suspended: "Suspended",
   devices: "Devices",
+  directChatLeft: "You left this chat or declined its invitation.",
   directConversation: "Direct conversation",
   discardAccount: "Erase and continue",
   discardAccountHint:
@@ -95,7 +98,10 @@ export default {
   emptyTimeline: "No posts yet. Write one, or follow your neighbours.",
   enlarge: "Enlarge",
   enterCode: "Enter code",
+  enterNewCode: "Enter a new code",
   entryCount: "Entries",
+  errorRelayConnection:
+    "Not connected. {cause} Correct the address, or choose “Not now” to keep it and continue.",
   error_already_linked:
     "This device already belongs to that account. Enter the code or phrase on the new device.",
   error_late_deletion_undecided:
@@ -194,10 +200,10 @@ export default {
   groupLinkHint:
     "Anyone who scans or pastes this under Chats, “Enter code” can ask to join. The requests appear on this screen; if you are an admin, for every admin.",
   groupName: "Group name",
-  group_excluded: "You were removed from this group.",
+  group_excluded: "You were removed from this group, or your invitation was cancelled.",
   group_invited: "You are invited to this chat.",
   group_joining: "Joining. Waiting for a member or a mirror to come into reach.",
-  group_left: "You left this group.",
+  group_left: "You left this group or declined its invitation.",
   handoverPending:
     "This device keeps the messages hidden until another member or a mirror has them all, and then erases them.",
   hiddenAuthor: "Messages hidden for everyone",
@@ -244,16 +250,19 @@ export default {
   lateMessage: "The sender or their device was removed around the time of this message.",
   lateMissingEntry: "an entry that is not on this device",
   latePost: "Written on a device that its owner has since revoked.",
+  lateProfile: "Your profile, with the name “{name}”",
   later: "Not now",
   leave: "Leave",
   leaveHint:
-    "The messages disappear from your devices, and are erased once another member or a mirror has them. Files over 8 MB are not passed on. You need a new invitation to return.",
+    "The messages disappear from your devices, and are erased once another member or a mirror has them. You need a new invitation to return.",
   leaveLastHint: "You are the last member. The messages and files are lost for good.",
   liftSuspensions: "Undo all of that admin’s removals",
   liftSuspensionsHint:
     "Everyone whom that admin or device suspended becomes a member again, including any whose suspension arrives later.",
   likes: "Like ({count})",
   limitMegabytes: "Limit in MB",
+  linkCodeUsed:
+    "Another device has used this link code. Enter a new code from your primary device; what you wrote here is kept.",
   linkDevice: "Link a device",
   linkDeviceHint:
     "On the new device, choose “I already have an account” and enter this code while both are connected. The code works once and gives full access to your account, so show it to nobody else.",
@@ -270,13 +279,16 @@ export default {
   mirrorBenefit:
     "Otherwise a message arrives only while you and another member are online together. The chats that you start, and the settings of your devices, would be held by {relays}.",
   mirrorDecline: "Don’t allow",
+  mirrorDeparted:
+    "The relay {relays} declined or stopped holding this chat. Messages travel only while two members are online together.",
   mirrorDisclosure:
     "A relay cannot read messages, files or group names. It does see who is in a chat, and when and how much each person writes.",
-  mirrorEnabled: "Chats that you start are held by {relays}.",
+  mirrorEnabled: "Chats that you start ask {relays} to hold them.",
   mirrorExisting: "Hold existing chats too",
   mirrorExistingHint: "These chats of yours have no mirror. Untick any that no relay should hold.",
   mirrorKeyChanged:
     "Another relay now answers at {relay}, and it does not hold your chats. If its operator replaced or reinstalled it, use the new relay for the chats that you administer ({count}).",
+  mirrorMissingCount: "Chats of yours that no relay holds: {count}.",
   mirrorMove: "Move my chats",
   mirrorMoveHint:
     "Do this if {relay} will not return. {replacement} takes its place in the chats that you administer ({count}), and then sees who is in them. Members’ devices fill it with the earlier messages.",
@@ -456,6 +468,7 @@ export default {
   summaryLike: "[Like]",
   summaryPicture: "[Picture]",
   summaryVoice: "[Voice note]",
+  sync_full: "Storage full",
   sync_noRelay: "No relay",
   sync_notAdded: "Not added",
   syncFiles: "Files to fetch: {count}",
@@ -469,6 +482,7 @@ export default {
   sync_syncing: "Syncing",
   sync_unlinked: "Not linked",
   sync_unreachable: "Not connected",
+  sync_waiting: "Waiting",
   thread: "Post",
   timeline: "Timeline",
   traffic: "Sent {sent}, received {received}",

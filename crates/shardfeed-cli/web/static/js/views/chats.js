@@ -6,7 +6,13 @@ import { renderButton, renderField, renderHint, renderIconLink } from "../compon
 import { renderCommand, showFormDialog } from "../components/dialog.js";
 import { renderList, useList } from "../components/list.js";
 import { Screen } from "../components/screen.js";
-import { renderAvatar, renderUserLink, showUserDialog } from "../components/user.js";
+import {
+  formatUser,
+  renderAvatar,
+  renderUserId,
+  renderUserLink,
+  showUserDialog,
+} from "../components/user.js";
 import { summarizeEntry } from "../content.js";
 import { getDraftText } from "../drafts.js";
 import { formatTimestamp, translate } from "../i18n.js";
@@ -29,7 +35,15 @@ export async function addTitle(group) {
     };
   const name =
     (await fetchProfile(direct_user_id)).name ?? (inviter === direct_user_id ? inviter_name : null);
-  return { ...group, title: name ?? `${translate("unnamedUser")} ${direct_user_id.slice(0, 8)}` };
+  return { ...group, title: name ?? translate("unnamedUser") };
+}
+
+/**
+ * Returns the title as text, for a direct conversation with the start of the other user's id.
+ * @param {Group & {title: string}} group
+ */
+export function formatTitle({ title, direct_user_id }) {
+  return direct_user_id ? formatUser({ user_id: direct_user_id, name: title }) : title;
 }
 
 /**
@@ -42,6 +56,7 @@ export function describeInactiveChat(group) {
   if (group.refusal) return translate(`joinRefusal_${group.refusal}`);
   if (group.waiting_for === "approval") return translate("waiting_approval");
   if (group.awaits_confirmation) return translate("awaitsConfirmation");
+  if (state === "left" && direct_user_id) return translate("directChatLeft");
   if (state !== "member") return translate(`group_${state}`);
   return direct_user_id && partner_state === "left" ? translate("partnerLeft") : null;
 }
@@ -160,6 +175,7 @@ function renderChat(chat) {
       <div class="grow">
         <div class="row">
           <strong class="grow truncate" dir="auto">${title}</strong>
+          ${renderUserId(direct_user_id)}
           ${last_message && html`<span class="muted fixed">${formatTimestamp(last_message.timestamp)}</span>`}
         </div>
         <div class="row">

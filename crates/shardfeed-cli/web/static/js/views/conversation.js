@@ -27,7 +27,7 @@ import {
   renderInvitationButtons,
 } from "./chats.js";
 import { ChatMirrorNotices } from "./mirror-repair.js";
-import { showMirrorDialog } from "./mirrors.js";
+import { DepartedMirrorNotice, showMirrorDialog } from "./mirrors.js";
 
 /** How far below the top of the screen a message is when the chat opens at it. */
 const TARGET_OFFSET_PIXELS = 60;
@@ -54,27 +54,41 @@ export function ConversationView({ id, secondId }) {
 }
 
 /**
- * Lists the joins, departures and other changes of the group, oldest first.
+ * Lists the joins, departures and other changes of the group with their texts, oldest first.
  * @param {string} groupId
+ * @param {Map<string, Profile>} profiles The profiles that earlier calls fetched.
  */
-async function fetchEvents(groupId) {
+async function fetchEvents(groupId, profiles) {
   /** @type {Page<GroupEvent> | null} */
   const page = await fetchList(`/v1/groups/${groupId}/events`, "events", {}, MAX_EVENT_COUNT).catch(
     ignoreNotFound,
   );
-  return page?.items.reverse() ?? [];
+  const events = page?.items.reverse() ?? [];
+  const userIds = new Set(events.flatMap(({ user_id, author }) => [user_id, author]));
+  const missingIds = [...userIds].filter((userId) => !profiles.has(userId));
+  for (const profile of await Promise.all(missingIds.map(fetchProfile)))
+    profiles.set(profile.user_id, profile);
+  const formatId = (/** @type {string} */ user_id) =>
+    formatUser(profiles.get(user_id) ?? { user_id, name: null });
+  return events.map((event) => {
+    const { kind, user_id, author, name } = event;
+    const values = { user: formatId(user_id), author: formatId(author), name: name ?? "" };
+    return { ...event, text: findTranslation(`event_${kind}`, values) ?? "" };
+  });
 }
 
-/** @param {{event: GroupEvent}} props */
-function EventLine({ event: { kind, user_id, author, name } }) {
-  const [text, setText] = useState("");
-  useEffect(() => {
-    Promise.all([user_id, author].map(fetchProfile)).then(([user, actor]) => {
-      const values = { user: formatUser(user), author: formatUser(actor), name: name ?? "" };
-      setText(findTranslation(`event_${kind}`, values) ?? "");
-    }, console.warn);
-  }, [kind, user_id, author, name]);
-  return html`<p class="event muted">${text}</p>`;
+/**
+ * Returns the result of `fetchEvents`, or `undefined` until the first attempt has ended.
+ * @param {string} groupId
+ */
+function useEvents(groupId) {
+  /** @type {{profiles: Map<string, Profile>, events?: (GroupEvent & {text: string})[]}} */
+  const state = getViewState("events", { profiles: new Map() });
+  useQuery(async () => {
+    state.events =
+      (await fetchEvents(groupId, state.profiles).catch(console.warn)) ?? state.events ?? [];
+  });
+  return state.events;
 }
 
 /** @param {{chat: TitledChat, targetId: string | null}} props */
@@ -82,9 +96,11 @@ function Conversation({ chat, targetId }) {
   const { group_id, first_unread_entry_id: firstUnreadId, unread_count } = chat;
   const keeper = useMemo(getScrollKeeper, []);
   const visit = getViewState("visit", { isStarted: false, dividerId: firstUnreadId });
-  const messages = useTimeline({ group_id }, targetId ?? firstUnreadId);
+  const events = useEvents(group_id);
+  const timeline = useTimeline({ group_id }, targetId ?? firstUnreadId);
+  // Without the lines of the events, more messages would fit on the screen and count as read.
+  const messages = events ? timeline : { ...timeline, items: undefined };
   const { isAtNewest, hasMissedUnread, reviewPosition } = useReadTracking(chat, messages);
-  const events = useQuery(() => fetchEvents(group_id)) ?? [];
   const items = messages.items ?? [];
 
   /** @param {string | null} entryId `null` for the newest message. */
@@ -115,14 +131,14 @@ function Conversation({ chat, targetId }) {
    * @param {Entry | undefined} newer
    */
   const renderEvents = (older, newer) =>
-    events
+    (events ?? [])
       .filter(
         ({ logical_clock }) =>
           logical_clock > (older?.logical_clock ?? -1) &&
           logical_clock <= (newer?.logical_clock ?? Infinity),
       )
       .filter(({ kind }) => !chat.direct_user_id || kind === "left" || kind === "declined")
-      .map((event) => html`<${EventLine} event=${event} />`);
+      .map(({ text }) => html`<p class="event muted">${text}</p>`);
   const olderEntries = new Map(items.map((entry, index) => [entry, items[index + 1]]));
   /** @param {Entry} entry */
   const renderItem = (entry) => html`
@@ -133,7 +149,7 @@ function Conversation({ chat, targetId }) {
     chat.state !== "member" || chat.waiting_for === "key" || chat.waiting_for === "history";
   const footer = html`${jumpButton}${renderFooter(chat, () => showMessage(null))}`;
   return html`
-    <${Screen} title=${chat.title} parentHash="#/chats" footer=${footer} handleScroll=${reviewPosition}
+    <${Screen} title=${chat.title} userId=${chat.direct_user_id} parentHash="#/chats" footer=${footer} handleScroll=${reviewPosition}
       actions=${renderIconLink("people", translate("members"), `#/members/${group_id}`)}>
       ${renderList(messages, { getKey: getEntryKey, renderItem, empty: !isPending && translate("emptyConversation"), isReversed: true, className: "stack compact" })}
       ${messages.items && !messages.loadPrevious && renderEvents(items[0], undefined)}
@@ -154,6 +170,7 @@ function WaitingNotice({ chat }) {
   const mirrorButton =
     role === "admin" && renderButton(translate("addMirror"), () => showMirrorDialog(chat));
   return [
+    role === "admin" && mirror_ids.length === 0 && html`<${DepartedMirrorNotice} chat=${chat} />`,
     (waiting_for === "key" || waiting_for === "history") &&
       renderNotice(translate(`waiting_${waiting_for}`)),
     waiting_for === "delivery" &&
@@ -173,11 +190,13 @@ function WaitingNotice({ chat }) {
 }
 
 /**
- * Returns the command that ends the user's membership, or deletes a chat that has ended.
+ * Returns the command that ends the user's membership, or deletes a chat that has ended. A revoked or
+ * suspended device cannot end a membership.
  * @param {Group} group
  */
 export function createRemovalCommand({ group_id, state, direct_user_id, member_count }) {
   const isActive = state === "member" || state === "joining";
+  if (isActive && (status.is_removed || status.is_suspended)) return null;
   const leaveHint = state === "member" && member_count === 1 ? "leaveLastHint" : "leaveHint";
   const path = `/v1/groups/${group_id}`;
   return {
@@ -199,11 +218,15 @@ function renderFooter(chat, handleSent) {
   const description = describeInactiveChat(chat);
   if (description) {
     if (chat.waiting_for === "approval") {
-      const withdraw = () => sendChange("POST", `/v1/groups/${chat.group_id}/leave`);
+      const cancel = {
+        label: translate("cancelRequest"),
+        consequence: translate("cancelRequestHint"),
+        action: () => sendChange("POST", `/v1/groups/${chat.group_id}/leave`),
+      };
       const isOverdue = Date.now() - chat.last_activity_ms > REQUEST_OVERDUE_MS;
       return renderNotice(
         isOverdue ? translate("requestOverdue") : description,
-        renderButton(translate("cancelRequest"), withdraw),
+        renderCommand(cancel),
       );
     }
     if (chat.state === "left" && chat.waiting_for === "delivery")

@@ -1,6 +1,6 @@
 /** Linking, renaming and revoking the user's devices, and the review of what a lost one wrote. */
 
-import { ApiError, fetchList, sendJson } from "../api.js";
+import { ApiError, fetchJson, fetchList, ignoreNotFound, sendJson } from "../api.js";
 import { CodeField, showCodeDialog } from "../components/codes.js";
 import {
   renderButton,
@@ -14,23 +14,24 @@ import { getEntryKey } from "../components/entry.js";
 import { renderList, useList } from "../components/list.js";
 import { getDeviceState, Screen } from "../components/screen.js";
 import { formatUser } from "../components/user.js";
-import { summarizeEntry } from "../content.js";
+import { readId, readString, summarizeEntry } from "../content.js";
 import { clearDrafts } from "../drafts.js";
 import { formatTimestamp, translate } from "../i18n.js";
 import { sendChange, status, useQuery } from "../session.js";
 import { html } from "../ui.js";
-import { addNames } from "../users.js";
+import { fetchProfile } from "../users.js";
+import { addTitle, formatTitle } from "./chats.js";
 
 /**
  * @typedef {"follow" | "unfollow" | "block" | "unblock" | "device_name" | "default_mirrors"} SettingKind
- * @typedef {Entry & {kind: "entry" | "deletion" | "departure" | SettingKind}} LateEntry
+ * @typedef {Entry & {kind: "entry" | "deletion" | "departure" | SettingKind, subject: string}} LateEntry
  */
 
 /** @param {object} body */
 async function joinUser(body) {
   await sendJson("POST", "/v1/devices/join", body);
   // The drafts of the former account must not outlive it.
-  await clearDrafts();
+  if ((await fetchJson("/v1/status")).device_id !== status.device_id) await clearDrafts();
   history.replaceState(null, "", "#/");
   location.reload();
 }
@@ -84,7 +85,7 @@ export function DevicesView() {
     devices && [...devices].sort((left, right) => Number(right.is_local) - Number(left.is_local));
   return html`
     <${Screen} title=${translate("devices")} parentHash="#/settings">
-      ${state === "unlinked" && renderNotice(translate(status.is_recovering ? "recoveringHint" : "unlinkedHint"))}
+      ${state === "unlinked" && renderUnlinkedNotice()}
       <div class="row wrap">
         ${isPrimary && state === "live" && renderButton(translate("linkDevice"), showLinkDialog, "primary")}
         ${canClaim && renderButton(translate("claimPrimary"), showPrimaryDialog)}
@@ -97,14 +98,43 @@ export function DevicesView() {
     <//>`;
 }
 
+function renderUnlinkedNotice() {
+  if (status.is_recovering) return renderNotice(translate("recoveringHint"));
+  return renderNotice(
+    translate(status.is_link_code_used ? "linkCodeUsed" : "unlinkedHint"),
+    renderButton(translate("enterNewCode"), showJoinDialog, "primary"),
+  );
+}
+
 /** @param {number} count */
 async function fetchLateEntries(count) {
   const page = await fetchList("/v1/late-entries", "entries", {}, count);
-  const addName = async (/** @type {LateEntry} */ entry) =>
-    !entry.purpose && entry.content.user_id
-      ? { ...entry, content: (await addNames([{ user_id: String(entry.content.user_id) }]))[0] }
-      : entry;
-  return { ...page, items: await Promise.all(page.items.map(addName)) };
+  const addSubject = async (/** @type {LateEntry} */ entry) => ({
+    ...entry,
+    subject: await fetchSubject(entry),
+  });
+  return { ...page, items: await Promise.all(page.items.map(addSubject)) };
+}
+
+/**
+ * Names what `entry` wrote, deleted or changed.
+ * @param {LateEntry} entry
+ */
+async function fetchSubject(entry) {
+  const { kind, purpose, content } = entry;
+  const name = readString(content.name);
+  if (kind === "deletion" && !hasContent(entry)) return translate("lateMissingEntry");
+  if (purpose === "likes") return translate("summaryLike");
+  if (purpose === "profile")
+    return `${translate("lateProfile", { name })}\n${readString(content.about)}`
+      .trim()
+      .slice(0, 200);
+  if (kind === "entry" || kind === "deletion")
+    return summarizeEntry(entry) || JSON.stringify(content).slice(0, 200);
+  const [userId, groupId] = [readId(content.user_id), readId(content.group_id)];
+  if (userId) return formatUser(await fetchProfile(userId));
+  const group = groupId && (await fetchJson(`/v1/groups/${groupId}`).catch(ignoreNotFound));
+  return group ? formatTitle(await addTitle(group)) : name;
 }
 
 /** @param {LateEntry} entry */
@@ -113,15 +143,8 @@ function hasContent(entry) {
 }
 
 /** @param {LateEntry} entry */
-function describeLateEntry(entry) {
-  const { kind, purpose, content } = entry;
-  let name = String(content.name ?? "");
-  if (kind === "deletion" && !hasContent(entry)) name = translate("lateMissingEntry");
-  else if (purpose === "likes") name = translate("summaryLike");
-  else if (purpose || entry.group_id)
-    name = summarizeEntry(entry) || JSON.stringify(content).slice(0, 200);
-  else if (content.user_id) name = formatUser({ user_id: String(content.user_id), name });
-  return kind === "entry" ? name : translate(`lateKind_${kind}`, { name });
+function describeLateEntry({ kind, subject }) {
+  return kind === "entry" ? subject : translate(`lateKind_${kind}`, { name: subject });
 }
 
 /**

@@ -2,20 +2,28 @@
 
 import { fetchJson, fetchList } from "../api.js";
 import { showCodeDialog } from "../components/codes.js";
-import { renderButton, renderField, renderHint, renderIconButton } from "../components/controls.js";
+import {
+  Button,
+  renderButton,
+  renderField,
+  renderHint,
+  renderIconButton,
+} from "../components/controls.js";
 import { renderCommand, showFormDialog, showMenu } from "../components/dialog.js";
 import { renderList, useList } from "../components/list.js";
 import { Screen } from "../components/screen.js";
 import { formatUser, renderUserLink, showUserDialog } from "../components/user.js";
 import { translate } from "../i18n.js";
 import { sendChange, status, useQuery } from "../session.js";
-import { html } from "../ui.js";
+import { html, useEffect, useState } from "../ui.js";
 import { addNames, fetchUsers } from "../users.js";
-import { addTitle } from "./chats.js";
+import { addTitle, describeInactiveChat, formatTitle } from "./chats.js";
 import { createRemovalCommand } from "./conversation.js";
 import { formatMirrors, showMirrorDialog } from "./mirrors.js";
 
 const ROLE_ORDER = ["mirror", "admin", "member"];
+/** Longer than the interval between the taps of a double tap. */
+const SETTLE_DELAY_MS = 700;
 
 /** @param {Group} group */
 function isAdmin({ state, role }) {
@@ -39,11 +47,13 @@ export function MembersView({ id }) {
         group && [
           renderGroupCard(group),
           group.can_invite && html`<${Decisions} path=${path} canModerate=${isAdmin(group)} />`,
-          renderList(members, {
-            getKey: (member) => member.user_id,
-            renderItem: (member) => renderMember(group, member),
-            className: "stack compact",
-          }),
+          // Without the messages, a device cannot tell members from invitees.
+          group.state === "member" &&
+            renderList(members, {
+              getKey: (member) => member.user_id,
+              renderItem: (member) => renderMember(group, member),
+              className: "stack compact",
+            }),
           group.state !== "invited" && renderCommand(createRemovalCommand(group), "danger"),
         ]
       }
@@ -102,8 +112,8 @@ function renderGroupCard(group) {
   });
   return html`
     <section class="card stack">
-      <h2 dir="auto">${title}</h2>
-      ${renderHint(size)}
+      <h2 dir="auto">${formatTitle(group)}</h2>
+      ${renderHint(group.state === "member" ? size : describeInactiveChat(group))}
       <div class="row wrap toolbar">
         ${can_invite && invitationButtons}
         ${isAdmin(group) && renderButton(translate("manageGroup"), () => showMenu(title, commands))}
@@ -168,6 +178,19 @@ function renderMember(group, member) {
 }
 
 /**
+ * Returns whether `value` has not changed for `SETTLE_DELAY_MS`, or was empty before.
+ * @param {string} value
+ */
+function useSettled(value) {
+  const [settledValue, setSettledValue] = useState(value);
+  useEffect(() => {
+    const timer = setTimeout(() => setSettledValue(value), settledValue ? SETTLE_DELAY_MS : 0);
+    return () => clearTimeout(timer);
+  }, [value]);
+  return !settledValue || settledValue === value;
+}
+
+/**
  * What waits for an admin: requests to join, suspended or unconfirmed members, and what is hidden.
  * @param {{path: string, canModerate: boolean}} props Without `canModerate`, only requests are shown.
  */
@@ -188,6 +211,9 @@ function Decisions({ path, canModerate }) {
       hiddenIds: entry_ids,
     };
   });
+  // A card that moves under the user's finger must not get the tap that was meant for another.
+  const candidates = lists ? [...lists.requests, ...lists.undecided] : [];
+  const isSettled = useSettled(candidates.map((user) => user.user_id).join());
   if (!lists) return null;
   /**
    * @param {{user_id: string, name: string | null}} user
@@ -197,11 +223,7 @@ function Decisions({ path, canModerate }) {
   const renderCard = ({ user_id, name }, detail, ...buttons) =>
     html`<div class="card stack unread" key=${detail + user_id}>${renderUserLink(user_id, name, detail)}<div class="row wrap actions">${buttons}</div></div>`;
   const renderAdmitButton = (/** @type {Profile} */ { user_id }) =>
-    renderButton(
-      translate("admit"),
-      () => sendChange("POST", `${path}/members`, { user_id }),
-      "primary",
-    );
+    html`<${Button} class="primary" disabled=${!isSettled} action=${() => sendChange("POST", `${path}/members`, { user_id })}>${translate("admit")}<//>`;
   const showHiddenMessages = async () => {
     for (const entryId of lists.hiddenIds)
       await sendChange("DELETE", `${path}/hidden/entries/${entryId}`);

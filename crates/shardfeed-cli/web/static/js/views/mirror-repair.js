@@ -113,14 +113,14 @@ function renderProblem(mirror, isAdmin, showsOutage) {
 /**
  * @param {MirrorOverview} overview
  * @param {boolean} isUrgentOnly Omits an outage while another default mirror works, and that of a
- *   mirror that is not a relay.
+ *   mirror that is neither a default nor a known relay.
  */
 export function renderMirrorProblems({ mirrors }, isUrgentOnly) {
   const hasWorkingDefault = mirrors.some(
     (mirror) => mirror.is_default && mirror.health !== "unreachable",
   );
   return mirrors.filter(canReplace).map((mirror) => {
-    const isUrgent = mirror.address !== null && !(mirror.is_default && hasWorkingDefault);
+    const isUrgent = mirror.is_default ? !hasWorkingDefault : mirror.address !== null;
     return renderProblem(mirror, true, isUrgent || !isUrgentOnly);
   });
 }

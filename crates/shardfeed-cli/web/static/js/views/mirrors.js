@@ -1,15 +1,15 @@
 /** Choosing the relays that hold chats for members who are away. */
 
-import { fetchJson, fetchList } from "../api.js";
+import { fetchJson, fetchList, ignoreNotFound } from "../api.js";
 import { CodeField } from "../components/codes.js";
-import { renderButton, renderCheckbox, renderHint } from "../components/controls.js";
+import { renderButton, renderCheckbox, renderHint, renderNotice } from "../components/controls.js";
 import { renderCommand, showFormDialog } from "../components/dialog.js";
 import { isChosenPeer } from "../components/screen.js";
 import { translate } from "../i18n.js";
 import { sendChange, status, useQuery } from "../session.js";
 import { html } from "../ui.js";
 import { parseUserId } from "../users.js";
-import { addTitle } from "./chats.js";
+import { addTitle, formatTitle } from "./chats.js";
 import {
   canChangeMirrors,
   pollMirrors,
@@ -57,7 +57,7 @@ async function showExistingChatsDialog() {
   if (chats.length === 0) return;
   const body = html`
     <p>${translate("mirrorExistingHint")}</p>
-    ${chats.map((chat) => renderCheckbox(chat.title, { name: chat.group_id, defaultChecked: true }))}
+    ${chats.map((chat) => renderCheckbox(formatTitle(chat), { name: chat.group_id, defaultChecked: true }))}
     ${renderHint(translate("mirrorDisclosure"))}`;
   showFormDialog(translate("mirrorExisting"), translate("mirrorAllow"), body, (values) =>
     sendMirrorChange("/v1/mirrors/apply-default", { group_ids: Object.keys(values) }),
@@ -65,7 +65,7 @@ async function showExistingChatsDialog() {
 }
 
 /**
- * @param {string} text
+ * @param {Child} text
  * @param {Child[]} buttons
  */
 function renderQuestionCard(text, ...buttons) {
@@ -136,7 +136,11 @@ function renderDefault({ mirrors, suggested, unmirrored_group_ids }, isChosen) {
     defaults[0].health === "available" &&
     suggested.find((relay) => relay.user_id !== defaults[0].user_id);
   return renderQuestionCard(
-    translate("mirrorEnabled", { relays: formatRelays(defaults) }),
+    [
+      translate("mirrorEnabled", { relays: formatRelays(defaults) }),
+      unmirrored_group_ids.length > 0 &&
+        ` ${translate("mirrorMissingCount", { count: unmirrored_group_ids.length })}`,
+    ],
     renderCommand(disable),
     second &&
       renderButton(translate("mirrorAddSecond", { relay: second.address }), () =>
@@ -144,6 +148,22 @@ function renderDefault({ mirrors, suggested, unmirrored_group_ids }, isChosen) {
       ),
     unmirrored_group_ids.length > 0 &&
       renderButton(translate("mirrorExisting"), showExistingChatsDialog),
+  );
+}
+
+/**
+ * Tells an admin that a chat without a mirror lost one by its operator's decision.
+ * @param {{chat: Group}} props
+ */
+export function DepartedMirrorNotice({ chat }) {
+  const path = `/v1/groups/${chat.group_id}/departed-mirrors`;
+  const mirrorIds = useQuery(() => fetchJson(path).catch(ignoreNotFound))?.mirror_ids ?? [];
+  return (
+    mirrorIds.length > 0 &&
+    renderNotice(
+      translate("mirrorDeparted", { relays: formatMirrors(mirrorIds) }),
+      renderButton(translate("addMirror"), () => showMirrorDialog(chat)),
+    )
   );
 }
 

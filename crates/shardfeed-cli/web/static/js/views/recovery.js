@@ -21,6 +21,8 @@ export function RecoveryView() {
   const phrase = useQuery(fetchRecoveryPhrase);
   /** The indexes of the words to type. The phrase is not on the screen meanwhile. */
   const [indexes, setIndexes] = useState(/** @type {number[]} */ ([]));
+  /** The link with which a new user opened the app, if any. */
+  const nextHash = history.state?.nextHash ?? "#/";
   const words = phrase?.split(" ") ?? [];
   const startCheck = () => {
     const length = words.length / CHECKED_WORD_COUNT;
@@ -39,7 +41,7 @@ export function RecoveryView() {
     if (wrongIndex !== undefined)
       throw new InputError("errorWrongWord", { number: wrongIndex + 1 });
     await sendChange("DELETE", "/v1/recovery-phrase");
-    location.hash = "#/";
+    location.hash = nextHash;
   }
   const check = html`
     <${Form} submitLabel=${translate("confirm")} handleSubmit=${erasePhrase} buttons=${renderButton(translate("showPhrase"), () => setIndexes([]))}>
@@ -50,7 +52,7 @@ export function RecoveryView() {
     <p>${translate("phraseHint")}</p>
     <ol class="card phrase" translate=${false}>${words.map((word) => html`<li>${word}</li>`)}</ol>
     ${renderButton(translate("phraseWritten"), startCheck, "primary")}
-    ${renderLink(translate("later"), "#/")}`;
+    ${renderLink(translate("later"), nextHash)}`;
   return html`
     <${Screen} title=${translate("recoveryPhrase")} parentHash="#/settings">
       ${phrase === null && html`<p class="empty">${translate("phraseErased")}</p>`}

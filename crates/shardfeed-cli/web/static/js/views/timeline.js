@@ -13,6 +13,7 @@ import { getEntryKey, renderPost } from "../components/entry.js";
 import { renderList, useTimeline } from "../components/list.js";
 import { Screen } from "../components/screen.js";
 import { readId } from "../content.js";
+import { getDraft } from "../drafts.js";
 import { translate } from "../i18n.js";
 import { getScrollKeeper, getViewState } from "../navigation.js";
 import { status, useQuery } from "../session.js";
@@ -71,7 +72,7 @@ export function TimelineView() {
 
 /** @param {{id: string}} props */
 export function ThreadView({ id }) {
-  /** @type {{thread?: PostThread}} */
+  /** @type {{thread?: PostThread, author?: string, hasComposer?: boolean}} */
   const state = getViewState("thread", {});
   const keeper = useMemo(getScrollKeeper, []);
   useQuery(async () => {
@@ -93,12 +94,16 @@ export function ThreadView({ id }) {
     return html`<div class="replies">${renderPost(reply, { context: renderHint(translate("replyTo", { name })) })}</div>`;
   };
   const missingPost = html`<p class="card empty">${translate("missingPost")}</p>`;
+  const draft = getDraft(id);
+  state.author ??= entry?.author;
+  // A reply that is being written outlives the deletion of its post.
+  state.hasComposer ||= Boolean(entry || (state.thread && (draft.text || draft.files.length > 0)));
   const footer =
-    entry &&
+    state.hasComposer &&
     !status.is_removed &&
     html`
     <${Composer} scope=${id} placeholder=${translate("writeReply")} submitLabel=${translate("reply")}
-      extraContent=${{ reply_to: id, reply_to_author: entry.author }} handleSent=${() => keeper.scrollTo("bottom")} />`;
+      extraContent=${{ reply_to: id, reply_to_author: state.author }} handleSent=${() => keeper.scrollTo("bottom")} />`;
   const list = (/** @type {Entry[] | undefined} */ items) => ({ items, loadNext: undefined });
   return html`
     <${Screen} title=${translate("thread")} parentHash="#/" footer=${footer}>

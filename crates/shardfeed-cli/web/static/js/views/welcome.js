@@ -1,9 +1,11 @@
 /** Screens outside the navigation: the first start, and a page without access to the node. */
 
-import { publishEntry, sendJson } from "../api.js";
+import { ignoreNotFound, publishEntry, sendJson } from "../api.js";
 import { Form, renderButton, renderField, renderHint } from "../components/controls.js";
 import { getDeviceState, isChosenPeer } from "../components/screen.js";
-import { toggleLanguage, translate } from "../i18n.js";
+import { InputError } from "../errors.js";
+import { findTranslation, toggleLanguage, translate } from "../i18n.js";
+import { getRoute } from "../navigation.js";
 import { isBrowserDevice, refreshStatus, status } from "../session.js";
 import { html, renderPage } from "../ui.js";
 import { fetchProfile } from "../users.js";
@@ -11,6 +13,9 @@ import { showJoinDialog } from "./devices.js";
 import { runMirrorStep } from "./mirrors.js";
 import { renderAddressField } from "./network.js";
 import { fetchRecoveryPhrase } from "./recovery.js";
+
+const POLL_INTERVAL_MS = 200;
+const CONNECTION_TIMEOUT_MS = 20_000;
 
 /** @param {Child} content */
 export function renderStandaloneScreen(content) {
@@ -34,6 +39,11 @@ function showStep(renderStep) {
   return new Promise((resolve) => renderStandaloneScreen(renderStep(() => resolve())));
 }
 
+/** Names the next step of a new user, which must survive the reload that switches the language. */
+function getStepKey() {
+  return `shardfeed.firstStartStep.${status.user_id}`;
+}
+
 async function isNewUser() {
   return (
     !status.is_relay &&
@@ -55,6 +65,7 @@ function renderNameStep(finish) {
   /** @param {object} content */
   const saveName = async (content) => {
     if (await reloadIfStale()) return;
+    sessionStorage.setItem(getStepKey(), status.peers.some(isChosenPeer) ? "mirror" : "relay");
     await publishEntry({ purpose: "profile", content });
     finish();
   };
@@ -66,9 +77,33 @@ function renderNameStep(finish) {
     ${renderButton(translate("existingUser"), showJoinDialog)}`;
 }
 
+/**
+ * Adds a peer in place of those of earlier attempts, and fails unless it connects. It stays added
+ * after a failure, because the device may only be offline.
+ * @param {object} body
+ */
+async function connectRelay(body) {
+  for (const { address } of status.peers.filter((peer) => peer.source === "saved"))
+    await sendJson("DELETE", `/v1/peers/${encodeURIComponent(address)}`).catch(ignoreNotFound);
+  await sendJson("POST", "/v1/peers", body);
+  const deadline = performance.now() + CONNECTION_TIMEOUT_MS;
+  for (;;) {
+    await refreshStatus();
+    const peer = status.peers.find(isChosenPeer);
+    if (peer?.connected) return;
+    if (peer?.last_error_code || performance.now() > deadline) {
+      const cause = findTranslation(`peerError_${peer?.last_error_code}`);
+      throw new InputError("errorRelayConnection", {
+        cause: cause ?? translate("peerError_unreachable"),
+      });
+    }
+    await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
+  }
+}
+
 /** @param {() => void} finish */
 function renderRelayStep(finish) {
-  const addRelay = (/** @type {object} */ body) => sendJson("POST", "/v1/peers", body).then(finish);
+  const addRelay = (/** @type {object} */ body) => connectRelay(body).then(finish);
   return html`
     <h2>${translate("relayStepTitle")}</h2>
     <${Form} submitLabel=${translate("connect")} handleSubmit=${addRelay} buttons=${renderButton(translate("later"), finish)}>
@@ -82,15 +117,18 @@ function renderRelayStep(finish) {
  * linked or recovered is asked only for the relay.
  */
 export async function runFirstStart() {
-  const isNew = await isNewUser();
-  if (isNew) await showStep(renderNameStep);
-  if (!status.peers.some(isChosenPeer) && (isNew || getDeviceState() === "unlinked")) {
+  if (await isNewUser()) await showStep(renderNameStep);
+  const step = sessionStorage.getItem(getStepKey());
+  if (step === "relay" || (!status.peers.some(isChosenPeer) && getDeviceState() === "unlinked")) {
     await showStep(renderRelayStep);
     await refreshStatus();
   }
-  if (isNew && status.peers.some(isChosenPeer)) {
+  if (!step) return;
+  sessionStorage.setItem(getStepKey(), "mirror");
+  if (status.peers.some(isChosenPeer)) {
     renderStandaloneScreen(renderHint(translate("relayConnecting")));
     await runMirrorStep(showStep);
   }
-  if (isNew) history.replaceState(null, "", "#/recovery");
+  sessionStorage.removeItem(getStepKey());
+  history.replaceState(getRoute().id && { nextHash: location.hash }, "", "#/recovery");
 }

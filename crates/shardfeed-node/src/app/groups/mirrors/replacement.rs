@@ -1,9 +1,9 @@
 //! Changing the mirrors of all chats that a user administers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use shardfeed_core::group::Role;
+use shardfeed_core::group::{Change, Role};
 use shardfeed_core::{GroupId, UserId};
 
 use crate::app::groups::GroupState;
@@ -177,6 +177,24 @@ impl App {
             }
         }
         Ok(group_ids)
+    }
+
+    /// Lists the former mirrors of `group_id` that declined it or stopped mirroring it by themselves.
+    pub fn list_departed_mirrors(&mut self, group_id: GroupId) -> Result<Vec<UserId>> {
+        self.get_listed_record(group_id)?;
+        let (ledger, mut mirror_ids) = (self.load_ledger(group_id)?, BTreeSet::new());
+        for operation in ledger.roster.iter_valid_operations(&ledger.graph) {
+            if let Change::Remove { membership, .. } = operation.change
+                && operation.is_departure()
+                && ledger.roster.get_role(&membership) == Some(Role::Mirror)
+                && !self
+                    .list_mirror_ids(group_id)?
+                    .contains(&membership.user_id)
+            {
+                mirror_ids.insert(membership.user_id);
+            }
+        }
+        Ok(Vec::from_iter(mirror_ids))
     }
 
     fn list_joined_chats(&self) -> Result<Vec<(GroupId, Role)>> {

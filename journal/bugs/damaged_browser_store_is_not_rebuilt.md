@@ -1,0 +1,13 @@
+# A damaged browser store was not rebuilt
+
+**Found by:** an independent check of the browser device at fc745e9, by a model that wrote none of the code.
+
+**Symptom:** After one changed byte, the device answered no call.
+
+**Cause:** The rebuild needed a directory of a file system.
+
+**Fix:** The salvage reads any seekable file. The browser host marks the damage, restarts its worker, renames the database,
+rebuilds from it and deletes it. Left: a browser has no second copy of its keys and settings, and checks neither its WAL at the
+start nor its file database.
+
+**Test:** `tests/reproductions/fixed/damaged_browser_store_is_not_rebuilt.py`.

@@ -1,0 +1,15 @@
+# A relay's rollback stopped its browser devices
+
+**Found by:** an independent check of the browser device at fc745e9, by a model that wrote none of the code.
+
+**Symptom:** The browser installed the earlier release, which refused the migrated store at every start.
+
+**Cause:** Every release served its service worker at one path, so any other release counted as an update.
+
+**Fix:** The path names the store version, and a relay serves only those that it can open. The device keeps the newer release and
+its data, and says that the relay must upgrade. If the relay was rolled back before the store is migrated, the device returns to
+the relay's release. A copy of the old store was rejected, because it would hide entries written since. Left: a device that first
+starts the new release offline, and next connects after the rollback, still installs the earlier one.
+
+**Test:** `tests/reproductions/fixed/relay_rollback_stops_browser_devices.mjs`. `early_relay_rollback_stops_browser_devices.mjs`
+beside it has the other order.

@@ -1,0 +1,16 @@
+# A restored browser profile forked its logs
+
+**Status:** open for copies that preserve modification times.
+
+**Found by:** an independent check of the browser device at fc745e9, by a model that wrote none of the code.
+
+**Symptom:** A copy of a profile posted before it synced, and two posts were hidden.
+
+**Cause:** The store had an empty file identity, so a copy kept the incarnation of its original.
+
+**Fix:** The identity changes with the modification time of a file that is never written. A copy that preserves that time within
+200 ms is not detected, because a browser exposes no inode or change time. A new generation at every start would cover it, but
+would exhaust the limit on an author's logs.
+
+**Test:** `tests/reproductions/fixed/restored_profile_forks_log.mjs`.
+`tests/reproductions/open/restored_profile_with_times_forks_log.mjs` shows what is left.
