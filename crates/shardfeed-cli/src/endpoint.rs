@@ -7,6 +7,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
+use shardfeed_store::sync_parent_directory;
 
 const SPARE_FILE_NAME: &str = "api.json.spare";
 
@@ -85,7 +86,12 @@ pub(crate) fn write_private_file(path: &Path, contents: &[u8]) -> io::Result<()>
     file.write_all(contents)?;
     file.as_file().sync_all()?;
     file.persist(path)?;
-    #[cfg(unix)]
-    fs::File::open(directory.join("."))?.sync_all()?;
-    Ok(())
+    sync_parent_directory(path)
+}
+
+/// Durably gives `file` the name `path`, which must not exist.
+pub(crate) fn persist_new_file(file: tempfile::NamedTempFile, path: &Path) -> io::Result<()> {
+    file.as_file().sync_all()?;
+    file.persist_noclobber(path)?;
+    sync_parent_directory(path)
 }

@@ -98,6 +98,7 @@ impl Node {
             file.write_all(&chunk).await.map_err(convert_error)?;
         }
         file.flush().await.map_err(convert_error)?;
-        Ok(file.sync_all().await.map_err(convert_error)?)
+        file.sync_all().await.map_err(convert_error)?;
+        Ok(shardfeed_node::sync_parent_directory(path.as_ref()).map_err(convert_error)?)
     }
 }

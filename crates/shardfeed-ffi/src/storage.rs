@@ -85,6 +85,7 @@ impl Node {
         file.flush()
             .await
             .and(file.sync_all().await)
+            .and_then(|()| shardfeed_node::sync_parent_directory(output_path.as_ref()))
             .map_err(describe)?;
         Ok(parse_header(&header)?)
     }

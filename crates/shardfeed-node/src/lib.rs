@@ -22,3 +22,4 @@ pub use handle::Node;
 pub use reason::{ErrorKind, Reason};
 #[cfg(not(target_family = "wasm"))]
 pub use runtime::NodeConfig;
+pub use shardfeed_store::sync_parent_directory;

@@ -139,8 +139,13 @@ impl Database {
         if self.is_in_transaction() {
             self.execute_statement("ROLLBACK", [])?;
         }
-        self.failure.take();
+        self.clear_failure();
         Ok(())
+    }
+
+    /// Allows writes again after a failure that did not affect the transaction.
+    pub(crate) fn clear_failure(&self) {
+        self.failure.take();
     }
 
     /// Calls `visit` with each row of a query until it breaks.

@@ -37,16 +37,7 @@ impl LockedDirectory {
     }
 
     pub(crate) fn acquire(path: &Path) -> Result<Self, StoreError> {
-        if !path.is_dir() {
-            let mut builder = DirBuilder::new();
-            #[cfg(unix)]
-            std::os::unix::fs::DirBuilderExt::mode(&mut builder, 0o700);
-            builder
-                .recursive(true)
-                .create(path)
-                .map_err(StoreError::from_io(path))?;
-            sync_directory(&path.join(".."))?;
-        }
+        create_private_directory(path).map_err(StoreError::from_io(path))?;
         let lock = open_private_file(&path.join(LOCK_FILE_NAME))?;
         match FileLock::try_lock(&lock) {
             Ok(()) => Ok(Self {
@@ -64,6 +55,28 @@ impl LockedDirectory {
 impl Drop for LockedDirectory {
     fn drop(&mut self) {
         FileLock::unlock(&self.lock).ok();
+    }
+}
+
+/// Durably creates `path` and its missing ancestors, with mode 0700.
+pub fn create_private_directory(path: &Path) -> io::Result<()> {
+    let missing_paths =
+        Vec::from_iter(path.ancestors().take_while(|path| !path.join(".").is_dir()));
+    let mut builder = DirBuilder::new();
+    #[cfg(unix)]
+    std::os::unix::fs::DirBuilderExt::mode(&mut builder, 0o700);
+    builder.recursive(true).create(path)?;
+    missing_paths
+        .into_iter()
+        .try_for_each(sync_parent_directory)
+}
+
+/// Makes the name `path` durable. It does nothing if this user may not read the directory.
+pub fn sync_parent_directory(path: &Path) -> io::Result<()> {
+    match File::open(path.with_file_name(".")) {
+        _ if !cfg!(unix) => Ok(()),
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(()),
+        directory => directory?.sync_all(),
     }
 }
 

@@ -4,6 +4,7 @@
 
 use std::io;
 use std::path::Path;
+use std::sync::atomic::Ordering;
 
 use crate::directory::{open_private_file, remove_file};
 use crate::{Store, StoreError};
@@ -15,6 +16,8 @@ const LOW_SPACE_BYTES: u64 = 1 << 30;
 const DELETION_BYTES: u64 = 8 << 20;
 /// With less free space than this, one commit may fill the disk.
 const COMMIT_BYTES_MAX: u64 = 64 << 20;
+/// A full disk has room again once this much was freed. A kept file is no larger.
+const FREED_BYTES_MIN: u64 = 8 << 20;
 
 struct DiskSpace {
     total_bytes: u64,
@@ -33,6 +36,44 @@ impl Store {
             || self
                 .get_directory()
                 .is_some_and(|directory| read_available_bytes(directory) < COMMIT_BYTES_MAX)
+    }
+
+    /// Whether a commit or a file failed for lack of space, and none has been freed since.
+    pub fn lacks_disk_space(&self) -> bool {
+        self.is_disk_full() || self.is_file_refused
+    }
+
+    /// Updates [`Store::lacks_disk_space`] and [`Store::is_disk_full`]. It reads the free space only
+    /// after a write has failed.
+    pub fn review_disk_space(&mut self) {
+        let has_failed_write = self.blobs.has_failed_write.swap(false, Ordering::Relaxed);
+        let Some(directory) = self
+            .directory
+            .clone()
+            .filter(|_| has_failed_write || self.lacks_disk_space())
+        else {
+            self.full_disk_free_bytes = None;
+            return;
+        };
+        let Some(DiskSpace {
+            available_bytes, ..
+        }) = read_disk_space(&directory.path)
+        else {
+            return;
+        };
+        let least_bytes = available_bytes.min(self.full_disk_free_bytes.unwrap_or(u64::MAX));
+        let is_freed = available_bytes - least_bytes >= FREED_BYTES_MIN;
+        self.is_disk_full &= !is_freed;
+        self.is_file_refused =
+            (self.is_file_refused || has_failed_write) && available_bytes < FREED_BYTES_MIN;
+        let previous = self.full_disk_free_bytes;
+        self.full_disk_free_bytes = self.lacks_disk_space().then_some(least_bytes);
+        if previous.is_none()
+            && available_bytes < FREED_BYTES_MIN
+            && let Err(error) = self.shrink_upgrade_backups()
+        {
+            tracing::warn!(%error, "cannot free the space of an upgrade backup");
+        }
     }
 
     /// Frees the reserved space, so that data can be deleted from a full disk.

@@ -44,7 +44,9 @@ pub use blobs::{
     BlobArea, BlobPath, BlobStorage, BlobStore, BlobTransfer, BlobUpload, DEFAULT_BLOB_CACHE_BYTES,
     DatabaseStorage, MIN_BLOB_BYTES,
 };
-pub use directory::{DATABASE_FILE_NAME, LOCK_FILE_NAME};
+pub use directory::{
+    DATABASE_FILE_NAME, LOCK_FILE_NAME, create_private_directory, sync_parent_directory,
+};
 pub use entries::EntryRow;
 pub use error::StoreError;
 pub(crate) use heads::ScopeFilter;
@@ -57,7 +59,7 @@ pub use query::{
     Order, Page, ReadState, RelatedEntry, Relation, UNINDEXED_POSITION_COUNT_MAX, UnreadEntries,
 };
 pub use records::{KeyValue, RecordOwner};
-pub use recovery::{IDENTITY_KEY, IDENTITY_NAMESPACE, VOLATILE_NAMESPACE_PREFIX};
+pub use recovery::{IDENTITY_KEY, IDENTITY_NAMESPACE, UnsignedEntries, VOLATILE_NAMESPACE_PREFIX};
 pub use replica::{
     DeletionCount, EvictedTopic, ImportError, Insertion, MAX_BRANCHES, MAX_INBOX_ENVELOPES,
 };
@@ -74,6 +76,10 @@ pub struct Store {
     wall_clock: query::WallClock,
     new_topics: replica::new_topics::NewTopics,
     is_disk_full: bool,
+    /// Whether a file did not fit on the disk, which is still nearly full.
+    is_file_refused: bool,
+    /// The least free space since a commit or a file last failed for lack of it.
+    full_disk_free_bytes: Option<u64>,
     /// Replaces the table `entries` in the source of a rebuild.
     damaged_entries: Option<recovery::DamagedEntries>,
     /// Set until a commit has recorded that the store was opened.

@@ -100,6 +100,14 @@ impl Scope {
         }
     }
 
+    /// Returns the scope that a log has instead until its device is linked.
+    pub(crate) fn into_withheld(self) -> Self {
+        match self {
+            Self::Purpose(purpose) => Self::Withheld(purpose),
+            _ => Self::Unlisted,
+        }
+    }
+
     /// Returns the purpose of a public log.
     pub fn as_purpose(&self) -> Option<&str> {
         match self {

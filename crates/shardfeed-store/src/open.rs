@@ -208,6 +208,8 @@ impl Store {
             new_topics: Default::default(),
             wall_clock: Default::default(),
             is_disk_full: false,
+            is_file_refused: false,
+            full_disk_free_bytes: None,
             damaged_entries: None,
             pending_start: None,
             key_copy: KeyCopyState::Stale,

@@ -14,7 +14,7 @@ use shardfeed_node::BlobWriter;
 use tempfile::NamedTempFile;
 
 use super::context::Context;
-use crate::{Method, append_query, read_json};
+use crate::{Method, append_query, endpoint::persist_new_file, read_json};
 
 #[derive(Subcommand)]
 pub(super) enum Command {
@@ -111,7 +111,7 @@ pub(super) fn download_file(context: &Context, path: &str, output_path: &Path) -
     let mut response = context.create_client()?.send(Method::GET, path, None, ())?;
     let size = io::copy(&mut response, &mut file)
         .context("the download was interrupted; repeat the command to resume")?;
-    file.persist_noclobber(output_path)?;
+    persist_new_file(file, output_path)?;
     context.print_response(
         &json!({"size": size}),
         &format!("Wrote {size} bytes to {}", output_path.display()),

@@ -14,6 +14,7 @@ use shardfeed_node::bundle::{BundleOptions, HEADER_BYTES, parse_header};
 use super::context::Context;
 use super::output::format_fields;
 use crate::client::{Method, read_json};
+use crate::endpoint::persist_new_file;
 
 #[derive(Subcommand)]
 pub(super) enum Command {
@@ -72,10 +73,7 @@ fn export_bundle(context: &Context, arguments: ExportArguments) -> Result<()> {
         request,
     )?;
     let size_bytes = io::copy(&mut body, &mut output).with_context(describe_failure)?;
-    output.as_file().sync_all().with_context(describe_failure)?;
-    output
-        .persist_noclobber(&path)
-        .with_context(describe_failure)?;
+    persist_new_file(output, &path).with_context(describe_failure)?;
     let bundle_id = read_bundle_id(&path)?;
     let text = format!(
         "Wrote {} to {}\nBundle id: {bundle_id}",

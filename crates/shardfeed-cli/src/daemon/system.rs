@@ -1,7 +1,7 @@
 //! The daemon's dealings with the operating system: signals, limits, logging and addresses.
 
 use std::{
-    env, fs,
+    env,
     io::{self, IsTerminal},
     net::{Ipv4Addr, SocketAddr},
     path::Path,
@@ -62,12 +62,7 @@ pub(super) fn raise_open_file_limit() {
 
 /// Creates `path` with mode 0700 if it is missing, because it holds private keys.
 pub(crate) fn create_data_directory(path: &Path) -> Result<()> {
-    let mut builder = fs::DirBuilder::new();
-    #[cfg(unix)]
-    std::os::unix::fs::DirBuilderExt::mode(&mut builder, 0o700);
-    builder
-        .recursive(true)
-        .create(path)
+    shardfeed_store::create_private_directory(path)
         .with_context(|| format!("cannot create data directory {path:?}"))
 }
 

@@ -99,6 +99,61 @@ fn unsent_entries_survive_damage_to_any_redundant_page() {
 }
 
 #[test]
+fn damaged_columns_of_a_log_are_found_and_restored() {
+    let mut original = TestNode::start(&[]);
+    original.publish_post("unsent");
+    original.stop();
+    for assignment in [
+        "purpose = 'qosts'",
+        "purpose = CAST(x'f0' AS TEXT)",
+        "scope = 1",
+        "kind = 5",
+        "checksum = 0",
+    ] {
+        let mut node = copy_node(&original);
+        let sql = format!("UPDATE logs SET {assignment} WHERE purpose = 'posts'");
+        assert_eq!(open_database(&node).execute(&sql, []).unwrap(), 1);
+        start_with_rebuild(&mut node);
+        assert_eq!(node.list_texts("purpose=posts"), ["unsent"], "{assignment}");
+    }
+}
+
+#[test]
+fn entries_before_the_damaged_end_of_a_batch_are_signed_again() {
+    let mut node = TestNode::start(&[]);
+    let mut follower = TestNode::start_device(&[&node]);
+    follower.follow_user(&node);
+    let texts = ["first", "second", "signed entry"];
+    let entries = texts.map(|text| json!({"purpose": "posts", "content": {"text": text}}));
+    node.post("/v1/entries/batch", json!({"entries": entries}));
+    follower.wait_for_texts("purpose=posts", &texts);
+    follower.stop();
+    node.stop();
+    damage_text(&node, DATABASE_FILE_NAME, texts[2]);
+    start_with_rebuild(&mut node);
+    assert_eq!(node.list_texts("purpose=posts"), texts[..2]);
+    follower.restart();
+    node.wait_for_texts("purpose=posts", &texts);
+}
+
+#[test]
+fn entries_from_before_the_link_survive_and_spread() {
+    let mut primary = TestNode::start(&[]);
+    let code = get_string(&primary.run_json_command(&["device", "link-code"]), "code");
+    primary.stop();
+    let mut node = TestNode::start_with_peers(&["--link", &code], &[&primary]);
+    node.delete(&format!(
+        "/v1/entries/{}",
+        get_string(&node.publish_post("deleted"), "entry_id")
+    ));
+    node.publish_post("withheld");
+    rebuild_store(&mut node);
+    assert_eq!(node.list_texts("purpose=posts"), ["withheld"]);
+    primary.restart();
+    primary.wait_for_texts("purpose=posts", &["withheld"]);
+}
+
+#[test]
 fn values_after_a_damaged_one_survive_without_the_key_copy() {
     let mut node = TestNode::start(&[]);
     node.follow_user(&TestNode::start(&[]));

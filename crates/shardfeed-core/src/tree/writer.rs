@@ -20,6 +20,16 @@ pub struct TreeWriter {
     histories: BTreeMap<ShardIndex, Mmr>,
 }
 
+fn derive_leaf_key(
+    device: &DeviceKeys,
+    shard: &ShardDescriptor,
+    kind: &super::LeafKind,
+    instance: u32,
+) -> SigningKey {
+    let path = encode_leaf_path(shard, kind, instance);
+    SigningKey::from_secret(&device.secret().derive_secret("leaf signing key", &path))
+}
+
 impl TreeWriter {
     /// Creates a writer whose shards are empty.
     pub fn new(user_id: UserId, device: DeviceKeys, generation: u64) -> Self {
@@ -49,17 +59,19 @@ impl TreeWriter {
     /// Derives the log of `spec` and a writer at its start, whether or not it has been announced.
     pub fn derive_log(&self, spec: &LeafSpec) -> (LeafDescriptor, LogWriter) {
         let shard = self.locate_shard(spec);
-        let path = encode_leaf_path(&shard, &spec.kind, spec.instance);
-        let key = SigningKey::from_secret(
-            &self
-                .device
-                .secret()
-                .derive_secret("leaf signing key", &path),
-        );
+        let key = derive_leaf_key(&self.device, &shard, &spec.kind, spec.instance);
         let leaf =
             LeafDescriptor::new(shard, spec.kind.clone(), spec.instance, key.verifying_key());
         let writer = LogWriter::new(leaf.log_id, key);
         (leaf, writer)
+    }
+
+    /// Derives a writer at the start of `leaf`, which `device` announced in any generation.
+    pub fn derive_writer(device: &DeviceKeys, leaf: &LeafDescriptor) -> LogWriter {
+        LogWriter::new(
+            leaf.log_id,
+            derive_leaf_key(device, &leaf.shard, &leaf.kind, leaf.instance),
+        )
     }
 
     /// Appends the announcement of `spec` to its shard. Also returns [`Self::derive_log`].

@@ -5,6 +5,7 @@ pub(crate) mod attachments;
 pub mod feed;
 pub mod groups;
 pub mod identity;
+mod rebuild;
 pub mod social;
 
 use std::collections::BTreeMap;
@@ -110,6 +111,7 @@ impl App {
     }
 
     fn start_modules(&mut self) -> Result<()> {
+        self.sign_salvaged_entries()?;
         self.start_identity()?;
         self.start_social()?;
         self.start_feed()?;

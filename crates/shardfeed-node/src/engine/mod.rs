@@ -268,6 +268,7 @@ impl Engine {
     /// Sets the time of the following inputs and step.
     pub fn set_clock(&mut self, clock: Clock) {
         self.app.set_clock(clock.now, clock.wall_clock_ms);
+        self.app.store.review_disk_space();
     }
 
     /// Runs an application operation, all or nothing. Its result must not be used before the next

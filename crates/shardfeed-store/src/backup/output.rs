@@ -42,7 +42,8 @@ pub fn extract_backup(snapshot: impl Read, output_directory: &Path) -> Result<u6
 }
 
 fn check_no_store(directory: &Path) -> Result<(), StoreError> {
-    let paths = [DATABASE_FILE_NAME, KEY_COPY_FILE_NAME].map(|name| directory.join(name));
+    let paths =
+        [DATABASE_FILE_NAME, WAL_FILE_NAME, KEY_COPY_FILE_NAME].map(|name| directory.join(name));
     match paths.into_iter().find(|path| path.exists()) {
         Some(path) if !directory.join(INCOMPLETE_MARKER_NAME).exists() => {
             Err(StoreError::from_io(path)(

@@ -8,11 +8,13 @@ use std::path::{Path, PathBuf};
 use serde::{Serialize, de::DeserializeOwned};
 use shardfeed_core::codec::encode_value;
 
+use crate::blobs::DirectoryStorage;
 use crate::directory::WAL_FILE_NAME;
 use crate::recovery::DAMAGED_DIRECTORY_NAME;
 use crate::wal::{Wal, WalState};
 use crate::{
-    DATABASE_FILE_NAME, IDENTITY_KEY, IDENTITY_NAMESPACE, LOCK_FILE_NAME, Store, StoreError,
+    BlobArea, BlobStorage, DATABASE_FILE_NAME, IDENTITY_KEY, IDENTITY_NAMESPACE, LOCK_FILE_NAME,
+    Store, StoreError,
 };
 
 /// The name of the backup from before a migration, without its store version.
@@ -72,6 +74,40 @@ impl Store {
     pub fn delete_retained_stores(&self) -> Result<(), StoreError> {
         (self.list_retained_directories()?.into_iter())
             .try_for_each(|path| fs::remove_dir_all(&path).map_err(StoreError::from_io(path)))
+    }
+
+    /// Makes room on a full disk. No budget counts an upgrade backup, so it gives up the files that the
+    /// store has evicted since. If it has none and fills the disk together with the store, it is deleted.
+    pub(crate) fn shrink_upgrade_backups(&self) -> Result<(), StoreError> {
+        for directory in self.list_retained_directories()? {
+            if !directory
+                .file_name()
+                .is_some_and(|name| name.to_string_lossy().starts_with(UPGRADE_BACKUP_PREFIX))
+            {
+                continue;
+            }
+            let storage = DirectoryStorage::new(&directory);
+            let mut evicted_files = storage.list_files(BlobArea::Replica)?;
+            evicted_files
+                .retain(|(blob_id, _)| !self.blobs.contains((BlobArea::Replica, *blob_id)));
+            for (blob_id, _) in &evicted_files {
+                storage.remove_file((BlobArea::Replica, *blob_id))?;
+            }
+            let backup_bytes = fs::metadata(directory.join(DATABASE_FILE_NAME))
+                .map_or(0, |metadata| metadata.len());
+            let disk_bytes = self.get_disk_size().unwrap_or(u64::MAX);
+            if evicted_files.is_empty()
+                && backup_bytes > disk_bytes / 10
+                && self.get_budget_usage()? + backup_bytes > disk_bytes / 4 * 3
+            {
+                tracing::warn!(
+                    ?directory,
+                    "deleting the backup from before the upgrade, because the disk is full"
+                );
+                fs::remove_dir_all(&directory).map_err(StoreError::from_io(directory))?;
+            }
+        }
+        Ok(())
     }
 
     /// A directory in which a node has run has a lock file, and belongs to that node.

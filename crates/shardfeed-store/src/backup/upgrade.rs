@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use rusqlite::Connection;
 use rusqlite::config::DbConfig;
@@ -27,10 +27,14 @@ const LINKED_DIRECTORIES: [&str; 2] = ["blobs/own", "blobs/replicas"];
 const RESERVED_BYTES: u64 = 32 << 20;
 /// A backup still holds the entries that users delete later, so it is not kept for ever.
 const LIFETIME: Duration = Duration::from_hours(14 * 24);
+/// The most that a backup ages between two checks, so that a wrong clock does not expire it.
+const AGE_STEP_MAX: Duration = Duration::from_hours(24);
+/// A file in the backup whose modification time is that of the last check.
+const CHECK_FILE_NAME: &str = "age.checked";
 
 impl Store {
-    /// Deletes the backups in `data_directory` that were made before a migration over 14 days ago.
-    /// Opening a store calls it; a host that runs for weeks calls it again.
+    /// Deletes the backups in `data_directory` from before a migration, once they are 14 days old.
+    /// Opening a store calls it; a host that runs for days calls it at least daily.
     pub fn expire_upgrade_backups(data_directory: &Path) -> io::Result<()> {
         for entry in fs::read_dir(data_directory)? {
             let entry = entry?;
@@ -44,18 +48,29 @@ impl Store {
             {
                 continue;
             }
-            if entry
-                .metadata()?
-                .modified()?
-                .elapsed()
-                .is_ok_and(|age| age > LIFETIME)
-            {
+            if update_age(&path)? > LIFETIME {
                 tracing::info!(?path, "deleting the backup from before the last upgrade");
                 fs::remove_dir_all(path)?;
             }
         }
         Ok(())
     }
+}
+
+/// Returns the age of the backup in `directory`. Its modification time follows each jump of the clock.
+fn update_age(directory: &Path) -> io::Result<Duration> {
+    let (now, check_path) = (SystemTime::now(), directory.join(CHECK_FILE_NAME));
+    let created_at = fs::metadata(directory)?.modified()?;
+    let checked_at =
+        (fs::metadata(&check_path).and_then(|metadata| metadata.modified())).unwrap_or(created_at);
+    let age = checked_at.duration_since(created_at).unwrap_or_default()
+        + now
+            .duration_since(checked_at)
+            .unwrap_or_default()
+            .min(AGE_STEP_MAX);
+    File::create(check_path)?.set_modified(now)?;
+    File::open(directory)?.set_modified(now - age)?;
+    Ok(age)
 }
 
 /// Backs up `directory` if its store needs a migration. A failure, such as a lack of space, is only

@@ -10,6 +10,7 @@ mod transfer;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use shardfeed_core::blob::{BlobHasher, Block};
@@ -78,6 +79,8 @@ pub struct BlobStore {
     cache_quota_bytes: Mutex<u64>,
     /// The space for all files. The cache gets what the other areas leave of it.
     budget_bytes: Mutex<u64>,
+    /// Set by a write that found the disk full, until the store has noticed it.
+    pub(crate) has_failed_write: AtomicBool,
 }
 
 #[derive(Default)]
@@ -119,6 +122,7 @@ impl BlobStore {
             index: OnceLock::new(),
             cache_quota_bytes: Mutex::new(DEFAULT_BLOB_CACHE_BYTES),
             budget_bytes: Mutex::new(u64::MAX),
+            has_failed_write: AtomicBool::new(false),
         })
     }
 
@@ -205,7 +209,13 @@ impl BlobStore {
             index.record_use(path, 0);
         }
         drop(index);
-        let size = self.storage.write_range(path, offset, bytes)?;
+        let size = self
+            .storage
+            .write_range(path, offset, bytes)
+            .inspect_err(|error| {
+                self.has_failed_write
+                    .fetch_or(matches!(error, StoreError::DiskFull), Ordering::Relaxed);
+            })?;
         self.lock_index().record_use(path, size);
         if path.0 == BlobArea::Cache {
             self.evict_cache(self.get_cache_quota().min(self.get_cache_budget()))?;

@@ -15,7 +15,15 @@ impl Store {
     /// Reads the whole database and checks its structure, indexes and checksums.
     pub fn check_integrity(&self) -> Result<(), StoreError> {
         self.check_pages()?;
-        self.check_rows(SELECT_LOGS, decode_log)?;
+        self.check_rows(SELECT_LOGS, |row| {
+            let log = decode_log(row)?;
+            match self.identify_log(log.topic, &self.get_certificate(log.key)?)? {
+                Some(identity) if !identity.matches_row(&log) => Err(StoreError::Damaged(
+                    "a row of logs differs from its certificate".into(),
+                )),
+                _ => Ok(()),
+            }
+        })?;
         self.check_rows(
             "SELECT sequence, hash, signature, payload, is_erased, checksum, log FROM entries",
             |row| decode_entry(row, LogKey(row.get(6)?)),

@@ -11,6 +11,7 @@ mod rebuild;
 mod rows;
 mod salvage;
 mod source;
+mod unsigned;
 
 use std::fs;
 use std::path::Path;
@@ -23,6 +24,7 @@ use shardfeed_core::SeededRng;
 pub(crate) use self::key_copy::{FILE_NAME as KEY_COPY_FILE_NAME, KeyCopyState};
 pub use self::key_copy::{IDENTITY_KEY, IDENTITY_NAMESPACE, VOLATILE_NAMESPACE_PREFIX};
 pub(crate) use self::source::DamagedEntries;
+pub use self::unsigned::UnsignedEntries;
 use crate::backup::INCOMPLETE_MARKER_NAME;
 use crate::blobs::{BlobStore, DirectoryStorage};
 use crate::database::Database;
@@ -36,8 +38,12 @@ const REBUILD_NAMESPACE: &str = "volatile/rebuilt";
 impl Store {
     /// Returns whether the store was rebuilt since the last call, which lost its volatile values.
     pub fn take_rebuild_mark(&mut self) -> Result<bool, StoreError> {
-        Ok(self.get_value::<()>(REBUILD_NAMESPACE, &[])?.is_some()
-            && self.delete_value(REBUILD_NAMESPACE, &[])?)
+        Ok(self.has_rebuild_mark()? && self.delete_value(REBUILD_NAMESPACE, &[])?)
+    }
+
+    /// Returns the next result of [`Store::take_rebuild_mark`].
+    pub fn has_rebuild_mark(&self) -> Result<bool, StoreError> {
+        Ok(self.get_value::<()>(REBUILD_NAMESPACE, &[])?.is_some())
     }
 
     /// Closes and reopens the database, which rebuilds it if a read returned

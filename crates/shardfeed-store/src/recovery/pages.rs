@@ -4,11 +4,12 @@
 //! SQLite reaches a row only through the schema, the interior pages of its table and often an
 //! index, and ends a scan at the first invalid page. This reader needs only the row's own pages.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom};
 use std::path::Path;
-use std::sync::Mutex;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 
 use rusqlite::types::Value;
 
@@ -25,6 +26,9 @@ const TABLE_LEAF_TYPE: u8 = 0x0d;
 const PAYLOAD_BYTES_MAX: u64 = 256 << 20;
 /// The length of the start of the file from which the page size is inferred.
 const SAMPLE_BYTES: u64 = 4 << 20;
+const READ_ATTEMPT_COUNT: usize = 3;
+/// A sector that stays unreadable for this long counts as damaged.
+const READ_FAILURE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// One row of an unknown table or index.
 pub(super) struct Cell {
@@ -51,6 +55,8 @@ pub(super) struct PageReader {
     wal_offsets: BTreeMap<u32, u64>,
     page_bytes: usize,
     pub(super) page_count: u32,
+    /// The pages of which a read failed with an I/O error.
+    failed_pages: Mutex<BTreeSet<u32>>,
 }
 
 impl PageReader {
@@ -84,28 +90,31 @@ impl PageReader {
             wal_offsets: wal.list_page_offsets(),
             page_bytes: wal.page_bytes,
             page_count: wal.get_page_count().unwrap_or(0),
+            failed_pages: Mutex::default(),
         };
         if let (0, Some(file_bytes)) = (reader.page_count, file_bytes) {
-            reader.infer_page_size(file_bytes);
+            reader.infer_page_size(file_bytes)?;
         }
         Ok(reader)
     }
 
     /// Selects the page size that yields the most rows, because the header may be damaged.
-    fn infer_page_size(&mut self, file_bytes: u64) {
+    fn infer_page_size(&mut self, file_bytes: u64) -> io::Result<()> {
         let set_page_size = |reader: &mut Self, page_bytes: u64| {
+            reader.lock_failed_pages().clear();
             reader.page_bytes = page_bytes as usize;
             reader.page_count = (file_bytes / page_bytes) as u32;
         };
-        let page_bytes = [PAGE_BYTES, RELAY_PAGE_BYTES]
-            .into_iter()
-            .max_by_key(|&page_bytes| {
-                set_page_size(self, page_bytes);
-                (1..=(SAMPLE_BYTES / page_bytes) as u32)
-                    .map(|page_number| self.list_cells(page_number).count())
-                    .sum::<usize>()
-            });
-        set_page_size(self, page_bytes.unwrap_or(PAGE_BYTES));
+        let mut best = (0, 0);
+        for page_bytes in [PAGE_BYTES, RELAY_PAGE_BYTES] {
+            set_page_size(self, page_bytes);
+            let page_numbers = 1..=(SAMPLE_BYTES / page_bytes) as u32;
+            let cells = page_numbers.flat_map(|page_number| self.list_cells(page_number));
+            best = best.max((cells.count(), page_bytes));
+            self.check_failed_reads()?;
+        }
+        set_page_size(self, best.1);
+        Ok(())
     }
 
     pub(super) fn get_database_bytes(&self) -> u64 {
@@ -127,21 +136,66 @@ impl PageReader {
         self.decode_cell(&self.read_page(page_number)?, offset)
     }
 
+    /// Fails if rows were skipped because of an I/O error that was temporary or affects most of the
+    /// file. Only a few permanently unreadable sectors are a reason to give up data.
+    pub(super) fn check_failed_reads(&self) -> io::Result<()> {
+        let failed_pages = std::mem::take(&mut *self.lock_failed_pages());
+        if failed_pages.is_empty() {
+            return Ok(());
+        }
+        if cfg!(not(target_family = "wasm")) {
+            std::thread::sleep(READ_FAILURE_TIMEOUT);
+        }
+        if failed_pages.len() > self.page_count as usize / 2
+            || failed_pages
+                .iter()
+                .any(|page_number| self.try_read_bytes(*page_number).is_ok())
+        {
+            return Err(io::Error::other(
+                "reads failed during the rebuild; check the disk and start the node again",
+            ));
+        }
+        Ok(())
+    }
+
+    fn lock_failed_pages(&self) -> MutexGuard<'_, BTreeSet<u32>> {
+        self.failed_pages
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner)
+    }
+
     /// Returns `None` beyond the end of the database and for an unreadable sector.
     fn read_bytes(&self, page_number: u32) -> Option<Vec<u8>> {
-        let index = page_number
-            .checked_sub(1)
-            .filter(|index| *index < self.page_count)?;
+        if !(1..=self.page_count).contains(&page_number)
+            || self.lock_failed_pages().contains(&page_number)
+        {
+            return None;
+        }
+        for _ in 0..READ_ATTEMPT_COUNT {
+            match self.try_read_bytes(page_number) {
+                Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => {}
+                result => return result.ok(),
+            }
+        }
+        self.lock_failed_pages().insert(page_number);
+        None
+    }
+
+    fn try_read_bytes(&self, page_number: u32) -> io::Result<Vec<u8>> {
         let (file, offset) = match self.wal_offsets.get(&page_number) {
             Some(offset) => (&self.wal_file, *offset),
             None => (
                 &self.database_file,
-                u64::from(index) * self.page_bytes as u64,
+                u64::from(page_number - 1) * self.page_bytes as u64,
             ),
         };
-        let (mut file, mut bytes) = (file.as_ref()?.lock().ok()?, vec![0; self.page_bytes]);
-        file.seek(SeekFrom::Start(offset)).ok()?;
-        file.read_exact(&mut bytes).ok().map(|()| bytes)
+        let file = file.as_ref().ok_or(io::ErrorKind::UnexpectedEof)?;
+        let (mut file, mut bytes) = (
+            file.lock().unwrap_or_else(PoisonError::into_inner),
+            vec![0; self.page_bytes],
+        );
+        file.seek(SeekFrom::Start(offset))?;
+        file.read_exact(&mut bytes).map(|()| bytes)
     }
 
     /// A free page has no rows, because `secure_delete` overwrites it with zeros.

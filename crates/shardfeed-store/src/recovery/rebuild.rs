@@ -148,7 +148,11 @@ impl Store {
         if let Some(directory) = directory {
             self.write_key_copy(directory)?;
         }
-        self.salvage_data(&mut damaged, owner, directory)
+        self.salvage_data(&mut damaged, owner, directory)?;
+        damaged
+            .pages
+            .check_failed_reads()
+            .map_err(StoreError::from_io(DAMAGED_DIRECTORY_NAME))
     }
 
     /// Opens `path` so that closing it does not modify it. Any read may fail.

@@ -4,12 +4,14 @@
 use std::path::Path;
 
 use shardfeed_core::replica::{LogRequest, Origin, Replica};
+use shardfeed_core::tree::MetafeedEntry;
 use shardfeed_core::{Subscription, Topic, UserId};
 
 use super::source::{Candidate, DamagedDatabase};
 use crate::disk::read_available_bytes;
 use crate::log_row::get_sole_author;
-use crate::{LogKind, LogRow, RecordOwner, StoragePolicy, Store, StoreError};
+use crate::replica::LogIdentity;
+use crate::{LogKind, LogRow, RecordOwner, Scope, StoragePolicy, Store, StoreError};
 
 /// A read error loses at most this much of the intact data before it.
 const BATCH_BYTES: usize = 64 << 10;
@@ -74,9 +76,15 @@ impl Salvage<'_> {
         topics: &[Topic],
     ) -> Result<(), StoreError> {
         for &topic in topics {
-            self.copy_topic(damaged.load_topic(topic, Candidate::First)?, topic)?;
+            self.copy_topic(
+                damaged.load_topic(topic, Candidate::First, self.store)?,
+                topic,
+            )?;
             if damaged.has_other_candidate {
-                self.copy_topic(damaged.load_topic(topic, Candidate::Last)?, topic)?;
+                self.copy_topic(
+                    damaged.load_topic(topic, Candidate::Last, self.store)?,
+                    topic,
+                )?;
             }
         }
         self.store.commit().map(drop)
@@ -87,6 +95,16 @@ impl Salvage<'_> {
         if !self.transfer_logs(source, topic, &logs, BATCH_BYTES)? {
             for log in logs.chunks(1) {
                 self.transfer_logs(source, topic, log, 1)?;
+            }
+        }
+        for log in &logs {
+            if Some(log.author) == self.store.owner
+                && (LogKind::Membership..=LogKind::Group).contains(&log.kind)
+            {
+                if matches!(log.scope, Scope::Withheld(_) | Scope::Unlisted) {
+                    self.copy_withheld_log(source, log.clone())?;
+                }
+                self.store.save_unsigned_entries(source, log)?;
             }
         }
         for log in logs
@@ -103,6 +121,34 @@ impl Salvage<'_> {
             }
         }
         self.copy_application_records(source, topic)
+    }
+
+    /// Copies a leaf log of this device from before it was linked. Only a log with a head is exported
+    /// and imported, so it has one during the copy.
+    fn copy_withheld_log(&mut self, source: &mut Store, mut log: LogRow) -> Result<(), StoreError> {
+        let (topic, log_id) = (log.topic, log.head.log_id);
+        if let Some(LogIdentity {
+            scope,
+            announcement: Some((entry, leaf)),
+            ..
+        }) = self
+            .store
+            .identify_log(topic, &source.get_certificate(log.key)?)?
+            && let Ok(entry) = entry.verify()
+            && let Some(mut copy) = self
+                .store
+                .insert_own_log(&entry, &leaf)
+                .and_then(|_| self.store.get_log(&topic, &log_id))?
+        {
+            let withheld_scope = copy.scope.clone();
+            source.database.clear_failure();
+            source.set_scope(&mut log, scope.clone(), Origin::Local)?;
+            self.store.set_scope(&mut copy, scope, Origin::Local)?;
+            self.transfer_logs(source, topic, &[log], BATCH_BYTES)?;
+            self.store
+                .set_scope(&mut copy, withheld_scope, Origin::Local)?;
+        }
+        Ok(())
     }
 
     /// Copies the records of a group that no import restores, such as a mirror's key packages. An import

@@ -6,14 +6,18 @@ use std::sync::Arc;
 
 use rusqlite::{Connection, params_from_iter};
 use shardfeed_core::codec::encode_value;
-use shardfeed_core::{Topic, UserId};
+use shardfeed_core::replica::Head;
+use shardfeed_core::tree::{Record, RootEntry, compute_root_id};
+use shardfeed_core::{Hash, Topic, UserId};
 
 use super::key_copy::Values;
 use super::pages::PageReader;
 use super::rows::Row;
 use crate::database::Database;
+use crate::log_row::encode_head;
 use crate::open::SCHEMA;
-use crate::{EntryRow, LogKey, Store, StoreError, UserList};
+use crate::replica::LogIdentity;
+use crate::{EntryRow, LogKey, LogKind, Scope, Store, StoreError, UserList};
 
 /// Ids have no checksum, but are stored twice: in a table and in its index. This selects one if they differ.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -40,6 +44,12 @@ pub(super) struct DamagedDatabase {
     pub(super) has_other_candidate: bool,
 }
 
+#[derive(Default)]
+struct KeyReferences {
+    log_keys: BTreeSet<LogKey>,
+    author_keys: BTreeSet<i64>,
+}
+
 /// The entries of the loaded topic, which stay in the damaged file.
 pub(crate) struct DamagedEntries {
     pages: Arc<PageReader>,
@@ -48,6 +58,15 @@ pub(crate) struct DamagedEntries {
 }
 
 impl DamagedEntries {
+    fn is_root(&self, log: LogKey) -> bool {
+        let mut is_root = false;
+        self.visit_entries(log, 1..=1, |entry| {
+            is_root = RootEntry::from_bytes(&entry.payload).is_ok();
+            ControlFlow::Break(())
+        });
+        is_root
+    }
+
     /// Like [`Store::visit_entries`], but ends at the first damaged entry.
     pub(crate) fn visit_entries(
         &self,
@@ -127,11 +146,12 @@ impl DamagedDatabase {
         }
     }
 
-    /// Returns a store with the rows that an export of `topic` reads.
+    /// Returns a store with the rows that an export of `topic` reads. `target` has the announcement keys.
     pub(super) fn load_topic(
         &mut self,
         topic: Topic,
         candidate: Candidate,
+        target: &Store,
     ) -> Result<&mut Store, StoreError> {
         let mut topics = vec![topic];
         // The certificates of the devices are in the user's topic.
@@ -144,34 +164,118 @@ impl DamagedDatabase {
             pages: self.pages.clone(),
             locations: BTreeMap::new(),
         };
-        let mut authors_by_log = BTreeMap::new();
         for topic in topics {
             let keys = self.topic_keys.get(&topic).cloned().unwrap_or_default();
-            if let Some(key) = self.select_id(candidate, &keys) {
-                let sql = "INSERT OR IGNORE INTO topics (key, topic) VALUES (?, ?)";
-                self.store
-                    .database
-                    .execute(sql, (key, encode_value(&topic)))?;
-                authors_by_log.extend(self.load_rows(key << 32, &mut entries)?);
+            let Some(topic_key) = self.select_id(candidate, &keys) else {
+                continue;
+            };
+            let sql = "INSERT OR IGNORE INTO topics (key, topic) VALUES (?, ?)";
+            self.store
+                .database
+                .execute(sql, (topic_key, encode_value(&topic)))?;
+            let references = self.load_rows(topic_key << 32, &mut entries)?;
+            for key in references.author_keys {
+                let user_ids = self.authors.get(&key).cloned().unwrap_or_default();
+                if let Some(user_id) = self.select_id(candidate, &user_ids) {
+                    self.load_author(key, user_id, &mut entries)?;
+                }
             }
-        }
-        for key in BTreeSet::from_iter(authors_by_log.values().copied()) {
-            let user_ids = self.authors.get(&key).cloned().unwrap_or_default();
-            if let Some(user_id) = self.select_id(candidate, &user_ids) {
-                let sql = "INSERT OR IGNORE INTO authors (key, user_id) VALUES (?, ?)";
-                self.store.database.execute(sql, (key, user_id.0))?;
-                self.load_rows(key, &mut entries)?;
-            }
-        }
-        // A row that fails its check would also fail the queries for the other logs.
-        for key in authors_by_log.into_keys() {
-            if self.store.get_log_by_key(key).is_err() {
-                (self.store.database.connection)
-                    .execute("DELETE FROM logs WHERE key = ?", [key.0])?;
+            for key in references.log_keys {
+                self.repair_log(topic, key, target, &mut entries)?;
             }
         }
         self.store.damaged_entries = Some(entries);
         Ok(&mut self.store)
+    }
+
+    fn load_author(
+        &self,
+        key: i64,
+        user_id: UserId,
+        entries: &mut DamagedEntries,
+    ) -> Result<(), StoreError> {
+        let sql = "INSERT OR IGNORE INTO authors (key, user_id) VALUES (?, ?)";
+        self.store.database.execute(sql, (key, user_id.0))?;
+        self.load_rows(key, entries).map(drop)
+    }
+
+    /// Replaces a missing or damaged row of `logs` by what the log's certificate and entries determine.
+    fn repair_log(
+        &mut self,
+        topic: Topic,
+        key: LogKey,
+        target: &Store,
+        entries: &mut DamagedEntries,
+    ) -> Result<(), StoreError> {
+        let certificate = self.store.get_certificate(key)?;
+        let identity = match topic {
+            Topic::User(user_id) if certificate.is_empty() && entries.is_root(key) => {
+                Some(LogIdentity {
+                    log_id: compute_root_id(&user_id),
+                    kind: LogKind::Root,
+                    scope: Scope::Complete,
+                    author: user_id,
+                    announcement: None,
+                })
+            }
+            _ => target.identify_log(topic, &certificate)?,
+        };
+        let log = self.store.get_log_by_key(key).unwrap_or_default();
+        if log.is_some_and(|log| {
+            identity
+                .as_ref()
+                .is_none_or(|identity| identity.matches_row(&log))
+        }) {
+            return Ok(());
+        }
+        self.store.database.clear_failure();
+        self.store
+            .database
+            .execute("DELETE FROM logs WHERE key = ?", [key.0])?;
+        let Some(LogIdentity {
+            log_id,
+            kind,
+            scope,
+            author,
+            ..
+        }) = identity
+        else {
+            return Ok(());
+        };
+        if let Some((author_key, _)) = self
+            .authors
+            .iter()
+            .find(|(_, user_ids)| user_ids.contains(&author))
+        {
+            self.load_author(*author_key, author, entries)?;
+        }
+        let mut head = Head {
+            log_id,
+            sequence: 0,
+            hash: Hash(log_id.0),
+        };
+        entries.visit_entries(key, 1..=u64::MAX, |entry| {
+            (head.sequence, head.hash) = (entry.sequence, entry.hash);
+            ControlFlow::Continue(())
+        });
+        let ((sequence, hash, checksum), author_key) =
+            (encode_head(&head), self.store.intern_author(&author)?);
+        self.store.database.execute(
+            "INSERT INTO logs VALUES (?, 0, ?, ?, ?, ?, ?, ?, ?, ?, 0, 0, ?10, NULL, ~?10, NULL)",
+            (
+                key.0,
+                scope.to_code(),
+                scope.as_purpose(),
+                log_id.0,
+                sequence,
+                hash,
+                checksum,
+                kind as u8,
+                author_key,
+                (kind == LogKind::Group).then_some(0),
+            ),
+        )?;
+        Ok(())
     }
 
     fn select_id<Id: Copy + Ord>(
@@ -186,17 +290,18 @@ impl DamagedDatabase {
         }
     }
 
-    /// Loads the rows of `owner`, and returns the key and the author key of each of its logs.
+    /// Loads the rows of `owner`, and returns the keys that they name.
     fn load_rows(
         &self,
         owner: i64,
         entries: &mut DamagedEntries,
-    ) -> Result<Vec<(LogKey, i64)>, StoreError> {
-        let (database, mut logs) = (&self.store.database, Vec::new());
+    ) -> Result<KeyReferences, StoreError> {
+        let (database, mut references) = (&self.store.database, KeyReferences::default());
         for &page_number in self.page_numbers.get(&owner).into_iter().flatten() {
             for (offset, cell) in self.pages.list_cells(page_number) {
                 match Row::from_cell(cell).filter(|row| row.get_owner() == Some(owner)) {
                     Some(Row::Entry { log, entry }) => {
+                        references.log_keys.insert(log);
                         entries
                             .locations
                             .insert((log, entry.sequence), (page_number, offset));
@@ -211,13 +316,15 @@ impl DamagedDatabase {
                             vec!["?"; columns.len()].join(", ")
                         );
                         database.execute(&sql, params_from_iter(columns))?;
-                        logs.push((key, author_key));
+                        references.log_keys.insert(key);
+                        references.author_keys.insert(author_key);
                     }
                     Some(Row::Certificate {
                         log,
                         value,
                         checksum,
                     }) => {
+                        references.log_keys.insert(log);
                         let sql = "INSERT OR IGNORE INTO certificates VALUES (?, ?, ?)";
                         database.execute(sql, (log.0, value, checksum))?;
                     }
@@ -234,6 +341,6 @@ impl DamagedDatabase {
                 }
             }
         }
-        Ok(logs)
+        Ok(references)
     }
 }

@@ -12,6 +12,7 @@ use shardfeed_core::tree::{
 use shardfeed_core::{DeviceId, GroupId, Secret, Topic, UserId};
 
 use super::devices::build_certificate_name;
+use super::log_identity::compute_log_kind;
 use super::{Insertion, build_empty_head};
 use crate::{LogKind, LogRow, NewLog, RecordOwner, Scope, Store, StoreError};
 
@@ -31,6 +32,17 @@ pub(super) fn compute_leaf_scope(kind: &LeafKind) -> Scope {
         LeafKind::Public(_) | LeafKind::Group(_) => Scope::Complete,
         LeafKind::Membership(_) => Scope::Always,
     }
+}
+
+pub(super) fn decode_leaf_certificate(
+    bytes: &[u8],
+) -> Result<(VerifyingKey, u32, ShardEntry), StoreError> {
+    let mut reader = Reader::new(bytes);
+    Ok((
+        VerifyingKey(reader.read_array()?),
+        reader.read_varint()? as u32,
+        Record::decode(&mut reader)?,
+    ))
 }
 
 impl Store {
@@ -132,13 +144,7 @@ impl Store {
         &self,
         log: &LogRow,
     ) -> Result<(VerifyingKey, u32, ShardEntry), StoreError> {
-        let bytes = self.get_certificate(log.key)?;
-        let mut reader = Reader::new(&bytes);
-        Ok((
-            VerifyingKey(reader.read_array()?),
-            reader.read_varint()? as u32,
-            Record::decode(&mut reader)?,
-        ))
+        decode_leaf_certificate(&self.get_certificate(log.key)?)
     }
 
     /// Creates the log that `entry` announces if it is public, selected and new. Returns whether
@@ -185,11 +191,7 @@ impl Store {
         let new_log = NewLog {
             topic: leaf.topic(),
             head: build_empty_head(leaf.log_id),
-            kind: match leaf.kind {
-                LeafKind::Public(_) => LogKind::Public,
-                LeafKind::Group(_) => LogKind::Group,
-                LeafKind::Membership(_) => LogKind::Membership,
-            },
+            kind: compute_log_kind(&leaf.kind),
             scope: compute_leaf_scope(&leaf.kind),
             author: leaf.shard.user_id,
             certificate: &certificate,

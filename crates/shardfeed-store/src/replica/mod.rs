@@ -21,6 +21,7 @@ mod import;
 mod import_runs;
 mod inbox;
 mod leaves;
+mod log_identity;
 mod markers;
 pub(crate) mod new_topics;
 mod orphans;
@@ -43,6 +44,7 @@ pub use deletion_counts::DeletionCount;
 pub use eviction::EvictedTopic;
 pub use import::ImportError;
 pub use inbox::MAX_INBOX_ENVELOPES;
+pub(crate) use log_identity::LogIdentity;
 pub(crate) use root_chain::RootStateCache;
 
 use std::collections::BTreeSet;

@@ -8,7 +8,7 @@ use shardfeed_core::{DeviceId, Topic, UserId};
 
 use super::leaves::compute_leaf_scope;
 use super::shards::compute_shard_scope;
-use crate::{LogKey, LogKind, LogRow, NewLog, RecordOwner, Scope, Store, StoreError};
+use crate::{LogKey, LogKind, LogRow, NewLog, RecordOwner, Store, StoreError};
 
 fn build_record_name(device_id: &DeviceId) -> Vec<u8> {
     [b"w".as_slice(), &device_id.0].concat()
@@ -26,10 +26,7 @@ impl Store {
         if is_linked {
             return self.insert_log(new_log, origin);
         }
-        new_log.scope = match new_log.scope {
-            Scope::Purpose(purpose) => Scope::Withheld(purpose),
-            _ => Scope::Unlisted,
-        };
+        new_log.scope = new_log.scope.into_withheld();
         let log = self.insert_log(new_log, origin)?;
         let mut keys = self.list_withheld_logs(&log.author, device_id)?;
         keys.push(log.key);

@@ -51,6 +51,19 @@ fn backup_has_exactly_the_files_of_its_snapshot() {
 }
 
 #[test]
+fn backup_is_refused_beside_any_file_of_a_store() {
+    let directory = tempdir().unwrap();
+    let mut store = Store::open(directory.path(), &mut create_rng(1)).unwrap();
+    for name in ["store.sqlite", "store.sqlite-wal", "store.keys"] {
+        let output_directory = tempdir().unwrap();
+        std::fs::write(output_directory.path().join(name), "").unwrap();
+        let snapshot = store.create_snapshot().unwrap().unwrap();
+        let error = extract_backup(snapshot, output_directory.path()).unwrap_err();
+        assert!(error.to_string().contains(name), "{error}");
+    }
+}
+
+#[test]
 fn interrupted_backup_does_not_open_and_can_be_repeated() {
     let directory = tempdir().unwrap();
     let mut store = Store::open(directory.path(), &mut create_rng(1)).unwrap();

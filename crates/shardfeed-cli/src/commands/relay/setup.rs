@@ -49,7 +49,10 @@ pub(super) fn set_up_relay(context: &Context, overrides: Config) -> Result<()> {
     ConfigFile::new(&config_path)
         .apply_overrides(&overrides)
         .with_context(|| format!("cannot write {config_path:?}"))?;
-    fs::write(&unit_path, unit).with_context(|| format!("cannot write {unit_path:?}"))?;
+    fs::write(&unit_path, unit)
+        .and_then(|()| fs::File::options().write(true).open(&unit_path)?.sync_all())
+        .and_then(|()| shardfeed_store::sync_parent_directory(&unit_path))
+        .with_context(|| format!("cannot write {unit_path:?}"))?;
 
     let address = format!("{key}@{public_address}");
     let phone_text = match &web_url

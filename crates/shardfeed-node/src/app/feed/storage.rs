@@ -56,7 +56,7 @@ impl StorageLimits {
 pub struct StorageStatus {
     /// The size of the database pages in use and of all files.
     pub used_bytes: u64,
-    /// Whether the last write failed for lack of disk space.
+    /// Whether a write failed for lack of disk space, and none has been freed since.
     pub disk_full: bool,
     /// The time of the newest entry that the budget has evicted, in milliseconds since the Unix
     /// epoch. It is null if no user is evicted now.
@@ -147,7 +147,7 @@ impl App {
         let policy = self.store.get_policy();
         Ok(StorageStatus {
             used_bytes: self.store.get_budget_usage()?,
-            disk_full: self.store.is_disk_full(),
+            disk_full: self.store.lacks_disk_space(),
             evicted_until: self.store.get_eviction_horizon(),
             store_bytes_max: policy.store_bytes_max,
             author_bytes_max: policy.author_bytes_max,
