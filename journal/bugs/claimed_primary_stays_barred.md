@@ -6,7 +6,8 @@
 
 **Cause.** The root ignores a removal of the present primary, but `ResumeDevice` ended only suspensions.
 
-**Fix.** The primary's own certificate under a later delegation ends a retirement. A concurrent revocation still bars it from groups until it revokes
+**Fix.** The primary's own certificate under a later delegation ends a retirement, and the device presents that certificate:
+`select_certificate` fell back to a former one whenever the retirement arrived before the first control session. A concurrent revocation still bars it from groups until it revokes
 the signer, because the claiming device may be the stolen one.
 
 **Test.** `claim_of_the_primary_role_ends_a_concurrent_retirement_in_groups` in `crates/shardfeed-node/tests/node/identity/replaced_primaries.rs`.

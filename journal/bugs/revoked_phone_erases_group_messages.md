@@ -11,6 +11,7 @@ listed.
 **Fix.** A removed device's tombstone beyond its cut-off stays suspended whatever a witness names. The user's devices list it like a late public
 deletion: keeping it writes a valid tombstone, and undoing it publishes the message again. Members that applied it before the revocation differ from
 the others until the user decides. Restoring the payload in place was not built, because every index would have to take an entry back. A deletion that
-reaches a recovered primary before it has named its cut-offs for that group is within them.
+reaches a recovered primary before it has named its cut-offs for that group is within them. Once the user is off the roster nobody can decide, and the deletion applies: with it suspended,
+members differed for good (`late_deletion_of_an_excluded_user.ron`).
 
 **Test.** `late_deletion_in_a_group_awaits_the_decision_of_its_user` in `crates/shardfeed-node/tests/node/identity/group_deletions.rs`.

@@ -6,6 +6,8 @@ use crate::{LogRow, RecordOwner, Store, StoreError};
 
 /// A log's record of the last sequence that is not late.
 const RECORD_NAME: &[u8] = b"late";
+/// A forked log's record of the length of its longest branch when its first cut-off arrived.
+const BRANCH_LIMIT_NAME: &[u8] = b"branch limit";
 
 impl Store {
     /// Marks the entries of `log` after `cut_off` as late, or none of them if it is `None`.
@@ -20,10 +22,35 @@ impl Store {
         }
         let owner = RecordOwner::Log(log.key);
         match cut_off {
-            Some(sequence) => self.put_record(owner, RECORD_NAME, &encode_value(&sequence))?,
-            None => _ = self.delete_record(owner, RECORD_NAME)?,
+            Some(sequence) => {
+                self.limit_branches(log)?;
+                self.put_record(owner, RECORD_NAME, &encode_value(&sequence))?;
+            }
+            None => {
+                self.delete_record(owner, BRANCH_LIMIT_NAME)?;
+                self.delete_record(owner, RECORD_NAME)?;
+            }
         }
         self.resume_tombstones(log)
+    }
+
+    /// Records how much of the branches of `log` is shown, unless it already has a cut-off.
+    pub(crate) fn limit_branches(&mut self, log: &LogRow) -> Result<(), StoreError> {
+        if log.fork_sequence.is_some()
+            && self.get_late_cut_off(log)?.is_none()
+            && let Some(longest) = self.list_branches(log)?.first()
+            && longest.head.sequence > self.get_branch_limit(log)?
+        {
+            let bytes = encode_value(&longest.head.sequence);
+            self.put_record(RecordOwner::Log(log.key), BRANCH_LIMIT_NAME, &bytes)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the last sequence that a branch of `log` had before its cut-off arrived, or 0.
+    pub fn get_branch_limit(&self, log: &LogRow) -> Result<u64, StoreError> {
+        let record = self.get_record(RecordOwner::Log(log.key), BRANCH_LIMIT_NAME)?;
+        Ok(record.map_or(Ok(0), |bytes| decode_value(&bytes))?)
     }
 
     /// Returns the value of the last [`Self::set_late_cut_off`].

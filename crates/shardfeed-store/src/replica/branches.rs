@@ -7,9 +7,9 @@
 use std::cmp::Reverse;
 use std::ops::RangeInclusive;
 
-use shardfeed_core::Hash;
 use shardfeed_core::codec::{decode_value, encode_value};
 use shardfeed_core::replica::Origin;
+use shardfeed_core::{Hash, LogId};
 
 use super::markers::{Marker, MarkerOwner, compute_branch_id};
 use super::runs::RunRow;
@@ -59,7 +59,7 @@ impl Store {
         sequence: u64,
     ) -> Result<Vec<EntryRow>, StoreError> {
         let branches = match log.fork_sequence {
-            Some(_) => self.load_branches(log)?,
+            Some(_) => self.load_all_branches(log)?,
             None => Vec::new(),
         };
         (branches.iter().chain([log]))
@@ -78,9 +78,39 @@ impl Store {
             .collect()
     }
 
+    /// Also returns the overruled branches.
+    pub(super) fn load_all_branches(&self, log: &LogRow) -> Result<Vec<LogRow>, StoreError> {
+        Ok([self.load_branches(log)?, self.list_overruled_branches(log)?].concat())
+    }
+
+    pub(super) fn save_branch_keys(
+        &mut self,
+        log: &LogRow,
+        keys: &[LogKey],
+    ) -> Result<(), StoreError> {
+        self.put_record(
+            RecordOwner::Log(log.key),
+            BRANCHES_RECORD,
+            &encode_value(&keys),
+        )
+    }
+
+    /// Gives the unlisted `branch` the id `log_id`.
+    pub(super) fn rename_branch(
+        &mut self,
+        branch: &mut LogRow,
+        log_id: LogId,
+        origin: Origin,
+    ) -> Result<(), StoreError> {
+        branch.head.log_id = log_id;
+        let sql = "UPDATE logs SET log_id = ? WHERE key = ?";
+        self.database.execute(sql, (log_id.0, branch.key.0))?;
+        self.set_head(branch, branch.head.sequence, branch.head.hash, origin)
+    }
+
     /// Deletes the branches of `log` with the list of their keys, which other rows may reuse.
     pub(super) fn delete_branches(&mut self, log: &LogRow) -> Result<(), StoreError> {
-        for branch in self.load_branches(log)? {
+        for branch in self.load_all_branches(log)? {
             self.delete_log(&branch)?;
         }
         self.delete_record(RecordOwner::Log(log.key), BRANCHES_RECORD)
@@ -97,11 +127,7 @@ impl Store {
             .iter()
             .map(|branch| branch.key)
             .collect();
-        self.put_record(
-            RecordOwner::Log(log.key),
-            BRANCHES_RECORD,
-            &encode_value(&keys),
-        )
+        self.save_branch_keys(log, &keys)
     }
 
     /// Adds `rows`, which follow the entry with `parent_hash` and start at or after the fork.
@@ -183,7 +209,7 @@ impl Store {
         )
     }
 
-    fn copy_entries(
+    pub(super) fn copy_entries(
         &mut self,
         source: &LogRow,
         target: &mut LogRow,
@@ -207,12 +233,8 @@ impl Store {
         origin: Origin,
     ) -> Result<Insertion, StoreError> {
         let (changed_key, tip) = (changed.key, changed.head);
-        changed.head.log_id = compute_branch_id(&log.head.log_id, &tip.hash);
-        self.database.execute(
-            "UPDATE logs SET log_id = ? WHERE key = ?",
-            (changed.head.log_id.0, changed_key.0),
-        )?;
-        self.set_head(&mut changed, tip.sequence, tip.hash, origin)?;
+        let log_id = compute_branch_id(&log.head.log_id, &tip.hash);
+        self.rename_branch(&mut changed, log_id, origin)?;
         branches.push(changed);
         branches.sort_by_key(|branch| Reverse((branch.head.sequence, branch.head.hash)));
         let mut keys = Vec::new();
@@ -226,11 +248,7 @@ impl Store {
             }
             keys.push(branch.key);
         }
-        self.put_record(
-            RecordOwner::Log(log.key),
-            BRANCHES_RECORD,
-            &encode_value(&keys),
-        )?;
+        self.save_branch_keys(log, &keys)?;
         Ok(Insertion::Stored)
     }
 }

@@ -45,10 +45,17 @@ impl Store {
         log: &mut LogRow,
         status: &DeviceStatus,
     ) -> Result<(), StoreError> {
+        let (mut visible_length, mut valid_length) = (log.get_visible_length(), 0);
+        if status.get_cutoffs().is_some() {
+            self.limit_branches(log)?;
+        }
+        self.settle_fork(log)?;
         if status.get_cutoffs().is_none() {
+            if log.visible_limit.is_some() {
+                self.set_late_cut_off(log, None)?;
+            }
             return self.set_visible_limit(log, None);
         }
-        let (mut visible_length, mut valid_length) = (log.get_visible_length(), 0);
         for cutoff in self.list_cutoffs(log, status)? {
             let is_match = self.match_cutoff(log, &cutoff)?;
             // Until the named entry arrives, a new entry may have been signed after the revocation.
@@ -96,6 +103,23 @@ impl Store {
         Ok(Some(length))
     }
 
+    /// Returns the greatest cut-off of the public `log` if its device is revoked and the entry that it
+    /// names is stored. Only certificates decide which one that is, so all stores select the same chain.
+    pub(super) fn find_settling_cutoff(&self, log: &LogRow) -> Result<Option<Cutoff>, StoreError> {
+        if log.kind == LogKind::Public
+            && let device_id = self.describe_leaf(log)?.shard.device_id
+            && let Some(certificate) = self.read_tracked_certificate(&log.author, &device_id)?
+            && let status @ DeviceStatus::Revoked(_) =
+                self.compute_effective_status(&certificate)?
+            && let cutoffs = self.list_cutoffs(log, &status)?.into_iter()
+            && let Some(cutoff) = cutoffs.max_by_key(|cutoff| (cutoff.sequence, *cutoff))
+            && self.match_cutoff(log, &cutoff)? == Some(true)
+        {
+            return Ok(Some(cutoff));
+        }
+        Ok(None)
+    }
+
     /// Returns whether `log` or a branch of it holds the entry that `cutoff` names, or `None` if none
     /// of them has an entry with that sequence.
     fn match_cutoff(&self, log: &LogRow, cutoff: &Cutoff) -> Result<Option<bool>, StoreError> {
@@ -124,7 +148,9 @@ impl Store {
             cutoffs.extend(find_row_cutoff(&row)?);
         }
         // An extension can also precede a cut-off whose entry was lost.
-        if log.head.sequence != cutoffs.first().map_or(0, |cutoff| cutoff.sequence) {
+        if log.fork_sequence.is_some()
+            || log.head.sequence != cutoffs.first().map_or(0, |cutoff| cutoff.sequence)
+        {
             for row in self.list_tracked_certificates(&log.author)? {
                 if get_partition(&row)
                     .is_some_and(|row| row.is_extension() && row.device_id == device_id)

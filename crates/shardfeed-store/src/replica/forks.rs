@@ -11,7 +11,7 @@ use crate::{LogKind, LogRow, Scope, Store, StoreError};
 
 impl Store {
     /// Flags `log` with the verified `proof` unless an earlier fork is known. A shard or a leaf log
-    /// is cut back to the common prefix; a root keeps following its best head.
+    /// is cut back to the common prefix, or to a later cut-off; a root keeps following its best head.
     pub(super) fn record_fork(
         &mut self,
         log: &mut LogRow,
@@ -20,17 +20,20 @@ impl Store {
     ) -> Result<Insertion, StoreError> {
         let sequence = proof.sequence();
         let marker_id = compute_fork_id(&log.head.log_id);
-        if log.fork_sequence.is_some_and(|known| known <= sequence)
-            // An excerpt with another predecessor flags a log without a proof.
-            && self.get_log(&log.topic, &marker_id)?.is_some()
+        let cutoff = self.find_settling_cutoff(log)?;
+        let prefix_end = cutoff.map_or(sequence, |cutoff| sequence.max(cutoff.sequence + 1));
+        // An excerpt with another predecessor flags a log without a proof.
+        if let Some(known) = log.fork_sequence
+            && let Some(proven) = self.find_proven_fork(log)?
+            && known.min(proven) <= sequence
         {
             return Ok(Insertion::Duplicate);
         }
         self.delete_excerpts(log)?;
-        if log.kind != LogKind::Root && log.head.sequence >= sequence {
-            self.truncate_log(log, sequence, origin)?;
+        if log.kind != LogKind::Root && log.head.sequence >= prefix_end {
+            self.truncate_log(log, prefix_end, origin)?;
         }
-        self.set_fork_sequence(log, Some(sequence))?;
+        self.set_fork_sequence(log, Some(prefix_end))?;
         let scope = if log.kind == LogKind::Root {
             Scope::Always
         } else {
@@ -54,6 +57,12 @@ impl Store {
         Ok(Insertion::Stored)
     }
 
+    /// Returns the sequence of the stored proof of a fork of `log`.
+    pub(super) fn find_proven_fork(&self, log: &LogRow) -> Result<Option<u64>, StoreError> {
+        let marker = self.get_log(&log.topic, &compute_fork_id(&log.head.log_id))?;
+        Ok(marker.map(|marker| MAX_SEQUENCE + 1 - marker.head.sequence))
+    }
+
     /// Flags the root of `user_id`. A follower gets an empty root row to carry the flag.
     pub(super) fn record_root_fork(
         &mut self,
@@ -69,7 +78,7 @@ impl Store {
 
     /// Removes the entries from `sequence` on. Those of a leaf log move to its branches; those of a
     /// shard remain as the certificates of the logs that they announced.
-    fn truncate_log(
+    pub(super) fn truncate_log(
         &mut self,
         log: &mut LogRow,
         sequence: u64,

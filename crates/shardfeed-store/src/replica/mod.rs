@@ -32,6 +32,7 @@ mod root_chain;
 mod root_displaced;
 mod root_head;
 mod runs;
+mod settled_forks;
 mod shards;
 mod signers;
 mod superseded;

@@ -3,16 +3,18 @@
 //! A proof travels ahead of its entry, and every copy of that entry can be lost before it arrives. No
 //! log would then spread the deletion, so such an *orphan* has a marker until its entry is stored.
 
+use std::ops::ControlFlow;
+
 use shardfeed_core::LogId;
 use shardfeed_core::crypto::compute_hash;
-use shardfeed_core::log::Run;
+use shardfeed_core::log::{Run, RunEntry};
 use shardfeed_core::replica::Origin;
 use shardfeed_core::tree::Record;
 
 use super::build_empty_head;
 use super::markers::{Marker, MarkerOwner};
 use super::tombstones::{PENDING_PREFIX, parse_proof, parse_tombstone};
-use crate::{LogRow, RecordOwner, Store, StoreError};
+use crate::{EntryRow, LogKey, LogRow, RecordOwner, Store, StoreError};
 
 /// Starts the names of the topic's records that list the markers of the orphans of `log`. They count as
 /// pending tombstones, so a topic without any costs no further query.
@@ -53,6 +55,52 @@ impl Store {
         ]
         .concat();
         self.put_record(RecordOwner::Topic(log.topic), &name, &[])
+    }
+
+    /// Lists the orphans of `log`: each marker's key, and the tombstone with the marker's id as its hash.
+    pub fn list_orphans(&self, log: &LogRow) -> Result<Vec<(LogKey, EntryRow)>, StoreError> {
+        let mut orphans = Vec::new();
+        for (name, _) in
+            self.list_records(RecordOwner::Topic(log.topic), &build_name_prefix(log))?
+        {
+            if let Some(marker_id) = name.last_chunk()
+                && let Some(row) = self.get_log(&log.topic, &LogId(*marker_id))?
+                && let Marker::Orphan(bytes) = self.read_marker(&row)?
+                && let proof = Run::from_bytes(&bytes)?
+                && let Some(payload) = proof.entries.first().and_then(RunEntry::payload)
+            {
+                let entry = EntryRow {
+                    sequence: proof.first_sequence,
+                    hash: row.head.hash,
+                    signature: None,
+                    payload: payload.to_vec(),
+                    is_erased: false,
+                };
+                orphans.push((row.key, entry));
+            }
+        }
+        Ok(orphans)
+    }
+
+    /// Adds a marker for each tombstone on the overruled `branch` of `log`, which no peer gets.
+    pub(super) fn mark_branch_orphans(
+        &mut self,
+        log: &LogRow,
+        branch: &LogRow,
+        origin: Origin,
+    ) -> Result<(), StoreError> {
+        let mut tombstones = Vec::new();
+        self.visit_entries(branch.key, 1..=u64::MAX, |entry| {
+            tombstones.extend(parse_tombstone(&entry));
+            ControlFlow::Continue(())
+        })?;
+        for tombstone in tombstones {
+            let proof = self.read_deletion_proof(log, &tombstone)?;
+            if let Some(proof) = proof.filter(|proof| proof.log_id == log.head.log_id) {
+                self.mark_orphan(log, &proof, origin)?;
+            }
+        }
+        Ok(())
     }
 
     /// Deletes the markers of the orphans of `log` whose entries have arrived.

@@ -159,7 +159,11 @@ impl Store {
             let Some(proof) = self.build_fork_proof(log, run, first_new.sequence)? else {
                 return Ok(Insertion::Refused);
             };
-            self.record_fork(log, &proof, origin)?;
+            let insertion = self.record_fork(log, &proof, origin)?;
+            // The prefix ends at a cut-off, which `run` contradicts.
+            if first_new.sequence <= log.head.sequence {
+                return Ok(insertion);
+            }
         } else if self.record_excerpt_conflict(log, run, origin)? {
             // Also if its stored signatures gave no proof.
             self.delete_excerpts(log)?;

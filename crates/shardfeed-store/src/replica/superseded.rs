@@ -79,7 +79,7 @@ impl Store {
             .max_by_key(|removal| (is_revocation(removal), compute_status_head(removal))))
     }
 
-    /// Whether a primary that is not revoked has removed the signer of `certificate`, under any
+    /// Whether a primary that is not revoked has revoked the signer of `certificate`, under any
     /// delegation. Groups then refuse the certificate, even if the root still accepts it.
     pub fn is_signer_removed(&self, certificate: &VerifiedCertificate) -> Result<bool, StoreError> {
         let entry = certificate.root_entry();
@@ -88,9 +88,9 @@ impl Store {
         else {
             return Ok(false);
         };
-        let mut is_removed = signer.is_removed();
+        let mut is_removed = is_revocation(&signer);
         for removal in self.list_superseded_removals(&signer)? {
-            is_removed |= !self.is_certificate_void(&removal)?;
+            is_removed |= is_revocation(&removal) && !self.is_certificate_void(&removal)?;
         }
         Ok(is_removed)
     }

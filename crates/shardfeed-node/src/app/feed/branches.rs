@@ -59,15 +59,14 @@ impl App {
         let (first_branch, mut first_sequence) =
             page.decode_cursor::<(usize, u64)>()?.unwrap_or((0, 1));
         let (mut rows, mut payload_bytes) = (Vec::new(), 0);
-        for (branch, branch_log) in self
-            .store
-            .list_branches(&log)?
-            .iter()
-            .enumerate()
-            .skip(first_branch)
-        {
-            let sequences =
-                std::mem::replace(&mut first_sequence, 1)..=log.visible_limit.unwrap_or(u64::MAX);
+        let last_sequence = self.compute_branch_limit(&log)?;
+        let branches = [
+            self.store.list_branches(&log)?,
+            self.store.list_overruled_branches(&log)?,
+        ]
+        .concat();
+        for (branch, branch_log) in branches.iter().enumerate().skip(first_branch) {
+            let sequences = std::mem::replace(&mut first_sequence, 1)..=last_sequence;
             self.store.visit_entries(branch_log.key, sequences, |row| {
                 if rows.len() == limit || payload_bytes >= PAGE_BYTES_MAX {
                     list.next
@@ -91,6 +90,19 @@ impl App {
             );
         }
         Ok(list)
+    }
+
+    /// Returns the last listed sequence of the branches of `log`. A cut-off withdraws nothing, and the
+    /// author's own devices list all late entries.
+    fn compute_branch_limit(&mut self, log: &LogRow) -> Result<u64> {
+        let limit = log.visible_limit.unwrap_or(u64::MAX);
+        if self.store.get_late_cut_off(log)?.is_none() || self.is_author_hidden(log)? {
+            Ok(limit)
+        } else if log.author == self.get_user_id() {
+            Ok(u64::MAX)
+        } else {
+            Ok(limit.max(self.store.get_branch_limit(log)?))
+        }
     }
 
     fn find_forked_log(&self, log_id: LogId) -> Result<LogRow> {

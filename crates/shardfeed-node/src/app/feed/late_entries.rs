@@ -368,36 +368,39 @@ impl App {
                 continue;
             };
             let device_id = self.store.describe_leaf(log)?.shard.device_id;
-            // An entry on a branch of a fork is never shown, but some peers have applied a tombstone there.
+            // Only the prefix is shown, but some peers have applied a tombstone that is on a branch,
+            // or of which only the proof is left.
+            let mut push_item = |log_key, entry: EntryRow| {
+                let may_be_shown = log_key == log.key && log.kind == LogKind::Public;
+                if let Some((header, target)) = parse_entry(&entry)
+                    && (header.kind == EntryKind::Content && may_be_shown || target.is_some())
+                {
+                    let source = LateSource {
+                        device_id,
+                        log_id: log.head.log_id,
+                        sequence: entry.sequence,
+                        timestamp_ms: header.timestamp_ms,
+                    };
+                    items.push(PublicItem {
+                        entry_id: entry.hash,
+                        log_key,
+                        source,
+                        audience: audience.clone(),
+                        target,
+                    });
+                }
+            };
             for chain in [log].into_iter().chain(&self.store.list_branches(log)?) {
-                let is_branch = chain.key != log.key;
-                let sequences = match is_branch {
-                    true => cut_off.max(log.head.sequence).saturating_add(1)..=chain.head.sequence,
-                    false => cut_off.saturating_add(1)..=log.head.sequence,
-                };
+                let sequences = cut_off.saturating_add(1)..=chain.head.sequence;
                 self.store.visit_entries(chain.key, sequences, |entry| {
-                    if let Some((header, target)) = parse_entry(&entry)
-                        && (header.kind == EntryKind::Content
-                            && !is_branch
-                            && log.kind == LogKind::Public
-                            || target.is_some())
-                    {
-                        let source = LateSource {
-                            device_id,
-                            log_id: log.head.log_id,
-                            sequence: entry.sequence,
-                            timestamp_ms: header.timestamp_ms,
-                        };
-                        items.push(PublicItem {
-                            entry_id: entry.hash,
-                            log_key: chain.key,
-                            source,
-                            audience: audience.clone(),
-                            target,
-                        });
-                    }
+                    push_item(chain.key, entry);
                     ControlFlow::Continue(())
                 })?;
+            }
+            for (log_key, entry) in self.store.list_orphans(log)? {
+                if !(log.head.sequence + 1..=cut_off).contains(&entry.sequence) {
+                    push_item(log_key, entry);
+                }
             }
         }
         if items.iter().any(|item| item.target.is_some()) {

@@ -111,15 +111,32 @@ pub(super) fn omit_replaced_profiles(
 }
 
 impl App {
-    /// Returns the profile of `user_id`. Without a public one, the name is the last that the user
-    /// signed elsewhere, if any.
+    /// Returns the profile of `user_id`. Without a public one, the name of another user is the last
+    /// that they signed elsewhere, if any.
     pub fn get_profile(&mut self, user_id: UserId) -> Result<Profile> {
         let mut profile = read_public_profile(&mut self.store, user_id)?;
-        if profile.name.is_none() {
+        if profile.name.is_none() && user_id != self.get_user_id() {
             let name: Option<String> = self.store.get_value(KNOWN_NAME_NAMESPACE, &user_id.0)?;
             profile.name = Profile::new(user_id, name.as_deref(), None).name;
         }
         Ok(profile)
+    }
+
+    /// Returns the name in this user's newest profile and the timestamp of that profile, or 0 without one.
+    pub(crate) fn read_own_name(&mut self) -> Result<(Option<String>, u64)> {
+        let user_id = self.get_user_id();
+        let item = list_profile_entries(&mut self.store, user_id, 1)?.pop();
+        let payload = item
+            .as_ref()
+            .and_then(|item| PayloadHeader::split_payload(&item.entry.payload).ok());
+        let timestamp_ms = payload.map_or(0, |(header, _)| header.timestamp_ms);
+        Ok((parse_profile(user_id, item.as_ref()).name, timestamp_ms))
+    }
+
+    /// Forgets the name that `user_id` has withdrawn.
+    pub(crate) fn delete_known_name(&mut self, user_id: UserId) -> Result<()> {
+        self.store.delete_value(KNOWN_NAME_NAMESPACE, &user_id.0)?;
+        Ok(())
     }
 
     /// Deletes this user's profiles other than `current_id`, so that peers erase their text.

@@ -162,10 +162,15 @@ impl App {
     /// Deletes one of this user's entries. It appends a signed tombstone, on which every honest
     /// peer erases the payload and keeps its hash.
     pub fn delete_entry(&mut self, entry_id: Hash) -> Result<()> {
-        match self.find_entry(entry_id) {
-            Err(Error::NotFound(_)) => self.delete_hidden_entry(entry_id),
-            result => self.append_tombstone(&result?),
+        let item = match self.find_entry(entry_id) {
+            Err(Error::NotFound(_)) => return self.delete_hidden_entry(entry_id),
+            result => result?,
+        };
+        self.append_tombstone(&item)?;
+        if item.log.scope.as_purpose() == Some(PROFILE_PURPOSE) {
+            self.announce_name_everywhere()?;
         }
+        Ok(())
     }
 
     /// Deletes a group message of this user that is not shown, for example because an admin hid the user.

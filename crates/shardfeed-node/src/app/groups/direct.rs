@@ -174,6 +174,9 @@ impl App {
             _ => PartnerState::Member,
         };
         self.update_details(group_id, |details| details.partner_state = state)?;
+        if is_member {
+            self.clear_unshared_mark(group_id)?;
+        }
         let group_ids = self.list_direct_groups(partner);
         let find_group = |predicate: &dyn Fn(GroupId, &GroupRecord) -> bool| {
             group_ids.iter().copied().find(|id| {

@@ -5,18 +5,22 @@
 
 use std::collections::BTreeMap;
 
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use shardfeed_core::codec::encode_value;
+use shardfeed_core::codec::{decode_value, encode_value};
 use shardfeed_core::crypto::compute_hash;
 use shardfeed_core::{DeviceId, GroupId, Hash, LogId};
 
 use super::GroupState;
-use super::register::{REGISTER_NAMESPACE, Register, Setting, Version};
+use super::register::{LATE_CHANGE_TAG, REGISTER_NAMESPACE, Register, Setting, Version};
 use crate::app::identity::{KeyringSettings, LateKind};
 use crate::{App, Result};
 
+/// A thief can write any number of late changes. No more than this are passed on to other devices.
+const MAX_SHARED_CHANGES: usize = 1024;
+
 /// The entry that holds a late setting.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct LateSource {
     pub(crate) device_id: DeviceId,
     pub(crate) log_id: LogId,
@@ -77,10 +81,82 @@ impl Setting {
     }
 }
 
+/// Returns the last of `changes` for each setting, ordered by id.
+fn select_last_changes(mut changes: Vec<LateSetting>) -> Vec<LateSetting> {
+    changes.sort_by_cached_key(|change| change.register.compute_rank());
+    let keyed = changes
+        .into_iter()
+        .map(|change| (change.register.setting.compute_key(), change));
+    let mut changes = Vec::from_iter(BTreeMap::from_iter(keyed).into_values());
+    changes.sort_by_key(|change| change.id);
+    changes
+}
+
 impl App {
     /// Lists the last late change of each setting on which the user has not decided, ordered by id.
     pub(crate) fn list_late_settings(&mut self) -> Result<Vec<LateSetting>> {
         let mut changes = self.list_void_departures()?;
+        changes.extend(self.list_keyring_changes()?);
+        changes.extend(self.list_shared_changes()?);
+        Ok(select_last_changes(changes))
+    }
+
+    /// Passes the undecided changes in the keyring on to the devices that their writer did not know.
+    pub(crate) fn share_late_settings(&mut self) -> Result<()> {
+        let limit = MAX_SHARED_CHANGES.saturating_sub(self.load_shared_changes()?.len());
+        let (mut new, mut known) = (Vec::new(), Vec::new());
+        for LateSetting {
+            source, register, ..
+        } in select_last_changes(self.list_keyring_changes()?)
+        {
+            let key_hash = compute_hash(
+                "shardfeed v1 setting key",
+                &[&register.setting.compute_key()],
+            );
+            let setting = Setting::LateChange(key_hash, source, encode_value(&register));
+            let registers = if self.read_register(&setting)?.is_some() {
+                &mut known
+            } else {
+                &mut new
+            };
+            registers.push(Register {
+                setting,
+                ..register
+            });
+        }
+        known.extend(new.into_iter().take(limit));
+        self.publish_registers(known)
+    }
+
+    fn load_shared_changes(&self) -> Result<Vec<(Vec<u8>, Register)>> {
+        Ok(self
+            .store
+            .list_values(REGISTER_NAMESPACE, &[LATE_CHANGE_TAG])?)
+    }
+
+    /// Lists the undecided changes that another device has passed on.
+    fn list_shared_changes(&mut self) -> Result<Vec<LateSetting>> {
+        let mut changes = Vec::new();
+        for (_, shared) in self.load_shared_changes()? {
+            if let Setting::LateChange(_, source, bytes) = shared.setting
+                && let Ok(register) = decode_value::<Register>(&bytes)
+                && self.is_keyring_entry_late(&source)?
+            {
+                if let Setting::DiscardedDeparture(group_id, admission) = register.setting {
+                    changes.extend(self.describe_departure(source, group_id, admission)?);
+                } else if let Some(description) = register.setting.describe_change()
+                    && self.is_undecided(&register, false)?
+                {
+                    changes.push(LateSetting::new(source, description, register));
+                }
+            }
+        }
+        Ok(changes)
+    }
+
+    /// Lists the undecided changes in the late keyring entries that this device can open.
+    fn list_keyring_changes(&mut self) -> Result<Vec<LateSetting>> {
+        let mut changes = Vec::new();
         for KeyringSettings { source, settings } in self.read_keyring_settings(true)? {
             let is_snapshot = settings.0.len() > 1;
             for register in settings.0 {
@@ -100,12 +176,6 @@ impl App {
                 }
             }
         }
-        changes.sort_by_cached_key(|change| change.register.compute_rank());
-        let keyed = changes
-            .into_iter()
-            .map(|change| (change.register.setting.compute_key(), change));
-        let mut changes = Vec::from_iter(BTreeMap::from_iter(keyed).into_values());
-        changes.sort_by_key(|change| change.id);
         Ok(changes)
     }
 

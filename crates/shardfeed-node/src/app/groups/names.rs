@@ -13,6 +13,8 @@ use crate::{App, Result};
 
 /// Maps a group and a user to a [`MemberName`].
 const NAMESPACE: &str = "member names/v1";
+/// Maps a group to the `changed_ms` of the annotation that holds this user's name there.
+const CHANGE_NAMESPACE: &str = "own name changes/v1";
 
 /// The plaintext of an entry of the kind [`EntryKind::Annotation`], as JSON.
 #[derive(Serialize, Deserialize)]
@@ -21,6 +23,9 @@ struct Annotation {
     /// Whether it was written on joining.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     joined: bool,
+    /// When the user chose or removed the name, in milliseconds since the Unix epoch.
+    #[serde(default)]
+    changed_ms: u64,
 }
 
 /// What a user's annotations in one group state.
@@ -37,7 +42,9 @@ pub(super) struct MemberName {
 pub(crate) enum NameUpdate {
     /// The group has no name of this user. This device's profile may be outdated.
     IfMissing,
-    /// The group has another name.
+    /// The user has just changed or deleted the profile, and the group has another name.
+    OnEdit,
+    /// The group has another name, from an earlier profile.
     IfChanged,
     /// The same, or this is the user's first device to join.
     OnJoin,
@@ -48,7 +55,7 @@ impl App {
     pub(crate) fn announce_name_everywhere(&mut self) -> Result<()> {
         self.list_active_group_ids()
             .into_iter()
-            .try_for_each(|group_id| self.announce_name(group_id, NameUpdate::IfChanged))
+            .try_for_each(|group_id| self.announce_name(group_id, NameUpdate::OnEdit))
     }
 
     /// Writes this user's name to the group unless it is there. It starts no epoch for that.
@@ -67,15 +74,23 @@ impl App {
         if update == NameUpdate::IfMissing && announced.name.is_some() {
             return Ok(());
         }
-        let Some(name) = self.get_profile(user_id)?.name else {
-            return Ok(());
-        };
+        let (mut name, mut changed_ms) = self.read_own_name()?;
+        let announced_ms = self.store.get_value::<u64>(CHANGE_NAMESPACE, &group_id.0)?;
+        if update == NameUpdate::OnEdit {
+            changed_ms = self
+                .wall_clock_ms
+                .max(announced_ms.unwrap_or(0).saturating_add(1));
+        } else if name.is_none() || Some(changed_ms) <= announced_ms {
+            // This device lacks the profile that the group's name comes from.
+            (name, changed_ms) = (announced.name.clone(), announced_ms.unwrap_or(0));
+        }
         let joined =
             update == NameUpdate::OnJoin && announced.join.is_none_or(|join| join.0 < admission);
-        if joined || announced.name.as_ref() != Some(&name) {
+        if joined && name.is_some() || announced.name != name {
             let annotation = serde_json::to_vec(&Annotation {
-                name: Some(name),
+                name,
                 joined,
+                changed_ms,
             })
             .expect("an annotation serializes");
             let (spec, body) = self.seal_group_content(group_id, &annotation)?;
@@ -103,7 +118,12 @@ impl App {
         header: PayloadHeader,
         content: &[u8],
     ) -> Result<()> {
-        let Ok(Annotation { name, joined }) = serde_json::from_slice(content) else {
+        let Ok(Annotation {
+            name,
+            joined,
+            changed_ms,
+        }) = serde_json::from_slice(content)
+        else {
             return Ok(());
         };
         let mut member = self.read_member_name(group_id, author.user_id)?;
@@ -118,7 +138,14 @@ impl App {
         let name = Profile::new(author.user_id, name.as_deref(), None).name;
         if (header.logical_clock, &name) > (member.logical_clock, &member.name) {
             (member.logical_clock, member.name) = (header.logical_clock, name.clone());
-            self.save_known_name(author.user_id, name)?;
+            if author.user_id == self.get_user_id() {
+                self.store
+                    .put_value(CHANGE_NAMESPACE, &group_id.0, &changed_ms)?;
+            } else if name.is_some() {
+                self.save_known_name(author.user_id, name)?;
+            } else {
+                self.delete_known_name(author.user_id)?;
+            }
         }
         self.emit_group_event(group_id);
         Ok(self.store.put_value(

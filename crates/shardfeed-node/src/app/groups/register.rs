@@ -10,15 +10,17 @@ use shardfeed_core::codec::{decode_value, encode_value};
 use shardfeed_core::group::{
     Attestation, Author, CutOff, GroupDescriptor, Membership, RemovedParties, Role,
 };
-use shardfeed_core::{DeviceId, GroupId, Selection, UserId};
+use shardfeed_core::{DeviceId, GroupId, Hash, Selection, UserId};
 
-use super::GroupState;
+use super::{GroupState, LateSource};
 
 pub(super) const REGISTER_NAMESPACE: &str = "shared state/v1";
 /// The first byte of the key of a [`Setting::Group`].
 pub(super) const GROUP_SETTING_TAG: u8 = 2;
 /// The first byte of the key of a [`Setting::MembershipHead`]. The group id and the log id follow.
 pub(super) const MEMBERSHIP_HEAD_TAG: u8 = 8;
+/// The first byte of the key of a [`Setting::LateChange`].
+pub(super) const LATE_CHANGE_TAG: u8 = 10;
 /// Version 1 lacks the variants of [`Setting`] from `MembershipHead` on.
 const SHARED_STATE_VERSION: u8 = 2;
 /// An entry ends once its registers reach this size.
@@ -40,6 +42,9 @@ pub(super) enum Setting {
     MembershipHead(GroupId, Author, CutOff),
     /// The name of an unshared group, and whether only admins may post in it.
     GroupProperties(GroupId, String, bool),
+    /// A late change for the devices that cannot open its entry: the hash of the key of its register,
+    /// that entry, and the encoded register.
+    LateChange(Hash, LateSource, Vec<u8>),
 }
 
 /// What another device of the user needs to join or leave a group. It holds no epoch key.
@@ -207,6 +212,7 @@ impl Setting {
                 return encode_value(&(MEMBERSHIP_HEAD_TAG, group_id.0, head.log_id.0));
             }
             Self::GroupProperties(group_id, ..) => (9, group_id.0),
+            Self::LateChange(key_hash, ..) => (LATE_CHANGE_TAG, key_hash.0),
         })
     }
 }

@@ -1,22 +1,25 @@
-//! Restarting a group whose only copy was on a lost device.
+//! Restarting a group whose only copy was lost with a device or by a restore.
 //!
 //! The founder is on the roster without any operation, so a recovered device can start the group
 //! again from its descriptor. That forgets every addition and exclusion, and is therefore done only
-//! if the user's settings state that nobody was ever added.
+//! if the user's settings state that nobody was ever added and, in a direct conversation, that the
+//! partner never answered.
 
 use std::time::Duration;
 
 use shardfeed_core::GroupId;
-use shardfeed_core::group::{AdminAction, Change, GroupKind};
+use shardfeed_core::group::{AdminAction, Change, GroupKind, Role};
 
-use super::GroupState;
 use super::ledger::Ledger;
 use super::register::Setting;
+use super::{GroupState, PartnerState};
 use crate::app::identity::DeviceState;
 use crate::{App, Result};
 
 /// The groups that this device restarted.
 const RESTARTED_NAMESPACE: &str = "restarted groups/v1";
+/// The groups that this device knows only from its own earlier settings.
+const LOST_NAMESPACE: &str = "lost groups/v1";
 /// How long a recovered device waits for a former primary that is still online to admit it.
 const RESTART_DELAY: Duration = Duration::from_secs(10);
 
@@ -34,12 +37,44 @@ impl App {
         let record = self.get_record(group_id)?;
         Ok(record.state == GroupState::Member
             && record.has_synced
-            && record.member_count == 1
-            && matches!(
-                record.descriptor.kind,
-                GroupKind::AdminsInvite | GroupKind::MembersInvite
-            )
-            && !self.load_ledger(group_id)?.has_addition())
+            && match record.descriptor.kind {
+                GroupKind::AdminsInvite | GroupKind::MembersInvite => record.member_count == 1,
+                GroupKind::Direct(_) => {
+                    record.member_count == 2
+                        && self.get_details(group_id)?.partner_state == PartnerState::Invited
+                }
+                _ => false,
+            }
+            && !self.has_shared_history(group_id)?)
+    }
+
+    /// Whether an empty roster would forget anything about another user of the group.
+    pub(super) fn has_shared_history(&mut self, group_id: GroupId) -> Result<bool> {
+        let ledger = self.load_ledger(group_id)?;
+        let GroupKind::Direct(partner_id) = self.get_record(group_id)?.descriptor.kind else {
+            return Ok(ledger.has_addition());
+        };
+        let mut changes = ledger.graph.iter().map(|operation| &operation.change);
+        Ok(ledger.has_addition()
+            || changes.any(|change| change.get_removed_user() == Some(partner_id))
+            || !self.list_joined_devices(group_id, partner_id)?.is_empty())
+    }
+
+    /// Called with the `group_ids` in settings that this device wrote. A restore lost the unknown ones.
+    pub(super) fn mark_lost_groups(&mut self, group_ids: &[GroupId]) -> Result<()> {
+        for group_id in group_ids {
+            if !self.groups.registry.contains(group_id) {
+                self.store.put_value(LOST_NAMESPACE, &group_id.0, &())?;
+            }
+        }
+        Ok(())
+    }
+
+    fn is_group_lost(&self, group_id: GroupId) -> Result<bool> {
+        Ok(self
+            .store
+            .get_value::<()>(LOST_NAMESPACE, &group_id.0)?
+            .is_some())
     }
 
     /// Whether this device restarted the group. It then shares no epoch with a former primary that
@@ -72,7 +107,9 @@ impl App {
                     .linked_by
                     .is_some_and(|linker_id| linker_id != own_id)
         });
-        if has_other_holder || self.is_keyring_incomplete() {
+        let is_lost = self.is_group_lost(group_id)?;
+        let needs_sync = (is_lost || !self.is_successor_primary()) && !self.has_synced_keyring();
+        if has_other_holder && !is_lost || needs_sync || self.is_keyring_incomplete() {
             return self.schedule_restart(group_id);
         }
         // The new roster must bar the removed devices, which may hold the earlier operations.
@@ -91,6 +128,9 @@ impl App {
         })?;
         self.start_epoch(group_id)?;
         self.restore_group_properties(group_id)?;
+        if let GroupKind::Direct(partner_id) = self.get_record(group_id)?.descriptor.kind {
+            self.offer_invitation(group_id, partner_id.into(), Role::Member)?;
+        }
         self.announce_message_log(group_id)
     }
 
@@ -159,7 +199,10 @@ impl App {
 
     fn is_restart_candidate(&self, group_id: GroupId) -> Result<bool> {
         Ok(self.get_record(group_id)?.state == GroupState::Joining
-            && self.is_successor_primary()
-            && self.is_marked_unshared(group_id)?)
+            && self.is_device_linked()
+            && self.is_marked_unshared(group_id)?
+            && (self.is_successor_primary()
+                || !self.has_other_live_device()
+                || self.is_group_lost(group_id)?))
     }
 }

@@ -157,7 +157,7 @@ impl App {
         if state != GroupState::Member {
             return Ok(());
         }
-        self.clear_unshared_mark(group_id, &ledger)?;
+        self.clear_unshared_mark(group_id)?;
         self.reinstate_members(group_id, &ledger)?;
         self.exchange_secrets(group_id, &ledger)?;
         self.review_revocations(group_id, &ledger)?;

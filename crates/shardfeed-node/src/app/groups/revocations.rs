@@ -124,16 +124,23 @@ impl App {
     }
 
     /// Copies revocations at once on the primary, for which other members wait, and on a mirror,
-    /// which tells the members that visit it.
+    /// which tells the members that visit it. So do a joiner and the watcher of a root, because
+    /// that user's primary may not be in the group.
     fn copy_urgent_revocations(&mut self, group_id: GroupId) -> Result<()> {
         let (record, user_id) = (self.get_record(group_id)?, self.get_user_id());
         let mut uncopied = record.uncopied_revocations.iter();
+        let is_joiner =
+            !record.has_synced && !self.is_own_devices_group(group_id) && self.is_device_linked();
+        let is_urgent = |owner_id| match owner_id == user_id {
+            true => self.is_primary() || is_joiner,
+            false => self.groups.root_watches.contains(owner_id, group_id),
+        };
         if record.state != GroupState::Member || uncopied.len() == 0 {
             Ok(())
         } else if record.role == Role::Mirror {
             self.copy_revocations(group_id)?;
             self.review_group(group_id)
-        } else if self.is_primary() && uncopied.any(|(owner_id, _)| *owner_id == user_id) {
+        } else if uncopied.any(|(owner_id, _)| is_urgent(*owner_id)) {
             self.start_epoch(group_id)
         } else {
             Ok(())

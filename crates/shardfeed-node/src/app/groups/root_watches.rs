@@ -18,6 +18,10 @@ const NAMESPACE: &str = "group root watches/v1";
 pub(super) struct RootWatches(BTreeSet<(UserId, GroupId)>);
 
 impl RootWatches {
+    pub(super) fn contains(&self, user_id: UserId, group_id: GroupId) -> bool {
+        self.0.contains(&(user_id, group_id))
+    }
+
     pub(super) fn contains_user(&self, user_id: UserId) -> bool {
         let next = self.0.range((user_id, GroupId([0; 32]))..).next();
         next.is_some_and(|(watched_id, _)| *watched_id == user_id)

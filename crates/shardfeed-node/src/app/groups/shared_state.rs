@@ -7,7 +7,6 @@ use shardfeed_core::group::{Author, GroupDescriptor, Membership, Role};
 use shardfeed_core::{DeviceId, GroupId, Selection, UserId};
 
 use super::GroupState;
-use super::ledger::Ledger;
 use super::record::GroupRecord;
 use super::register::{
     GROUP_SETTING_TAG, REGISTER_NAMESPACE, Register, Setting, Settings, SharedGroup, Version,
@@ -85,7 +84,21 @@ impl App {
             .try_for_each(|&group_id| self.share_group(group_id))
     }
 
+    /// A block also ends a follow that has not arrived yet, and an unblock one that it suppressed.
     pub(crate) fn share_block(&mut self, user_id: UserId, is_blocked: bool) -> Result<()> {
+        let needs_unfollow = match self.read_register(&Setting::Follow(user_id, None))? {
+            Some(Register {
+                setting: Setting::Follow(_, Some(_)),
+                ..
+            }) => !self.is_followed(&user_id),
+            Some(unfollow) => {
+                is_blocked && unfollow.decode_version().timestamp_ms < self.wall_clock_ms
+            }
+            None => is_blocked,
+        };
+        if needs_unfollow {
+            self.share_follow(user_id, None)?;
+        }
         self.share_setting(Setting::Block(user_id, is_blocked))
     }
 
@@ -201,10 +214,10 @@ impl App {
         Ok(())
     }
 
-    /// Tells the user's other devices and the keyring about the first addition in `ledger`.
-    pub(super) fn clear_unshared_mark(&mut self, group_id: GroupId, ledger: &Ledger) -> Result<()> {
+    /// Tells the user's other devices and the keyring that the group has a shared history.
+    pub(super) fn clear_unshared_mark(&mut self, group_id: GroupId) -> Result<()> {
         if self.is_marked_unshared(group_id)?
-            && ledger.has_addition()
+            && self.has_shared_history(group_id)?
             && self.require_active_device().is_ok()
         {
             self.publish_registers(vec![Register::for_unshared_group(group_id, false)])?;
@@ -411,6 +424,9 @@ impl App {
         writer_id: DeviceId,
         settings: Settings,
     ) -> Result<()> {
+        if writer_id == self.get_device_id() {
+            self.mark_lost_groups(&settings.list_group_ids())?;
+        }
         let departures = settings.list_departures();
         for register in &self.merge_settings(settings)?.0 {
             if let Setting::RemovedParties(group_id, parties) = &register.setting
@@ -445,12 +461,20 @@ impl App {
 
     fn apply_setting(&mut self, setting: Setting) -> Result<()> {
         match setting {
-            Setting::Follow(user_id, selection) => self.apply_follow(user_id, selection)?,
-            Setting::Block(user_id, is_blocked) => self.apply_block(user_id, is_blocked)?,
+            Setting::Follow(user_id, _) => self.apply_follow_register(user_id)?,
+            Setting::Block(user_id, true) => {
+                self.apply_follow(user_id, None)?;
+                self.apply_block(user_id, true)?;
+            }
+            Setting::Block(user_id, false) => {
+                self.apply_block(user_id, false)?;
+                self.apply_follow_register(user_id)?;
+            }
             Setting::Group(group) => self.apply_shared_group(*group)?,
             Setting::RemovedParties(..) => {}
             Setting::DeviceName(..)
             | Setting::DefaultMirrors(_)
+            | Setting::LateChange(..)
             | Setting::DiscardedDeparture(..) => self.push_action(Action::Emit(Event::Devices)),
             Setting::GroupProperties(group_id, ..) => self.restore_group_properties(group_id)?,
             Setting::UnsharedGroup(group_id, _) | Setting::MembershipHead(group_id, ..) => {
@@ -458,6 +482,16 @@ impl App {
                     self.review_group(group_id)?;
                 }
             }
+        }
+        Ok(())
+    }
+
+    /// A follow has no effect while its user is blocked. The two registers arrive in any order.
+    fn apply_follow_register(&mut self, user_id: UserId) -> Result<()> {
+        let register = self.read_register(&Setting::Follow(user_id, None))?;
+        if let Some(Setting::Follow(_, selection)) = register.map(|register| register.setting) {
+            let is_blocked = self.store.is_blocked(&user_id)?;
+            self.apply_follow(user_id, selection.filter(|_| !is_blocked))?;
         }
         Ok(())
     }

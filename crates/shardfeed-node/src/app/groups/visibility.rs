@@ -42,11 +42,7 @@ impl App {
         let author = self.get_log_author(log)?;
         let roster = &self.load_ledger(group_id)?.roster;
         let mut limit = self.accept_late_entries(group_id, roster, &author, log)?;
-        if roster
-            .get_moderation()
-            .get_hidden_content()
-            .contains(&HiddenContent::Author(log.author))
-        {
+        if self.is_author_hidden(log)? {
             limit = Some(0);
         }
         let first_sequence = reviewed_sequence.min(log.get_visible_length()) + 1;
@@ -65,6 +61,16 @@ impl App {
             }
         }
         Ok(())
+    }
+
+    /// Whether `log` is a message log whose author an admin has hidden.
+    pub(crate) fn is_author_hidden(&mut self, log: &LogRow) -> Result<bool> {
+        let Some(group_id) = log.get_group_id() else {
+            return Ok(false);
+        };
+        let ledger = self.load_ledger(group_id)?;
+        let hidden = ledger.roster.get_moderation().get_hidden_content();
+        Ok(hidden.contains(&HiddenContent::Author(log.author)))
     }
 
     /// Whether a restriction on posting may cut `log` off before its excerpt. Only the prefix shows where.

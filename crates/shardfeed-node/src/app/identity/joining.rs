@@ -10,11 +10,10 @@ use crate::app::feed::{PROFILE_PURPOSE, PageRequest};
 use crate::{App, Error, Reason, Result};
 
 /// The values that belong to the machine or the store, and not to the user.
-const RETAINED_NAMESPACE_PREFIXES: [&str; 5] = [
+const RETAINED_NAMESPACE_PREFIXES: [&str; 4] = [
     "peers",
     "storage",
     "volatile/checkpoints",
-    "volatile/files/",
     "volatile/mirrored group sizes",
 ];
 /// An unused user has a root, a profile, a keyring and their shards, and fewer logs than this.

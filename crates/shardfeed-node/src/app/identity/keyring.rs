@@ -120,6 +120,7 @@ impl App {
         self.append_account_keys(device_id)?;
         self.store_removed_parties()?;
         self.publish_stored_settings()?;
+        self.share_late_settings()?;
         let secrets = self.list_mirrored_secrets();
         let keys = secrets
             .iter()
@@ -215,7 +216,13 @@ impl App {
         access.is_some_and(|access| !access.has_synced)
     }
 
+    /// Whether a peer that holds keyrings has synced with this device since the start.
+    pub(crate) fn has_synced_keyring(&self) -> bool {
+        self.identity.has_synced_keyring
+    }
+
     pub(super) fn handle_keyring_synced(&mut self) -> Result<()> {
+        self.identity.has_synced_keyring = true;
         // A peer now holds the root, so anyone can seal an invitation to this device. The keys of a
         // provisioned device are kept by whoever generated them.
         if self.is_device_linked()
@@ -320,14 +327,20 @@ impl App {
             self.store
                 .put_value(LATE_PROGRESS_NAMESPACE, name, &log.head.sequence)?;
         }
+        let mut has_unshared_late_entry = false;
         for sequence in (imported_count + 1..=valid_count).chain(late_sequences) {
             if let Some(entry) = self.open_keyring_entry(log, sequence)? {
                 let is_visible = sequence <= visible_count;
+                has_unshared_late_entry = has_unshared_late_entry
+                    || sequence > valid_count && self.must_repeat_entry(&entry, true)?;
                 let keys = self.import_keyring_entry(&entry, writer_id, sequence > valid_count)?;
                 if !keys.is_subset(unshared) && self.must_repeat_entry(&entry, is_visible)? {
                     unshared.extend(keys);
                 }
             }
+        }
+        if has_unshared_late_entry {
+            self.share_late_settings()?;
         }
         Ok(())
     }
@@ -419,12 +432,7 @@ impl App {
         let mut entries = Vec::new();
         for log in self.list_keyring_logs()? {
             let device_id = self.store.describe_leaf(&log)?.shard.device_id;
-            let mut valid_count = self.count_valid_keyring_entries(&log)?;
-            // The entries that this device applied before the revocation arrived are late too.
-            if valid_count == log.get_visible_length() {
-                valid_count =
-                    valid_count.min(self.store.get_valid_length(&log)?.unwrap_or(u64::MAX));
-            }
+            let valid_count = self.find_keyring_cutoff(&log)?;
             let sequences = if is_late {
                 valid_count + 1..=log.head.sequence.min(valid_count + MAX_REVIEWED_ENTRIES)
             } else {
@@ -447,6 +455,28 @@ impl App {
             }
         }
         Ok(entries)
+    }
+
+    /// Returns the last sequence of the keyring `log` that is not late.
+    fn find_keyring_cutoff(&self, log: &LogRow) -> Result<u64> {
+        let valid_count = self.count_valid_keyring_entries(log)?;
+        Ok(match self.store.get_valid_length(log)? {
+            // The entries that this device applied before the revocation arrived are late too.
+            Some(length) if valid_count == log.get_visible_length() => valid_count.min(length),
+            _ => valid_count,
+        })
+    }
+
+    pub(crate) fn is_keyring_entry_late(&self, source: &LateSource) -> Result<bool> {
+        let log = self
+            .store
+            .get_log(&Topic::User(self.get_user_id()), &source.log_id)?;
+        log.map_or(Ok(false), |log| {
+            Ok(
+                (self.find_keyring_cutoff(&log)? + 1..=log.head.sequence)
+                    .contains(&source.sequence),
+            )
+        })
     }
 
     /// Reads the settings in the visible keyring entries that are sealed to all of `device_ids`.

@@ -62,6 +62,8 @@ pub(crate) struct Identity {
     written_logs: generation::WrittenLogs,
     /// Whether the store is known to have been rolled back or restored, until the next start.
     is_rolled_back: bool,
+    /// Whether a peer that holds keyrings has synced with this device since the start.
+    has_synced_keyring: bool,
     /// The handshake hash of each pairing circuit that has not carried a message yet.
     pairing_circuits: BTreeMap<CircuitId, Hash>,
 }
@@ -79,6 +81,7 @@ impl Identity {
             counted_time: Duration::ZERO,
             written_logs: BTreeMap::new(),
             is_rolled_back: record.is_catching_up,
+            has_synced_keyring: false,
             pairing_circuits: BTreeMap::new(),
             record,
         })
@@ -97,6 +100,7 @@ impl Identity {
             self.recovery_position = previous.recovery_position;
             (self.timer_delay, self.counted_time) = (previous.timer_delay, previous.counted_time);
             self.is_rolled_back |= previous.is_rolled_back;
+            self.has_synced_keyring = previous.has_synced_keyring;
         }
         Ok(())
     }
@@ -235,6 +239,7 @@ impl App {
                 let was_linked = self.is_device_linked();
                 self.review_own_root(change)?;
                 self.update_issued_channels();
+                self.review_read_state_sharing()?;
                 self.witness_settings()?;
                 self.review_keyring(change)?;
                 if !was_linked && !self.is_rolled_back() {

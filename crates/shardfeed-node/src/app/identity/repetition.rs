@@ -76,7 +76,8 @@ impl App {
         Ok(())
     }
 
-    /// Notices that the last other device or mirror is gone, so that later read state stays local.
+    /// Notices that later read state stays local: this device is suspended, or the last other
+    /// device or mirror is gone.
     pub(super) fn review_read_state_sharing(&mut self) -> Result<()> {
         if !self.shares_read_state()
             && self

@@ -143,8 +143,8 @@ impl App {
         Ok(())
     }
 
-    /// Returns `current` or, if a competing primary removed its signer, the latest certificate of
-    /// this device whose signer was not removed. The removed primary can still hold the best root.
+    /// Returns `current` or, if a competing primary revoked its signer, the latest certificate of
+    /// this device whose signer was not revoked. The revoked primary can still hold the best root.
     pub(super) fn select_certificate(
         &self,
         current: &VerifiedCertificate,

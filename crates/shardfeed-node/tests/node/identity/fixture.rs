@@ -26,6 +26,11 @@ pub(super) struct Fixture {
 
 impl Fixture {
     pub(super) fn new(seed: u64) -> Self {
+        _ = tracing_subscriber::fmt()
+            .with_env_filter(tracing_subscriber::EnvFilter::from_default_env())
+            .with_test_writer()
+            .without_time()
+            .try_init();
         let mut network = Network::new(seed);
         network.add_relay();
         for node in [PRIMARY, FOLLOWER] {

@@ -2,12 +2,15 @@
 
 mod expiry;
 mod fixture;
+mod forked_cutoffs;
 mod group_deletions;
 mod helpers;
 mod joining;
 mod keyring_recipients;
 mod late_entries;
 mod late_operations;
+mod lost_groups;
+mod member_names;
 mod pairing;
 mod profiles;
 mod recovered_state;

@@ -51,3 +51,23 @@ fn restarted_group_keeps_its_name_and_its_posting_restriction() {
         );
     }
 }
+
+#[test]
+fn confirmed_device_shares_what_it_read_during_its_suspension() {
+    let mut fixture = Fixture::new(3);
+    let tablet = fixture.pair_device();
+    let (tablet_id, group_id) = (
+        fixture.get_device_id(tablet),
+        fixture.create_group(FOLLOWER, &[PRIMARY]),
+    );
+    fixture.send_message(FOLLOWER, group_id, "message");
+    let recovered = fixture.start_recovery();
+    fixture.connect_and_sync(recovered, RELAY);
+    fixture.revoke_device(recovered, PRIMARY);
+    fixture.network.run_for(std::time::Duration::from_secs(2));
+    fixture.call(tablet, |app| app.mark_read(group_id));
+    fixture.call(recovered, |app| app.confirm_device(tablet_id));
+    fixture.run_sync();
+    let unread = fixture.call(recovered, |app| app.list_unread(&PageRequest::default()));
+    assert!(unread.groups.iter().all(|group| group.unread_count == 0));
+}

@@ -103,18 +103,21 @@ fn certificate_by_a_retired_primary_is_accepted() {
 
 #[test]
 fn claim_of_the_primary_role_ends_a_concurrent_retirement_in_groups() {
-    let mut fixture = Fixture::new(4);
-    let laptop = fixture.pair_device();
-    let laptop_id = fixture.get_device_id(laptop);
-    let group_id = fixture.create_group(FOLLOWER, &[PRIMARY]);
-    fixture.sync_and_disconnect(&[laptop]);
-    claim_primary(&mut fixture, laptop);
-    fixture.call(PRIMARY, |app| app.retire_device(laptop_id));
-    fixture.run_sync();
-    fixture.connect_and_sync(laptop, RELAY);
-    assert_eq!(
-        fixture.get_device_state(PRIMARY, laptop_id),
-        Some(DeviceState::Live)
-    );
-    assert_message_exchange(&mut fixture, group_id, laptop);
+    // The seed decides whether the retirement reaches the laptop before its first control session.
+    for seed in 1..=10 {
+        let mut fixture = Fixture::new(seed);
+        let laptop = fixture.pair_device();
+        let laptop_id = fixture.get_device_id(laptop);
+        let group_id = fixture.create_group(FOLLOWER, &[PRIMARY]);
+        fixture.sync_and_disconnect(&[laptop]);
+        claim_primary(&mut fixture, laptop);
+        fixture.call(PRIMARY, |app| app.retire_device(laptop_id));
+        fixture.run_sync();
+        fixture.connect_and_sync(laptop, RELAY);
+        assert_eq!(
+            fixture.get_device_state(PRIMARY, laptop_id),
+            Some(DeviceState::Live)
+        );
+        assert_message_exchange(&mut fixture, group_id, laptop);
+    }
 }

@@ -116,3 +116,40 @@ fn revocation_reaches_a_group_that_the_device_joined_again() {
         assert_eq!(is_member, has_keyring_reached_relay);
     }
 }
+
+#[test]
+fn device_that_is_linked_after_a_revocation_lists_the_late_settings() {
+    for is_linked_first in [false, true] {
+        let mut fixture = Fixture::new(5);
+        let followed = fixture.follow_new_user(PRIMARY);
+        let group_id = fixture.create_group(PRIMARY, &[]);
+        let stolen = fixture.pair_device();
+        fixture.sync_and_disconnect(&[stolen]);
+        fixture.revoke_device(PRIMARY, stolen);
+        fixture.call(stolen, |app| app.unfollow_user(followed));
+        fixture.call(stolen, |app| app.leave_group(group_id));
+        let tablet = is_linked_first.then(|| fixture.pair_device());
+        fixture.sync_sequentially(&[stolen]);
+        let tablet = tablet.unwrap_or_else(|| fixture.pair_device());
+        assert_late_unfollow_and_departure(&mut fixture, tablet);
+        fixture.decide_late_entries(tablet, false);
+        for node in [PRIMARY, tablet] {
+            assert!(fixture.list_late_entries(node).is_empty());
+            assert_eq!(fixture.list_follows(node), [followed]);
+        }
+    }
+}
+
+#[test]
+fn earlier_revocation_does_not_delay_a_join_without_the_primary() {
+    let mut fixture = Fixture::new(6);
+    let [phone, lost] = [(); 2].map(|()| fixture.pair_device());
+    fixture.revoke_device(PRIMARY, lost);
+    fixture.sync_and_disconnect(&[PRIMARY, lost]);
+    let (group_id, author) = (fixture.create_group(FOLLOWER, &[]), fixture.author);
+    fixture.send_message(FOLLOWER, group_id, "message");
+    let code = fixture.call(FOLLOWER, |app| app.invite_member(group_id, author));
+    fixture.call(phone, |app| app.join_group_by_code(&code));
+    fixture.network.run_for(std::time::Duration::from_secs(8));
+    assert_eq!(fixture.list_messages(phone, group_id), ["message"]);
+}

@@ -1,6 +1,6 @@
 //! The order of concurrent changes of one setting.
 
-use super::fixture::{Fixture, PRIMARY, RELAY};
+use super::fixture::{FOLLOWER, Fixture, PRIMARY, RELAY};
 
 #[test]
 fn later_change_wins_over_a_longer_history() {
@@ -64,5 +64,33 @@ fn decision_wins_over_a_later_change_by_the_revoked_device() {
     fixture.connect_and_sync(tablet, RELAY);
     for node in [PRIMARY, tablet] {
         assert_eq!(fixture.list_follows(node), []);
+    }
+}
+
+#[test]
+fn block_ends_a_concurrent_follow() {
+    for is_block_first in [false, true] {
+        let mut fixture = Fixture::new(4);
+        let (laptop, user_id) = (fixture.pair_device(), fixture.get_user_id(FOLLOWER));
+        fixture.sync_and_disconnect(&[laptop]);
+        for is_block in [is_block_first, !is_block_first] {
+            match is_block {
+                true => fixture.call(laptop, |app| app.block_user(user_id)),
+                false => fixture.call(PRIMARY, |app| app.follow_user(user_id, None)),
+            }
+            fixture.run_sync();
+        }
+        let assert_follows = |fixture: &mut Fixture, expected: &[_]| {
+            fixture.run_sync();
+            for node in [PRIMARY, laptop] {
+                assert_eq!(fixture.list_follows(node), expected);
+            }
+        };
+        fixture.network.connect(laptop, RELAY);
+        assert_follows(&mut fixture, &[]);
+        fixture.call(laptop, |app| app.unblock_user(user_id));
+        assert_follows(&mut fixture, &[]);
+        fixture.call(laptop, |app| app.follow_user(user_id, None));
+        assert_follows(&mut fixture, &[user_id]);
     }
 }
