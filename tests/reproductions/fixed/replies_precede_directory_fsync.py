@@ -42,6 +42,7 @@ def list_unsynced_paths(arguments: list) -> list[str]:
         [*STRACE, relay.binary, "--data-dir", relay.directory, *arguments],
         capture_output=True,
         text=True,
+        check=False,
     )
     tracer.terminate()
     tracer.wait()

@@ -3,9 +3,11 @@
 use std::fs;
 use std::io::{Read, Write};
 use std::os::unix::fs::PermissionsExt;
+use std::time::Duration;
 
 use rusqlite::Connection;
 use serde_json::json;
+use shardfeed_cli::poll_until;
 
 use crate::blobs::upload_blob;
 use crate::harness::{TestNode, copy_directory, get_string, wait_until};
@@ -84,6 +86,7 @@ fn unsent_entries_survive_damage_to_any_redundant_page() {
         "sqlite_autoindex_topics_1",
         "sqlite_autoindex_authors_1",
         "topics",
+        "logs",
         "authors",
         "entries",
         "metadata",
@@ -119,6 +122,18 @@ fn damaged_columns_of_a_log_are_found_and_restored() {
 }
 
 #[test]
+fn damaged_certificates_of_leaf_logs_are_derived_from_the_shards() {
+    let mut node = TestNode::start(&[]);
+    node.publish_post("post");
+    node.send_message(&node.create_group("notes"), "message");
+    node.stop();
+    let sql = "UPDATE certificates SET checksum = checksum + 1 WHERE log IN (SELECT key FROM logs WHERE kind IN (2, 3, 4))";
+    open_database(&node).execute_batch(sql).unwrap();
+    start_with_rebuild(&mut node);
+    assert_eq!(node.list_texts("").len(), 2);
+}
+
+#[test]
 fn entries_before_the_damaged_end_of_a_batch_are_signed_again() {
     let mut node = TestNode::start(&[]);
     let mut follower = TestNode::start_device(&[&node]);
@@ -151,6 +166,46 @@ fn entries_from_before_the_link_survive_and_spread() {
     assert_eq!(node.list_texts("purpose=posts"), ["withheld"]);
     primary.restart();
     primary.wait_for_texts("purpose=posts", &["withheld"]);
+}
+
+#[test]
+fn exclusion_outlasts_damage_to_its_operation() {
+    for is_admin_damaged in [true, false] {
+        let relay = TestNode::start_relay(&[]);
+        let [mut admin, mut member, mut excluded] =
+            [(); 3].map(|()| TestNode::start_device(&[&relay]));
+        let (group_id, excluded_id) = (admin.create_group("growers"), excluded.get_user_id());
+        let group_query = format!("group_id={group_id}");
+        admin.add_member(&group_id, &member);
+        admin.add_member(&group_id, &excluded);
+        excluded.stop();
+        admin.delete(&format!("/v1/groups/{group_id}/members/{excluded_id}"));
+        admin.send_message(&group_id, "before");
+        member.wait_for_texts(&group_query, &["before"]);
+        admin.stop();
+        member.stop();
+        let (mut damaged, mut other) = if is_admin_damaged {
+            (admin, member)
+        } else {
+            (member, admin)
+        };
+        let sql = "UPDATE entries SET checksum = checksum + 1 WHERE position = (SELECT max(position) FROM entries
+                   WHERE instr(payload, unhex(?)) AND log IN (SELECT key FROM logs WHERE kind = 2))";
+        assert_eq!(
+            open_database(&damaged)
+                .execute(sql, [&excluded_id])
+                .unwrap(),
+            1
+        );
+        start_with_rebuild(&mut damaged);
+        damaged.send_message(&group_id, "after");
+        excluded.restart();
+        let has_message = || (!excluded.list_texts(&group_query).is_empty()).then_some(());
+        assert_eq!(poll_until(Duration::from_secs(10), has_message), None);
+        other.restart();
+        other.wait_for_texts(&group_query, &["before", "after"]);
+        excluded.wait_for_group_state(&group_id, "excluded");
+    }
 }
 
 #[test]

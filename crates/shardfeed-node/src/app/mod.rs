@@ -111,12 +111,17 @@ impl App {
     }
 
     fn start_modules(&mut self) -> Result<()> {
+        let is_rebuilt = self.store.has_rebuild_mark()?;
         self.sign_salvaged_entries()?;
         self.start_identity()?;
         self.start_social()?;
         self.start_feed()?;
         self.review_social_limits()?;
         self.start_groups()?;
+        if is_rebuilt {
+            self.review_rebuilt_groups()?;
+        }
+        self.migrate_known_removals()?;
         self.start_attachments()
     }
 

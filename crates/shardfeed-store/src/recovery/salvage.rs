@@ -38,10 +38,12 @@ impl Store {
         owner: Option<UserId>,
         directory: Option<&Path>,
     ) -> Result<(), StoreError> {
-        let (required_topics, optional_topics): (Vec<Topic>, Vec<Topic>) = (damaged
+        let (mut required_topics, optional_topics): (Vec<Topic>, Vec<Topic>) = (damaged
             .topic_keys
             .keys())
         .partition(|topic| get_sole_author(topic).is_none_or(|user_id| owner == Some(user_id)));
+        // The user's shards announce its logs in the groups.
+        required_topics.sort_by_key(|topic| matches!(topic, Topic::Group(_)));
         let unlimited = StoragePolicy {
             author_bytes_max: u64::MAX,
             author_log_count_max: u64::MAX,
@@ -96,6 +98,7 @@ impl Salvage<'_> {
             for log in logs.chunks(1) {
                 self.transfer_logs(source, topic, log, 1)?;
             }
+            self.copy_logs_without_certificate(source, topic, &logs)?;
         }
         for log in &logs {
             if Some(log.author) == self.store.owner
@@ -121,6 +124,31 @@ impl Salvage<'_> {
             }
         }
         self.copy_application_records(source, topic)
+    }
+
+    /// Copies those of the user's leaf `logs` whose certificate is damaged, with one from the salvaged shards.
+    fn copy_logs_without_certificate(
+        &mut self,
+        source: &mut Store,
+        topic: Topic,
+        logs: &[LogRow],
+    ) -> Result<(), StoreError> {
+        let Some(author) = get_sole_author(&topic).or(self.store.owner) else {
+            return Ok(());
+        };
+        let certificates = self.store.derive_leaf_certificates(topic, author)?;
+        let mut repaired_logs = Vec::new();
+        source.database.clear_failure();
+        for log in logs {
+            if let Some(certificate) = certificates.get(&log.head.log_id)
+                && source.get_certificate(log.key)?.is_empty()
+            {
+                source.write_certificate(log, certificate, 0)?;
+                repaired_logs.push(log.clone());
+            }
+        }
+        self.transfer_logs(source, topic, &repaired_logs, BATCH_BYTES)
+            .map(drop)
     }
 
     /// Copies a leaf log of this device from before it was linked. Only a log with a head is exported

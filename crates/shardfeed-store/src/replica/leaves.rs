@@ -34,6 +34,14 @@ pub(super) fn compute_leaf_scope(kind: &LeafKind) -> Scope {
     }
 }
 
+pub(super) fn encode_leaf_certificate(entry: &ShardEntry, leaf: &LeafDescriptor) -> Vec<u8> {
+    let mut certificate = Vec::with_capacity(288);
+    certificate.extend(leaf.key.0);
+    write_varint(&mut certificate, leaf.instance.into());
+    entry.encode(&mut certificate);
+    certificate
+}
+
 pub(super) fn decode_leaf_certificate(
     bytes: &[u8],
 ) -> Result<(VerifyingKey, u32, ShardEntry), StoreError> {
@@ -184,10 +192,7 @@ impl Store {
         if is_stored {
             return Ok(None);
         }
-        let mut certificate = Vec::with_capacity(288);
-        certificate.extend(leaf.key.0);
-        write_varint(&mut certificate, leaf.instance.into());
-        entry.encode(&mut certificate);
+        let certificate = encode_leaf_certificate(entry, leaf);
         let new_log = NewLog {
             topic: leaf.topic(),
             head: build_empty_head(leaf.log_id),

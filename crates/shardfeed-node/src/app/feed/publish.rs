@@ -93,6 +93,16 @@ impl App {
                 .or_default()
                 .push(index);
         }
+        // A refusal after a write reloads the application state, which would interrupt a pending join.
+        for audience in audience_indexes
+            .keys()
+            .filter(|_| audience_indexes.len() > 1)
+        {
+            if let Audience::Group(group_id) = audience {
+                self.require_active_device()?;
+                self.require_posting_right(*group_id)?;
+            }
+        }
         let mut audience_indexes = Vec::from_iter(audience_indexes);
         audience_indexes.sort_by_key(|(_, indexes)| indexes[0]);
         let mut published = BTreeMap::new();

@@ -75,7 +75,9 @@ impl App {
         group_id: GroupId,
         peer: &Author,
     ) -> Result<Standing> {
-        if self.is_device_removed(&peer.membership.user_id, &peer.device_id)? {
+        if self.is_device_removed(&peer.membership.user_id, &peer.device_id)?
+            || self.has_missing_removal(group_id, peer.membership.user_id, peer.device_id)?
+        {
             return Ok(Standing::Revoked);
         }
         let ledger = self.load_ledger(group_id)?;

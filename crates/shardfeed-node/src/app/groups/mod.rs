@@ -25,6 +25,7 @@ mod file_keys;
 mod handover;
 mod invitations;
 mod joining;
+mod known_removals;
 mod late;
 mod late_settings;
 mod ledger;

@@ -1,5 +1,6 @@
 //! Derives a group's state, epoch and channels from its roster.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::RngExt;
@@ -110,11 +111,12 @@ impl App {
             .roster
             .get_device_standing(&self.get_user_id(), &self.get_device_id());
         let previous_epoch = self.get_record(group_id)?.current_epoch;
+        let unsafe_epochs = self.review_known_removals(group_id, &ledger)?;
 
         let (state, is_readmitted) = self.update_record(group_id, |record| {
             let previous = record.membership;
             record.apply_standing(&ledger, standing);
-            record.summarize_roster(&ledger);
+            record.summarize_roster(&ledger, &unsafe_epochs);
             (
                 record.state,
                 record.state == GroupState::Member && record.membership > previous,
@@ -140,7 +142,7 @@ impl App {
         self.review_link_watch(group_id, &ledger)?;
         self.announce_membership_heads(group_id, &ledger)?;
         if state == GroupState::Left {
-            return Ok(());
+            return self.delete_known_removals(group_id);
         }
         if !self.is_purge_requested(group_id)? {
             self.update_group_visibility(group_id)?;
@@ -362,7 +364,7 @@ impl GroupRecord {
         }
     }
 
-    fn summarize_roster(&mut self, ledger: &Ledger) {
+    fn summarize_roster(&mut self, ledger: &Ledger, unsafe_epochs: &BTreeSet<EpochId>) {
         let roster = &ledger.roster;
         self.membership_fingerprint = compute_review_fingerprint(ledger.fingerprint);
         self.uncopied_revocations.retain(|(user_id, device_id)| {
@@ -384,7 +386,7 @@ impl GroupRecord {
             .copied()
             .chain(initial_epoch);
         self.current_epoch = safe_epochs
-            .find(|epoch_id| self.keys.get(epoch_id).is_some())
+            .find(|epoch_id| self.keys.get(epoch_id).is_some() && !unsafe_epochs.contains(epoch_id))
             .filter(|_| self.state == GroupState::Member && self.uncopied_revocations.is_empty());
     }
 

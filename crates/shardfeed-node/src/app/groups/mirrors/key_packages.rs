@@ -283,6 +283,7 @@ impl App {
                     .roster
                     .is_certifier_trusted(user_id, (&DeviceCertificate::from(&certificate)).into())
                 && !self.is_device_removed(&user_id, &device.device_id)?
+                && !self.has_missing_removal(group_id, user_id, device.device_id)?
             {
                 recipients.insert((user_id, device.encryption_key));
             }

@@ -1,0 +1,202 @@
+//! Keeps a removal in force when damage to the store destroys its operation.
+//!
+//! Each review saves the group's removals apart from the membership logs. After a rebuild, those
+//! without an operation are *missing*. Until the operation returns, their party gets nothing and no
+//! earlier epoch is used. The user's own exclusions may exist nowhere else, so they are repeated.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use shardfeed_core::group::{Change, EpochId, Membership, Role, Standing, VerifiedOperation};
+use shardfeed_core::{DeviceId, GroupId, UserId};
+
+use super::GroupState;
+use super::ledger::Ledger;
+use crate::{App, Result};
+
+/// Maps a group to its valid [`Removal`]s. The empty key shows that every group has been covered.
+const KNOWN_NAMESPACE: &str = "known removals/v1";
+const MISSING_NAMESPACE: &str = "missing removals/v1";
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Removal {
+    Member {
+        membership: Membership,
+        remover_id: UserId,
+    },
+    Device(UserId, DeviceId),
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct MissingRemovals {
+    removals: BTreeSet<Removal>,
+    /// The epochs whose keys this device held at the rebuild.
+    unsafe_epochs: BTreeSet<EpochId>,
+}
+
+impl Removal {
+    fn from_operation(operation: &VerifiedOperation) -> Option<Self> {
+        match &operation.change {
+            Change::Remove { membership, .. } => Some(Self::Member {
+                membership: *membership,
+                remover_id: operation.source.author.membership.user_id,
+            }),
+            Change::RevokeDevice(revocation) if !revocation.is_suspension => {
+                Some(Self::Device(revocation.user_id, revocation.device_id))
+            }
+            _ => None,
+        }
+    }
+
+    fn is_missing(self, ledger: &Ledger) -> bool {
+        match self {
+            Self::Member { membership, .. } => {
+                let standing = ledger.roster.get_user_standing(&membership.user_id);
+                !ledger.roster.is_removed(&membership)
+                    && !matches!(standing, Standing::Active(later, _) if later > membership)
+            }
+            Self::Device(user_id, device_id) => {
+                ledger.roster.get_device_standing(&user_id, &device_id) != Standing::Revoked
+            }
+        }
+    }
+}
+
+impl App {
+    /// Saves the removals in `ledger`, and returns the epochs that missing ones make unsafe.
+    pub(super) fn review_known_removals(
+        &mut self,
+        group_id: GroupId,
+        ledger: &Ledger,
+    ) -> Result<BTreeSet<EpochId>> {
+        let mut missing = self.read_missing_removals(group_id)?;
+        if missing
+            .removals
+            .extract_if(.., |removal| !removal.is_missing(ledger))
+            .count()
+            > 0
+        {
+            if missing.removals.is_empty() {
+                missing.unsafe_epochs.clear();
+                self.store.delete_value(MISSING_NAMESPACE, &group_id.0)?;
+            } else {
+                self.store
+                    .put_value(MISSING_NAMESPACE, &group_id.0, &missing)?;
+            }
+        }
+        let operations = ledger.roster.iter_valid_operations(&ledger.graph);
+        let removals = BTreeSet::from_iter(
+            operations
+                .filter_map(Removal::from_operation)
+                .chain(missing.removals),
+        );
+        if removals != self.read_known_removals(group_id)? {
+            self.store
+                .put_value(KNOWN_NAMESPACE, &group_id.0, &removals)?;
+        }
+        Ok(missing.unsafe_epochs)
+    }
+
+    pub(super) fn delete_known_removals(&mut self, group_id: GroupId) -> Result<()> {
+        if !self.read_known_removals(group_id)?.is_empty() {
+            self.store.delete_value(KNOWN_NAMESPACE, &group_id.0)?;
+            self.store.delete_value(MISSING_NAMESPACE, &group_id.0)?;
+        }
+        Ok(())
+    }
+
+    /// Whether a missing removal names the user or the device.
+    pub(super) fn has_missing_removal(
+        &self,
+        group_id: GroupId,
+        user_id: UserId,
+        device_id: DeviceId,
+    ) -> Result<bool> {
+        let removals = self.read_missing_removals(group_id)?.removals;
+        Ok(removals.into_iter().any(|removal| match removal {
+            Removal::Member { membership, .. } => membership.user_id == user_id,
+            Removal::Device(..) => removal == Removal::Device(user_id, device_id),
+        }))
+    }
+
+    /// Brings each group up to date with what a rebuild kept of its logs.
+    pub(in crate::app) fn review_rebuilt_groups(&mut self) -> Result<()> {
+        for group_id in self.list_joined_group_ids() {
+            let (ledger, mut removals) = (
+                self.load_ledger(group_id)?,
+                self.read_known_removals(group_id)?,
+            );
+            removals.retain(|removal| removal.is_missing(&ledger));
+            if !removals.is_empty() {
+                tracing::warn!(%group_id, "the rebuild lost removals; their parties stay refused");
+                let keys = self.get_record(group_id)?.keys.iter();
+                let missing = MissingRemovals {
+                    removals: removals.clone(),
+                    unsafe_epochs: keys.map(|(epoch_id, _)| *epoch_id).collect(),
+                };
+                self.store
+                    .put_value(MISSING_NAMESPACE, &group_id.0, &missing)?;
+            }
+            self.review_group(group_id)?;
+            for removal in removals {
+                self.repeat_own_exclusion(group_id, removal)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn repeat_own_exclusion(&mut self, group_id: GroupId, removal: Removal) -> Result<()> {
+        let (ledger, record) = (self.load_ledger(group_id)?, self.get_record(group_id)?);
+        if let Removal::Member {
+            membership,
+            remover_id,
+        } = removal
+            && remover_id == self.get_user_id()
+            && remover_id != membership.user_id
+            && record.require_role(Role::Admin).is_ok()
+            && ledger.roster.can_exclude(&record.membership, &membership)
+            && self.is_device_linked()
+        {
+            self.append_removal(group_id, membership)?;
+            self.start_urgent_epoch(group_id)?;
+        }
+        Ok(())
+    }
+
+    /// Saves the removals of the groups that release 0.3.0 reviewed last. A relay has too many groups for that.
+    pub(in crate::app) fn migrate_known_removals(&mut self) -> Result<()> {
+        if self.config.is_relay
+            || self.store.is_disk_full()
+            || self.store.get_value::<()>(KNOWN_NAMESPACE, &[])?.is_some()
+        {
+            return Ok(());
+        }
+        for group_id in self.list_joined_group_ids() {
+            let ledger = self.load_ledger(group_id)?;
+            self.review_known_removals(group_id, &ledger)?;
+        }
+        Ok(self.store.put_value(KNOWN_NAMESPACE, &[], &())?)
+    }
+
+    fn list_joined_group_ids(&self) -> Vec<GroupId> {
+        let records = self.groups.registry.iter();
+        records
+            .filter(|(_, record)| record.state == GroupState::Member)
+            .map(|(group_id, _)| group_id)
+            .collect()
+    }
+
+    fn read_known_removals(&self, group_id: GroupId) -> Result<BTreeSet<Removal>> {
+        Ok(self
+            .store
+            .get_value(KNOWN_NAMESPACE, &group_id.0)?
+            .unwrap_or_default())
+    }
+
+    fn read_missing_removals(&self, group_id: GroupId) -> Result<MissingRemovals> {
+        Ok(self
+            .store
+            .get_value(MISSING_NAMESPACE, &group_id.0)?
+            .unwrap_or_default())
+    }
+}
