@@ -94,6 +94,9 @@ fn read_record(
             BatchRecord::DeltaAnnouncement(Box::new(Record::decode(reader)?))
         }
         tag::DISPLACED_HEAD => BatchRecord::DisplacedHead(Box::new(Record::decode(reader)?)),
+        tag::BRANCH_CERTIFICATE => {
+            BatchRecord::BranchCertificate(Box::new(Record::decode(reader)?))
+        }
         tag::FORK_PROOF => BatchRecord::ForkProof(Record::decode(reader)?),
         tag::TOMBSTONE => BatchRecord::Tombstone(Record::decode(reader)?),
         tag::ENVELOPE => BatchRecord::Envelope(read_envelope(reader)?),

@@ -127,6 +127,11 @@ impl BatchWriter {
         self.write_record(tag::DISPLACED_HEAD, entry);
     }
 
+    /// Appends the certificate of a device without logs, from a losing branch of its root.
+    pub fn write_branch_certificate(&mut self, certificate: &DeviceCertificate) {
+        self.write_record(tag::BRANCH_CERTIFICATE, certificate);
+    }
+
     /// Appends the announcement of a leaf log.
     pub fn write_shard_entry(&mut self, entry: &ShardEntry) {
         let shard = entry.shard;

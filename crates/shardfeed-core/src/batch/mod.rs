@@ -59,6 +59,7 @@ mod tag {
     pub(super) const CONTENT_BLOCK: u8 = 13;
     pub(super) const COMPACT_CERTIFICATE: u8 = 14;
     pub(super) const DELTA_ANNOUNCEMENT: u8 = 15;
+    pub(super) const BRANCH_CERTIFICATE: u8 = 0x3b;
     /// Only bundles of release 0.2.0 have it. It is skipped.
     pub(super) const HISTORY_START: u8 = 0x3c;
     /// It is followed by a previous hash and a compact or packed run.
@@ -90,6 +91,8 @@ pub enum BatchRecord {
     RootHistory(RootHistory),
     /// A former root head that is not known to precede the current one.
     DisplacedHead(Box<RootEntry>),
+    /// The certificate of a device without logs, from a losing branch of its root.
+    BranchCertificate(Box<DeviceCertificate>),
     /// The announcement of a leaf log.
     ShardEntry(ShardEntry),
     /// The announcement of a group log, with a certificate that the receiver completes.

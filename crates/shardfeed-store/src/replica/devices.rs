@@ -328,7 +328,7 @@ impl Store {
 
     /// Stores `certificate` if it is stronger than the tracked one, or a new superseded removal.
     /// Returns whether it did.
-    fn merge_certificate(
+    pub(super) fn merge_certificate(
         &mut self,
         certificate: &VerifiedCertificate,
         origin: Origin,
@@ -362,6 +362,11 @@ impl Store {
                 if let Some(other) = self.read_tracked_certificate(&user_id, &other_id)? {
                     self.publish_status(&other, origin)?;
                 }
+            }
+        }
+        if tracked.is_none() && self.needs_status_marker(certificate)? {
+            for losing in self.list_losing_certificates(&user_id, Some(device_id))? {
+                self.merge_certificate(&losing, origin)?;
             }
         }
         Ok(true)
@@ -439,7 +444,7 @@ impl Store {
 }
 
 /// Returns the certificate of `device_id` against the head of `state`, if it was ever linked.
-fn prove_link(
+pub(super) fn prove_link(
     state: &RootState,
     device_id: DeviceId,
 ) -> Result<Option<VerifiedCertificate>, StoreError> {

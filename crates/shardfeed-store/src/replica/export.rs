@@ -211,6 +211,15 @@ impl Exporter<'_> {
                     self.writer.write_certificate(Record::from_bytes(&bytes)?);
                 }
             }
+            Marker::BranchCertificate(name) => {
+                if let Some(bytes) = self
+                    .store
+                    .get_record(RecordOwner::Topic(row.topic), &name)?
+                {
+                    self.writer
+                        .write_branch_certificate(&Record::from_bytes(&bytes)?);
+                }
+            }
             // The receiver derives it from the root entries.
             Marker::ChainDelegation => {}
             Marker::DisplacedHead(entry) => self.writer.write_displaced_head(&entry),

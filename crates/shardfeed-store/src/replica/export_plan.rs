@@ -130,7 +130,7 @@ impl Store {
                 Marker::DeviceStatus(_) | Marker::SupersededRemoval(_) => Stage::DeviceStatus,
                 Marker::Fork(_) | Marker::DisplacedHead(_) => Stage::Fork,
                 Marker::Branch(_) | Marker::Orphan(_) => Stage::Branch,
-                Marker::ChainDelegation => Stage::WholeRoot,
+                Marker::ChainDelegation | Marker::BranchCertificate(_) => Stage::WholeRoot,
             },
         })
     }

@@ -13,8 +13,9 @@ use shardfeed_core::codec::DecodeError;
 use shardfeed_core::log::{LogError, Run, RunEntry};
 use shardfeed_core::replica::{ImportOutcome, Origin, ReplicaError};
 use shardfeed_core::tree::{
-    DeviceProof, DeviceStatus, ForkProof, LeafDescriptor, MetafeedEntry, RootEntry,
-    ShardDescriptor, TreeError, VerifiedCertificate, VerifiedRootEntry, VerifiedShardEntry,
+    DeviceCertificate, DeviceProof, DeviceStatus, ForkProof, LeafDescriptor, MetafeedEntry,
+    RootEntry, ShardDescriptor, TreeError, VerifiedCertificate, VerifiedRootEntry,
+    VerifiedShardEntry,
 };
 use shardfeed_core::{DeviceId, GroupId, LogId, Subscription, Topic, UserId};
 
@@ -191,6 +192,10 @@ impl Importer<'_, '_> {
             }
         }
         self.import_each(&dependencies.displaced_heads, Self::import_displaced_head)?;
+        self.import_each(
+            &dependencies.branch_certificates,
+            Self::import_branch_certificate,
+        )?;
         self.import_each(&dependencies.fork_proofs, Self::import_fork_proof)?;
         self.import_each(&dependencies.tombstones, Self::import_tombstone)?;
         self.import_each(
@@ -369,6 +374,23 @@ impl Importer<'_, '_> {
         Ok(self
             .store
             .insert_displaced_head(&entry, self.batch.origin)?)
+    }
+
+    fn import_branch_certificate(
+        &mut self,
+        certificate: &DeviceCertificate,
+    ) -> Result<Insertion, ReplicaError> {
+        let entry = &certificate.root_entry;
+        self.check_topic(Topic::User(entry.user_id), "branch certificate")?;
+        if !self.batch.filter.covers_scope(&Scope::Complete)
+            || !self.is_device_admitted(entry.user_id, Some(entry.delegation.primary), false)?
+        {
+            return Ok(Insertion::Refused);
+        }
+        let certificate = certificate.clone().verify().map_err(ImportError::from)?;
+        Ok(self
+            .store
+            .insert_branch_certificate(&certificate, self.batch.origin)?)
     }
 
     fn import_root_entry(&mut self, entry: &VerifiedRootEntry) -> Result<Insertion, ReplicaError> {

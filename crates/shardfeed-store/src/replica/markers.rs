@@ -32,6 +32,8 @@ pub(super) enum Marker {
     InboxCeiling(Box<InboxCeiling>),
     /// An encoded deletion proof whose tombstone entry is not stored.
     Orphan(Vec<u8>),
+    /// A certificate from a losing branch of the root, kept in the topic's record with this name.
+    BranchCertificate(Vec<u8>),
 }
 
 /// The topic, scope and author of a marker row.

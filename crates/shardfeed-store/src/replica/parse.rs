@@ -67,6 +67,7 @@ pub(super) struct Dependencies {
     pub(super) root_entry_count: usize,
     pub(super) shard_entry_count: usize,
     pub(super) displaced_heads: Vec<RootEntry>,
+    pub(super) branch_certificates: Vec<DeviceCertificate>,
     pub(super) fork_proofs: Vec<ForkProof>,
     pub(super) tombstones: Vec<Run>,
     pub(super) inbox_ceiling: Option<InboxCeiling>,
@@ -105,6 +106,9 @@ pub(super) fn parse_batch(
                 .histories
                 .push(history),
             BatchRecord::DisplacedHead(entry) => dependencies.displaced_heads.push(*entry),
+            BatchRecord::BranchCertificate(certificate) => {
+                dependencies.branch_certificates.push(*certificate)
+            }
             BatchRecord::ShardEntry(entry) => {
                 queues.shard_entries.push_item(entry);
                 dependencies.shard_entry_count += 1;

@@ -437,7 +437,7 @@ impl Store {
             self.refresh_all_devices(&entry.user_id, origin)?;
         }
         for device_id in list_changed_devices(entry) {
-            self.track_device(&state, device_id, origin)?;
+            self.retain_branch_device(&state, device_id, origin)?;
         }
         Ok(Insertion::Stored)
     }
@@ -460,7 +460,7 @@ impl Store {
         }
         for row in &demoted {
             for device_id in list_changed_devices(&*decode_root_entry(row)?) {
-                self.track_device(demoted_state, device_id, origin)?;
+                self.retain_branch_device(demoted_state, device_id, origin)?;
             }
         }
         Ok(())

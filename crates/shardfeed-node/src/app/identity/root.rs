@@ -242,8 +242,14 @@ impl App {
 
     /// Lists the certificates that are valid on any branch.
     pub(super) fn list_branch_certificates(&self) -> Result<Vec<VerifiedCertificate>> {
-        let mut certificates = Vec::new();
-        for tracked in self.store.list_tracked_certificates(&self.get_user_id())? {
+        let (user_id, mut certificates) = (self.get_user_id(), Vec::new());
+        let losing = self.store.list_losing_certificates(&user_id, None)?;
+        for tracked in self
+            .store
+            .list_tracked_certificates(&user_id)?
+            .into_iter()
+            .chain(losing)
+        {
             if !self.store.is_certificate_void(&tracked)? {
                 certificates.push(
                     self.store

@@ -121,3 +121,35 @@ fn claim_of_the_primary_role_ends_a_concurrent_retirement_in_groups() {
         assert_message_exchange(&mut fixture, group_id, laptop);
     }
 }
+
+#[test]
+fn new_chain_does_not_send_every_device_to_followers() {
+    const DEVICE_COUNT: u64 = 200;
+    let mut fixture = Fixture::new(5);
+    let device_ids =
+        Vec::from_iter((0..DEVICE_COUNT).map(|seed| fixture.link_keys(PRIMARY, seed).unwrap()));
+    for &device_id in device_ids.iter().step_by(2) {
+        fixture.call(PRIMARY, |app| app.revoke_device(device_id));
+    }
+    fixture.publish_post(PRIMARY, "post");
+    fixture.sync_and_disconnect(&[PRIMARY, FOLLOWER]);
+    let recovered = fixture.start_recovery();
+    for peer in [FOLLOWER, RELAY] {
+        fixture.connect_and_sync(recovered, peer);
+    }
+    let devices = fixture.call(recovered, |app| app.list_devices());
+    let revoked = devices
+        .iter()
+        .filter(|device| device.state == DeviceState::Revoked);
+    assert_eq!(
+        (devices.len(), revoked.count()),
+        (device_ids.len() + 2, device_ids.len() / 2)
+    );
+
+    let (follower, author) = (fixture.network.add_device(), fixture.author);
+    fixture.call(follower, |app| app.follow_user(author, None));
+    fixture.connect_and_sync(follower, RELAY);
+    fixture.assert_view(&[follower, recovered], &["post"], &[]);
+    let byte_count = fixture.network.get_engine(follower).list_peers()[0].bytes_received;
+    assert!(byte_count < 30_000, "{byte_count}");
+}
