@@ -85,6 +85,8 @@ pub struct BlobStore {
 
 #[derive(Default)]
 struct Index {
+    /// The areas whose listing failed. Each use of the index repeats it.
+    unlisted_areas: Vec<BlobArea>,
     /// The sequence number of each file's last use, and its size.
     files: BTreeMap<BlobPath, (u64, u64)>,
     by_last_use: BTreeMap<(BlobArea, u64), BlobId>,
@@ -314,28 +316,49 @@ impl BlobStore {
         self.lock_index().unattached_uploads.contains(&blob_id)
     }
 
+    /// Fails while an area cannot be listed. Its files count as missing until then.
+    pub fn require_complete_index(&self) -> Result<(), StoreError> {
+        self.list_missing_areas(&mut self.lock_index())
+    }
+
     fn lock_index(&self) -> MutexGuard<'_, Index> {
-        lock_mutex(self.index.get_or_init(|| Mutex::new(self.load_index())))
+        let mut index = lock_mutex(self.index.get_or_init(|| Mutex::new(self.load_index())));
+        drop(self.list_missing_areas(&mut index));
+        index
     }
 
     /// Also deletes interrupted uploads.
     fn load_index(&self) -> Index {
-        let list_files = |area| {
-            let files = self.storage.list_files(area);
-            files
-                .inspect_err(|error| tracing::error!(%error, "cannot list files"))
-                .unwrap_or_default()
-        };
-        for (blob_id, _) in list_files(BlobArea::Upload) {
+        for (blob_id, _) in self
+            .storage
+            .list_files(BlobArea::Upload)
+            .unwrap_or_default()
+        {
             drop(self.storage.remove_file((BlobArea::Upload, blob_id)));
         }
-        let mut index = Index::default();
-        for area in BlobArea::READABLE {
-            for (blob_id, size) in list_files(area) {
-                index.record_use((area, blob_id), size);
-            }
+        let mut index = Index {
+            unlisted_areas: BlobArea::READABLE.into(),
+            ..Index::default()
+        };
+        if let Err(error) = self.list_missing_areas(&mut index) {
+            tracing::error!(%error, "cannot list files");
         }
         index
+    }
+
+    fn list_missing_areas(&self, index: &mut Index) -> Result<(), StoreError> {
+        let mut result = Ok(());
+        for area in std::mem::take(&mut index.unlisted_areas) {
+            match self.storage.list_files(area) {
+                Ok(files) => (files.into_iter())
+                    .for_each(|(blob_id, size)| index.record_use((area, blob_id), size)),
+                Err(error) => {
+                    index.unlisted_areas.push(area);
+                    result = Err(error);
+                }
+            }
+        }
+        result
     }
 }
 

@@ -215,6 +215,7 @@ impl App {
     /// Lists, without sizes, each entry's attachments of which this node holds any block, whoever else
     /// confirmed them: that node may be gone. The user's own come last.
     pub(super) fn list_handover_files(&self, group_id: GroupId) -> Result<Vec<OfferedFile>> {
+        self.store.get_blobs().require_complete_index()?;
         let (topic, mut files) = (Topic::Group(group_id), Vec::new());
         if self.is_file_mirror(group_id) {
             let references = self.list_topic_references(false, Some(topic))?.into_iter();
