@@ -3,23 +3,78 @@
  * is downloaded whole and used only once no page runs the old one.
  */
 
-/** The relay replaces both placeholders. */
+/** The relay replaces these placeholders. */
 const VERSION = "%VERSION%";
 const PATHS = "%PATHS%".split(" ");
+const ENGINE_BYTES = Number("%ENGINE_BYTES%");
+const ENGINE_PART_BYTES = Number("%ENGINE_PART_BYTES%");
+
+const ENGINE_PATH = "/host/engine_bg.wasm";
+const PART_PATHS = Array.from(
+  { length: Math.ceil(ENGINE_BYTES / ENGINE_PART_BYTES) },
+  (_, index) => `/host/engine-parts/${index}`,
+);
 
 const scope = /** @type {ServiceWorkerGlobalScope} */ (/** @type {unknown} */ (globalThis));
 
+/** @param {string} path */
+async function fetchFile(path) {
+  const response = await fetch(path, { cache: "no-cache" });
+  if (!response.ok || !response.headers.get("etag")?.includes(VERSION)) {
+    throw new Error(`${path} is not of release ${VERSION}`);
+  }
+  return response;
+}
+
+/**
+ * @param {Cache} cache
+ * @param {string} path
+ */
+function findCached(cache, path) {
+  return cache.match(path, { ignoreVary: true });
+}
+
+/**
+ * Downloads the engine as one file, which compresses best, and saves each part as it arrives.
+ * @param {Cache} cache
+ */
+async function streamEngineParts(cache) {
+  const reader = (await fetchFile(ENGINE_PATH)).body?.getReader();
+  let pending = new Blob();
+  for (const [index, path] of PART_PATHS.entries()) {
+    const size = Math.min(ENGINE_PART_BYTES, ENGINE_BYTES - index * ENGINE_PART_BYTES);
+    while (pending.size < size) {
+      const chunk = (await reader?.read())?.value;
+      if (!chunk) throw new Error(`${ENGINE_PATH} ends in part ${index}`);
+      pending = new Blob([pending, chunk]);
+    }
+    await cache.put(path, new Response(pending.slice(0, size)));
+    pending = pending.slice(size);
+  }
+}
+
+/** @param {Cache} cache */
+async function downloadEngine(cache) {
+  if (!(await findCached(cache, PART_PATHS[0]))) await streamEngineParts(cache);
+  const parts = [];
+  for (const path of PART_PATHS) {
+    const cached = await findCached(cache, path);
+    const part = await (cached ?? (await fetchFile(path))).blob();
+    if (!cached) await cache.put(path, new Response(part));
+    parts.push(part);
+  }
+  return new Response(new Blob(parts, { type: "application/wasm" }));
+}
+
+/** Continues an earlier attempt, because a browser limits the duration of an installation. */
 async function downloadRelease() {
   const cache = await caches.open(VERSION);
   const downloads = PATHS.map(async (path) => {
-    if (await cache.match(path, { ignoreVary: true })) return;
-    const response = await fetch(path, { cache: "no-cache" });
-    if (!response.ok || !response.headers.get("etag")?.includes(VERSION)) {
-      throw new Error(`${path} is not of release ${VERSION}`);
-    }
-    await cache.put(path, response);
+    if (await findCached(cache, path)) return;
+    await cache.put(path, await (path === ENGINE_PATH ? downloadEngine(cache) : fetchFile(path)));
   });
   await Promise.all(downloads);
+  for (const path of PART_PATHS) await cache.delete(path);
 }
 
 async function deleteOtherReleases() {

@@ -20,6 +20,9 @@ const PROGRESS_INTERVAL_MS = 500;
 const BODY_CHUNK_BYTES = 1 << 20;
 /** A relay sees only whole messages, and a large one would make a slow link look dead. */
 const MAX_MESSAGE_BYTES = 1024;
+/** A refused upload above this size restarts the worker. */
+const RESTART_BODY_BYTES = 8 << 20;
+const RESTART_DELAY_MS = 500;
 const isSecure = location.protocol === "https:";
 const readyChannel = new BroadcastChannel(READY_CHANNEL);
 
@@ -115,8 +118,12 @@ class PageConnection {
         bodySize: body.size,
         cancellation,
         readBody: (offset) => body.slice(offset, offset + BODY_CHUNK_BYTES).arrayBuffer(),
-        sendHead: (status, headers) =>
-          this.sendMessage({ requestId, type: "head", status, headers }),
+        sendHead: (status, headers) => {
+          this.sendMessage({ requestId, type: "head", status, headers });
+          // Chromium counts the peak size of a file against the quota until its handle is closed.
+          if (status === 507 && body.size > RESTART_BODY_BYTES)
+            setTimeout(reportFailure, RESTART_DELAY_MS, "a refused upload holds storage quota");
+        },
         sendChunk: async (bytes) => {
           await credit.promise;
           credit = createSignal();

@@ -3,8 +3,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::io::Write;
-use std::ops::RangeInclusive;
-use std::sync::LazyLock;
+use std::sync::{LazyLock, OnceLock};
 
 use axum::Router;
 use axum::body::Bytes;
@@ -33,6 +32,8 @@ const HOST_TAGS: &str = r#"<link rel="manifest" href="/host/manifest.webmanifest
     <link rel="modulepreload" href="/host/channels.js" />
     <link rel="modulepreload" href="/host/notices.js" />"#;
 const ENGINE_PATH: &str = "/host/engine_bg.wasm";
+const ENGINE_PART_PREFIX: &str = "/host/engine-parts/";
+const ENGINE_PART_BYTES: usize = 256 << 10;
 /// A service worker controls only the paths below its own.
 const SERVICE_WORKER_PATH: &str = "/service-worker.js";
 pub(crate) const MISSING_APP_MESSAGE: &str = "this build of shardfeed lacks the browser app; \
@@ -45,9 +46,27 @@ struct AppFile {
 }
 
 struct Release {
-    /// A hash of all files. The entity tag of each contains it.
+    /// A hash of all files. It is also the entity tag of each.
     version: String,
     files: BTreeMap<String, AppFile>,
+    /// The slices of the engine with which a browser resumes its download. Each is compressed on first use.
+    engine_parts: Vec<OnceLock<AppFile>>,
+}
+
+impl Release {
+    fn find_file(&self, path: &str) -> Option<&AppFile> {
+        let Some(index) = path.strip_prefix(ENGINE_PART_PREFIX) else {
+            return self.files.get(resolve_path(path));
+        };
+        let index: usize = index.parse().ok()?;
+        let engine = &self.files.get(ENGINE_PATH)?.content;
+        let part = engine.chunks(ENGINE_PART_BYTES).nth(index)?;
+        Some(self.engine_parts.get(index)?.get_or_init(|| AppFile {
+            media_type: "application/octet-stream".into(),
+            content: engine.slice_ref(part),
+            brotli_content: compress_bytes(part),
+        }))
+    }
 }
 
 static RELEASE: LazyLock<Option<Release>> = LazyLock::new(assemble_release);
@@ -101,14 +120,15 @@ fn assemble_release() -> Option<Release> {
     let host_tags = modules.fold(HOST_TAGS.to_owned(), |tags, path| {
         format!("{tags}\n    <link rel=\"modulepreload\" href=\"{path}\" />")
     });
-    let engine_bytes = sources.get(ENGINE_PATH)?.data.len().to_string();
+    let engine_bytes = sources.get(ENGINE_PATH)?.data.len();
     let files = sources.into_iter().map(|(path, file)| {
         let get_text = || String::from_utf8_lossy(&file.data);
         let content = match path.as_str() {
             "/" => get_text().replace(APP_SCRIPT_TAG, &host_tags).into(),
             SERVICE_WORKER_PATH | "/host/boot.js" | "/host/channels.js" | "/host/worker.js" => {
                 get_text()
-                    .replace("%ENGINE_BYTES%", &engine_bytes)
+                    .replace("%ENGINE_BYTES%", &engine_bytes.to_string())
+                    .replace("%ENGINE_PART_BYTES%", &ENGINE_PART_BYTES.to_string())
                     .replace("%STORE_VERSION%", &Store::SCHEMA_VERSION.to_string())
                     .replace("%VERSION%", &version)
                     .replace("%PATHS%", &cached_paths)
@@ -130,6 +150,9 @@ fn assemble_release() -> Option<Release> {
     });
     Some(Release {
         files: files.collect(),
+        engine_parts: (0..engine_bytes.div_ceil(ENGINE_PART_BYTES))
+            .map(|_| OnceLock::new())
+            .collect(),
         version,
     })
 }
@@ -161,21 +184,11 @@ fn resolve_path(path: &str) -> &str {
     }
 }
 
-/// Returns the only range that `text` selects in a file of `size` bytes.
-fn parse_range(text: &str, size: usize) -> Option<RangeInclusive<usize>> {
-    let ranges = http_range_header::parse_range_header(text).ok()?;
-    match &ranges.validate(size as u64).ok()?[..] {
-        [range] => Some(*range.start() as usize..=*range.end() as usize),
-        _ => None,
-    }
-    .filter(|range| !range.is_empty() && *range.end() < size)
-}
-
 async fn serve_file(uri: Uri, request_headers: HeaderMap) -> Response {
     let Some(release) = RELEASE.as_ref() else {
         return (StatusCode::NOT_FOUND, MISSING_APP_MESSAGE).into_response();
     };
-    let Some(file) = release.files.get(resolve_path(uri.path())) else {
+    let Some(file) = release.find_file(uri.path()) else {
         return (StatusCode::NOT_FOUND, "the browser app has no such file").into_response();
     };
     let get_header = |name| {
@@ -184,16 +197,8 @@ async fn serve_file(uri: Uri, request_headers: HeaderMap) -> Response {
             .and_then(|value| value.to_str().ok())
             .unwrap_or_default()
     };
-    let accepts_brotli =
-        (get_header(header::ACCEPT_ENCODING).split(',')).any(|coding| coding.trim() == "br");
-    // A browser resumes an interrupted download only with a strong entity tag.
-    let (content, entity_tag) = match accepts_brotli {
-        true => (&file.brotli_content, format!("\"{}-br\"", release.version)),
-        false => (&file.content, format!("\"{}\"", release.version)),
-    };
-    let encoding = accepts_brotli.then_some([(header::CONTENT_ENCODING, "br")]);
+    let entity_tag = format!("W/\"{}\"", release.version);
     let headers = [
-        (header::ACCEPT_RANGES, "bytes"),
         (header::CACHE_CONTROL, "no-cache"),
         (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY),
         (header::CONTENT_TYPE, &file.media_type),
@@ -204,21 +209,18 @@ async fn serve_file(uri: Uri, request_headers: HeaderMap) -> Response {
     ];
     if get_header(header::IF_NONE_MATCH).contains(&release.version) {
         (StatusCode::NOT_MODIFIED, headers).into_response()
-    } else if ["", &entity_tag].contains(&get_header(header::IF_RANGE))
-        && let Some(range) = parse_range(get_header(header::RANGE), content.len())
+    } else if get_header(header::ACCEPT_ENCODING)
+        .split(',')
+        .any(|coding| coding.trim() == "br")
     {
-        let content_range = format!("bytes {}-{}/{}", range.start(), range.end(), content.len());
-        let range_header = [(header::CONTENT_RANGE, content_range)];
         (
-            StatusCode::PARTIAL_CONTENT,
             headers,
-            encoding,
-            range_header,
-            content.slice(range),
+            [(header::CONTENT_ENCODING, "br")],
+            file.brotli_content.clone(),
         )
             .into_response()
     } else {
-        (headers, encoding, content.clone()).into_response()
+        (headers, file.content.clone()).into_response()
     }
 }
 

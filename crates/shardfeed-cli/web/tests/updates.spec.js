@@ -18,7 +18,7 @@ test("an interrupted download of a release continues where it ended", { tag: "@c
   let isInterrupting = false;
   let interruptionCount = 0;
   const proxy = createServer(({ url: path, headers }, outgoing) => {
-    if (path !== ENGINE_PATH) delete headers["if-none-match"];
+    if (path !== ENGINE_PATH) headers = {};
     request({ host: "127.0.0.1", port: relayPort, path, headers }, async (response) => {
       const body = Buffer.concat(await response.toArray());
       if (isInterrupting && path?.startsWith("/service-worker"))
@@ -29,7 +29,8 @@ test("an interrupted download of a release continues where it ended", { tag: "@c
       if (!isInterrupting || path !== ENGINE_PATH || body.length <= ATTEMPT_BYTES)
         return void outgoing.end(body);
       interruptionCount++;
-      outgoing.write(body.subarray(0, ATTEMPT_BYTES), () => outgoing.socket?.end());
+      outgoing.write(body.subarray(0, ATTEMPT_BYTES));
+      setTimeout(() => outgoing.destroy(), 3000);
     }).end();
   }).listen(port, "127.0.0.1");
   await once(proxy, "listening");

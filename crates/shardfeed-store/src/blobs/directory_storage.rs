@@ -133,10 +133,17 @@ impl BlobStorage for DirectoryStorage {
     fn persist_file(&self, source: BlobPath, destination: BlobPath) -> Result<(), StoreError> {
         let _lock = self.hold_lock()?;
         let (source_path, path) = (self.get_path(source), self.prepare_path(destination)?);
+        let is_replacement = path.exists();
         sync_file(&source_path)
-            .and_then(|()| fs::rename(source_path, &path))
-            .map_err(StoreError::from_io(path))?;
-        sync_directory(&self.get_area_path(destination.0))
+            .and_then(|()| fs::rename(&source_path, &path))
+            .map_err(StoreError::from_io(&path))?;
+        sync_directory(&self.get_area_path(destination.0)).inspect_err(|_| {
+            // After a failure the caller expects both paths to be unchanged.
+            drop(match is_replacement {
+                true => fs::hard_link(&path, &source_path),
+                false => fs::rename(&path, &source_path),
+            })
+        })
     }
 
     fn remove_file(&self, path: BlobPath) -> Result<(), StoreError> {

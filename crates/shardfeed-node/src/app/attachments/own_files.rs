@@ -44,7 +44,7 @@ impl App {
     pub fn discard_upload(&mut self, blob_id: BlobId) -> Result<()> {
         if self.store.get_blobs().is_unattached_upload(blob_id) {
             self.mark_attached(blob_id)?;
-            self.attachments.releases.insert(Release::Upload(blob_id));
+            self.record_release(Release::Upload(blob_id))?;
         }
         Ok(())
     }

@@ -85,7 +85,7 @@ impl App {
         Ok(())
     }
 
-    fn record_release(&mut self, release: Release) -> Result<()> {
+    pub(super) fn record_release(&mut self, release: Release) -> Result<()> {
         self.attachments.releases.insert(release);
         Ok(self
             .store
