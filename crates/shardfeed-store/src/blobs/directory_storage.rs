@@ -102,6 +102,9 @@ impl DirectoryStorage {
                     entry.metadata(),
                 ) {
                     (Ok(blob_id), Ok(metadata)) => files.push((blob_id, metadata)),
+                    (Ok(_), Err(error)) if error.kind() != io::ErrorKind::NotFound => {
+                        return Err(error);
+                    }
                     (Err(_), _) if area == BlobArea::Upload => fs::remove_file(entry.path())?,
                     _ => {}
                 }
