@@ -6,6 +6,6 @@
 
 **Cause.** `disk_full` was only the result of the last commit.
 
-**Fix.** A failed fsync and a file that does not fit set it too. While it is set, each step reads the free space, and clears it once 8 MiB were freed.
+**Fix.** A failed fsync and a file that does not fit set it too. While it is set, each step reads the free space, and clears it once 8 MiB were freed on a disk that was short of space. Without that condition, another program's deletions hid a failing fsync.
 
 **Test.** `tests/reproductions/fixed/doctor_misses_storage_failures.py`.

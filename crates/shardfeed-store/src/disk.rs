@@ -62,7 +62,9 @@ impl Store {
             return;
         };
         let least_bytes = available_bytes.min(self.full_disk_free_bytes.unwrap_or(u64::MAX));
-        let is_freed = available_bytes - least_bytes >= FREED_BYTES_MIN;
+        // If a write failed although there was room, a quota or the disk itself is the cause.
+        let is_freed =
+            least_bytes < COMMIT_BYTES_MAX && available_bytes - least_bytes >= FREED_BYTES_MIN;
         self.is_disk_full &= !is_freed;
         self.is_file_refused =
             (self.is_file_refused || has_failed_write) && available_bytes < FREED_BYTES_MIN;
