@@ -7,8 +7,7 @@
 **Cause.** The only full audit ran before the handover ended, and later audits named the four newest files.
 
 **Fix.** A member that starts to keep a file compares all files with each mirror again. An audit that was in progress meanwhile
-does not count. The same check counted files beyond the first 16,384 as compared; it continues with further requests, which no
-test covers.
+does not count.
 
 **Test.** `file_that_a_removed_mirror_hands_to_a_member_reaches_the_new_mirror` in
 `crates/shardfeed-node/tests/node/groups/file_losses.rs`.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use shardfeed_node::App;
+use shardfeed_node::app::feed::{Audience, NewEntry};
 use shardfeed_node::app::groups::{GroupState, MirrorPolicy};
 use shardfeed_node::testing::NodeIndex;
 use shardfeed_store::BlobArea;
@@ -131,26 +132,75 @@ fn keeper_that_deletes_its_copy_is_replaced() {
 }
 
 #[test]
+fn relay_that_deletes_its_copy_gets_it_again() {
+    let fixture = &mut Fixture::new(9);
+    let files = attach_photos(fixture, FOUNDER, Visibility::Public, 0..1);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    (fixture.network)
+        .call_engine(LEFT_RELAY, |engine| engine.delete_file(files[0].blob_id))
+        .unwrap();
+    assert_eq!(count_marked_files(fixture, LEFT_RELAY, &files), 1);
+}
+
+/// Restarts the left relay without the reference at `index`, in the order of the entries.
+fn lose_reference(fixture: &mut Fixture, index: usize) {
+    fixture.call(LEFT_RELAY, |app, _| {
+        let store = app.get_store();
+        let mut rows = store.list_values::<Vec<u8>>("volatile/files/blobs", &[])?;
+        rows.sort_by(|left, right| left.1.cmp(&right.1));
+        store.delete_value("volatile/files/blobs", &rows[index].0)?;
+        assert!(store.delete_value("volatile/files/references", &rows[index].1)?);
+        Ok(())
+    });
+    restart_node(fixture, LEFT_RELAY);
+}
+
+#[test]
 fn mirror_that_lost_its_references_gets_them_again() {
     let fixture = &mut Fixture::new(6);
     fixture.add_left_mirror();
     let files = attach_photos(fixture, FOUNDER, Visibility::Group, 0..11);
     fixture.network.run_for(DELIVERY_TIMEOUT);
     // Neither the newest nor the oldest files are affected.
-    fixture.call(LEFT_RELAY, |app, _| {
-        let store = app.get_store();
-        let mut rows = store.list_values::<Vec<u8>>("volatile/files/blobs", &[])?;
-        rows.sort_by(|left, right| left.1.cmp(&right.1));
-        store.delete_value("volatile/files/blobs", &rows[5].0)?;
-        assert!(store.delete_value("volatile/files/references", &rows[5].1)?);
-        Ok(())
-    });
-    restart_node(fixture, LEFT_RELAY);
+    lose_reference(fixture, 5);
     fixture.network.run_for(DELIVERY_TIMEOUT);
     for file in &files {
         fixture.call(FOUNDER, |app, _| app.delete_entry(file.entry_id));
     }
     fixture.wait_until_files_deleted(&[LEFT_RELAY]);
+}
+
+#[test]
+fn audit_compares_more_files_than_one_request_names() {
+    const FILE_COUNT: usize = 16_384 + 16;
+    let fixture = &mut Fixture::new(10);
+    fixture.add_left_mirror();
+    for first_index in (0..FILE_COUNT).step_by(16) {
+        let attachments = Vec::from_iter((first_index..first_index + 16).map(|index| {
+            let upload = (fixture.network).upload_file(
+                FOUNDER,
+                Some(fixture.group_id),
+                &index.to_le_bytes(),
+            );
+            serde_json::json!({"blob_id": upload.unwrap()})
+        }));
+        let content = serde_json::json!({"attachments": attachments});
+        fixture.call(FOUNDER, |app, group_id| {
+            app.publish_entry(&NewEntry::new(Audience::Group(group_id), &content))
+        });
+        fixture.network.run_for(Duration::from_millis(50));
+    }
+    let count_references = |fixture: &mut Fixture| {
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        let rows = fixture
+            .network
+            .get_store(LEFT_RELAY)
+            .list_values::<Vec<u8>>("volatile/files/blobs", &[]);
+        rows.unwrap().len()
+    };
+    assert!((0..10).any(|_| count_references(fixture) == FILE_COUNT));
+    lose_reference(fixture, 8);
+    assert_eq!(count_references(fixture), FILE_COUNT);
 }
 
 #[test]

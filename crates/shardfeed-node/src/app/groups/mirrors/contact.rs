@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use shardfeed_core::{GroupId, Instant};
 
+use super::audit::AuditProgress;
 use super::start_ids::StartId;
 use super::{KeyPackage, MirrorState};
 
@@ -48,8 +49,7 @@ struct MirroredGroup {
     retry_delay: Duration,
     /// Goes with the next request.
     key_package: Option<KeyPackage>,
-    /// The number of files that the earlier requests of the current comparison covered.
-    audit_offset: usize,
+    audit_progress: AuditProgress,
 }
 
 #[derive(Default)]
@@ -83,7 +83,7 @@ impl Contact {
             due_at: None,
             retry_delay: RETRY_DELAY_MIN,
             key_package: None,
-            audit_offset: 0,
+            audit_progress: AuditProgress::default(),
         };
         self.groups.insert(group_id, group);
     }
@@ -152,13 +152,13 @@ impl Contact {
         std::mem::replace(&mut self.groups.get_mut(&group_id)?.key_package, package)
     }
 
-    pub(super) fn get_audit_offset(&self, group_id: GroupId) -> usize {
-        (self.groups.get(&group_id)).map_or(0, |group| group.audit_offset)
+    pub(super) fn get_audit_progress(&self, group_id: GroupId) -> AuditProgress {
+        (self.groups.get(&group_id)).map_or_else(Default::default, |group| group.audit_progress)
     }
 
-    pub(super) fn set_audit_offset(&mut self, group_id: GroupId, offset: usize) {
+    pub(super) fn set_audit_progress(&mut self, group_id: GroupId, progress: AuditProgress) {
         if let Some(group) = self.groups.get_mut(&group_id) {
-            group.audit_offset = offset;
+            group.audit_progress = progress;
         }
     }
 

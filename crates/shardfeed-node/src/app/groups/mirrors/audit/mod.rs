@@ -52,6 +52,13 @@ pub(super) struct Inventory {
     pub(super) key_gaps: KeyGaps,
 }
 
+/// The earlier requests of a comparison of more than [`MAX_AUDITED_FILES`].
+#[derive(Clone, Copy, Default)]
+pub(super) struct AuditProgress {
+    file_count: usize,
+    has_missing_files: bool,
+}
+
 /// A member's side of one comparison.
 pub(super) struct Audit {
     pub(super) group_id: GroupId,
@@ -59,6 +66,7 @@ pub(super) struct Audit {
     /// The keys of the references behind the request's file tags.
     reference_keys: Vec<Vec<u8>>,
     is_sample: bool,
+    progress: AuditProgress,
     /// The offset of the next request, if files remain to be compared.
     next_offset: Option<usize>,
     /// The digest of this user's files that the mirror has confirmed to this device.
@@ -167,10 +175,11 @@ impl App {
             );
         }
         let (mut reference_keys, mut file_tags) = (Vec::new(), Vec::new());
-        let offset = match is_sample {
-            true => 0,
-            false => self.get_contact_mut(mirror_id).get_audit_offset(group_id),
+        let progress = match is_sample {
+            true => AuditProgress::default(),
+            false => self.get_contact_mut(mirror_id).get_audit_progress(group_id),
         };
+        let offset = progress.file_count;
         let next_offset = Some(offset + MAX_AUDITED_FILES).filter(|offset| *offset < files.len());
         for (_, reference) in files.into_iter().skip(offset).take(MAX_AUDITED_FILES) {
             if let Some(item) = self.get_shown_entry(reference.entry)?
@@ -187,7 +196,8 @@ impl App {
                 group_id,
                 totals,
                 reference_keys,
-                is_sample: is_sample || offset > 0,
+                is_sample,
+                progress,
                 next_offset,
                 file_digest,
                 generation: record.generation,
@@ -217,7 +227,6 @@ impl App {
         record.files_audited_ms = keeps_own_file.then_some(self.wall_clock_ms);
 
         let lacks_entries = inventory.totals.weight < audit.totals.weight;
-        let lacks_files = !inventory.missing_files.is_empty();
         let is_new_copy = record.copy_id != Some(inventory.copy_id);
         if is_new_copy && lacks_entries {
             self.handle_lost_group(audit.group_id, record)?;
@@ -233,16 +242,22 @@ impl App {
         let difference = inventory.file_digest.wrapping_sub(audit.file_digest);
         let has_new_digest =
             std::mem::replace(&mut record.digest_difference, difference) != difference;
+        let is_continuation = audit.progress.file_count > 0;
+        // Uploads change the digest too, so repeating the earlier requests at once would never end.
+        let lacks_files = audit.progress.has_missing_files
+            || !inventory.missing_files.is_empty()
+            || is_continuation && (is_new_copy || has_new_digest);
         let must_restart = has_new_capacity
             || record.generation != audit.generation
-            || audit.is_sample
-                && (is_new_copy || has_new_digest || lacks_files && record.are_files_compared);
-        if must_restart || !lacks_files {
-            let offset = audit.next_offset.filter(|_| !must_restart).unwrap_or(0);
-            self.get_contact_mut(mirror_id)
-                .set_audit_offset(audit.group_id, offset);
-        }
-        let is_inconclusive = must_restart || audit.next_offset.is_some() && !lacks_files;
+            || audit.is_sample && (is_new_copy || has_new_digest || lacks_files);
+        let progress =
+            (audit.next_offset.filter(|_| !must_restart)).map(|file_count| AuditProgress {
+                file_count,
+                has_missing_files: lacks_files,
+            });
+        self.get_contact_mut(mirror_id)
+            .set_audit_progress(audit.group_id, progress.unwrap_or_default());
+        let is_inconclusive = must_restart || progress.is_some();
         record.are_files_compared = !is_inconclusive && !lacks_files;
         // The first gap is closed by the next request if its recipients were named.
         let gaps = &inventory.key_gaps;
@@ -302,7 +317,7 @@ impl App {
             record.generation = record.generation.wrapping_add(1);
             self.save_audit_record(group_id, mirror_id, &record)?;
             self.get_contact_mut(mirror_id)
-                .set_audit_offset(group_id, 0);
+                .set_audit_progress(group_id, AuditProgress::default());
             self.schedule_file_audit(group_id, mirror_id, true);
         }
         Ok(())
