@@ -293,6 +293,13 @@ impl BlobStore {
             .collect()
     }
 
+    /// Lists the files of `area`.
+    pub fn list_area_files(&self, area: BlobArea) -> Vec<BlobId> {
+        let index = self.lock_index();
+        let files = index.by_last_use.range((area, 0)..=(area, u64::MAX));
+        files.map(|(_, blob_id)| *blob_id).collect()
+    }
+
     /// Lists the private files of `group_id` in all areas.
     pub fn list_group_files(&self, group_id: GroupId) -> BTreeSet<BlobId> {
         let index = self.lock_index();

@@ -36,13 +36,6 @@ impl BlobStore {
         }
     }
 
-    /// Lists the files of `area`.
-    pub fn list_area_files(&self, area: BlobArea) -> Vec<BlobId> {
-        let index = self.lock_index();
-        let files = index.by_last_use.range((area, 0)..=(area, u64::MAX));
-        files.map(|(_, blob_id)| *blob_id).collect()
-    }
-
     /// Lists the files of all transfers.
     pub fn list_transfer_ids(&self) -> Vec<BlobId> {
         let index = self.lock_index();
