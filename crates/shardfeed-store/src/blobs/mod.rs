@@ -336,15 +336,24 @@ impl BlobStore {
 
     /// Also deletes interrupted uploads.
     fn load_index(&self) -> Index {
+        let mut last_sequence = 0;
         for (blob_id, _) in self
             .storage
             .list_files(BlobArea::Upload)
             .unwrap_or_default()
         {
-            drop(self.storage.remove_file((BlobArea::Upload, blob_id)));
+            // A new upload under the same temporary id would keep the bytes beyond its own.
+            if self
+                .storage
+                .remove_file((BlobArea::Upload, blob_id))
+                .is_err()
+            {
+                last_sequence = u64::from_be_bytes(blob_id.0.as_chunks().0[0]).max(last_sequence);
+            }
         }
         let mut index = Index {
             unlisted_areas: BlobArea::READABLE.into(),
+            last_sequence,
             ..Index::default()
         };
         if let Err(error) = self.list_missing_areas(&mut index) {
@@ -450,4 +459,54 @@ impl Index {
 
 fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A storage in which every removal fails.
+    struct UnremovableStorage(Arc<DatabaseStorage>);
+
+    impl BlobStorage for UnremovableStorage {
+        fn read_range(&self, path: BlobPath, range: Range<u64>) -> Option<Vec<u8>> {
+            self.0.read_range(path, range)
+        }
+
+        fn write_range(
+            &self,
+            path: BlobPath,
+            offset: u64,
+            bytes: &[u8],
+        ) -> Result<u64, StoreError> {
+            self.0.write_range(path, offset, bytes)
+        }
+
+        fn persist_file(&self, source: BlobPath, destination: BlobPath) -> Result<(), StoreError> {
+            self.0.persist_file(source, destination)
+        }
+
+        fn remove_file(&self, _: BlobPath) -> Result<(), StoreError> {
+            Err(StoreError::DiskFull)
+        }
+
+        fn list_files(&self, area: BlobArea) -> Result<Vec<(BlobId, u64)>, StoreError> {
+            self.0.list_files(area)
+        }
+    }
+
+    #[test]
+    fn an_upload_does_not_reuse_the_file_of_an_earlier_start() {
+        let storage = Arc::new(DatabaseStorage::in_memory());
+        let open_store = || BlobStore::new(UnremovableStorage(storage.clone()));
+        open_store()
+            .start_upload()
+            .append_blocks(&vec![1; 1 << 20])
+            .unwrap();
+        let store = open_store();
+        let mut upload = store.start_upload();
+        upload.append_blocks(b"small").unwrap();
+        let path = (BlobArea::Own, upload.finish(None).unwrap());
+        assert_eq!(store.get_file_bytes(path), Some(MIN_BLOB_BYTES));
+    }
 }
