@@ -358,6 +358,15 @@ Twelve data directories of release 0.2.0, with two mirrors, linked and revoked d
 listed the same entries after the upgrade, as did two backups; a bundle was imported. Four responses differed: `mirror_state` is `pending`
 until the first audit, notifications have another order, and a group that the user left has one event fewer and may wait for `delivery`.
 
+## Readmitted users and groups without a steady member
+
+| Gap | Check | What it found |
+|---|---|---|
+| A user that was invited again had no secrecy or removal check | The model records admissions. An exclusion that ends every invited admission is checked like a first one. | Nothing, after the fix of [lifting_readmits_excluded_user](bugs/lifting_readmits_excluded_user.md) |
+| A group without a steady member had no roster or delivery check | Any member is the reference. A joining device need not join if that member's user was excluded, because it must refuse a party that it knows to be removed. | In `mirror_gets_a_deleted_group_again`, a restored leaver never repeated a departure that the members had lost. |
+
+The exemption for a device whose exclusion every member lost is gone.
+
 ## Open failures
 
 No sweep of 20,000 fresh seeds has passed yet. These are all that followed the 23 failures among the seeds 1100000 to 1119999 at `f61ea3e`, from seed 3000000 on.

@@ -5,12 +5,14 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Attestation, Author, Change, Claim, Membership, OperationGraph, Role, Roster, VerifiedOperation,
+    Attestation, Author, Change, Claim, CutOff, Membership, OperationGraph, Role, Roster,
+    VerifiedOperation,
 };
 use crate::GroupId;
 
 /// The most appointments, departures and demotions that a notice carries, each.
 const MAX_APPOINTMENT_CHAIN: usize = 64;
+const MAX_NOTICE_CUT_OFFS: usize = 64;
 
 /// A signed removal, with the appointments that made its signer an admin.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -22,6 +24,8 @@ pub struct RemovalNotice {
     /// The demotions of the removed member, and those through which that appointer may have succeeded.
     demotions: Vec<Attestation>,
     removal: Attestation,
+    /// Unsigned. For a leaver, the cut-offs of its membership logs in the departure.
+    cut_offs: Vec<CutOff>,
 }
 
 /// Returns the attestation of the first valid operation with `claim`.
@@ -136,7 +140,30 @@ impl RemovalNotice {
             demotions: demotions.take(MAX_APPOINTMENT_CHAIN).cloned().collect(),
             departures: departures.take(MAX_APPOINTMENT_CHAIN).collect(),
             removal,
+            cut_offs: Vec::new(),
         }
+    }
+
+    /// Adds the cut-offs with which the leaver can repeat its departure in `graph` without voiding anything.
+    pub fn with_departure_cut_offs(mut self, graph: &OperationGraph) -> Self {
+        let mut departures = graph.iter().filter(|operation| operation.is_departure());
+        if let Some(departure) =
+            departures.find(|operation| operation.attestation.as_deref() == Some(&self.removal))
+            && let Change::Remove { cut_offs, .. } = &departure.change
+        {
+            let log_ids =
+                BTreeSet::from_iter(graph.iter().map(|operation| operation.source.log_id));
+            let cut_offs = cut_offs
+                .iter()
+                .filter(|cut_off| log_ids.contains(&cut_off.log_id));
+            self.cut_offs = cut_offs.take(MAX_NOTICE_CUT_OFFS).copied().collect();
+        }
+        self
+    }
+
+    /// Iterates over what [`Self::with_departure_cut_offs`] added.
+    pub fn iter_cut_offs(&self) -> impl Iterator<Item = CutOff> {
+        self.cut_offs.iter().take(MAX_NOTICE_CUT_OFFS).copied()
     }
 
     /// Whether the appointments may end before they reach an admin that the recipient knows.

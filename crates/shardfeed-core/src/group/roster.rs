@@ -401,6 +401,14 @@ impl Roster {
                 })
     }
 
+    /// Whether a revocation with cut-offs applies to the device of `author`.
+    pub fn has_revocation_cut_offs(&self, author: &Author) -> bool {
+        self.iter_revocations(&author.membership.user_id)
+            .any(|revocation| {
+                revocation.cut_offs.is_some() && revocation.applies_to(author, &self.confirmations)
+            })
+    }
+
     /// Returns the witnesses and the admins' decisions about messages.
     pub fn get_moderation(&self) -> &Moderation {
         &self.moderation

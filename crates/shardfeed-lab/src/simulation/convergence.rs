@@ -194,15 +194,15 @@ impl Simulation<'_> {
         (nodes.into_iter()).try_for_each(|node| self.check_current_marks(node))
     }
 
-    /// Checks the rosters of the live `nodes`, and returns the devices that are members. Nothing is
-    /// required of a group in which every device lost its disk or was removed.
+    /// Checks the rosters of the live `nodes`, and returns the devices that are members. It compares
+    /// them with a steady member, or else with any member.
     fn check_roster(&self, group: GroupIndex, nodes: &[NodeId]) -> Result<Vec<NodeId>> {
         let get_view = |node: &NodeId| self.model.nodes[node].get_member_view(group);
-        let Some((anchor, expected)) = nodes.iter().find_map(|node| {
-            let state = &self.model.nodes[node];
-            let is_anchor = !state.is_relay && self.model.is_steady(group, *node);
-            Some((node, &get_view(node).filter(|_| is_anchor)?.roster))
-        }) else {
+        let Some((anchor, expected)) = (nodes.iter())
+            .filter(|node| !self.model.nodes[node].is_relay)
+            .filter_map(|node| Some((node, &get_view(node)?.roster)))
+            .min_by_key(|(node, _)| !self.model.is_steady(group, **node))
+        else {
             return Ok(Vec::new());
         };
         for &user in self.model.users.keys() {
@@ -216,7 +216,9 @@ impl Simulation<'_> {
             require!(
                 self,
                 Removal,
-                !is_listed || !self.model.is_securely_removed(group, user),
+                !is_listed
+                    || !self.model.is_securely_removed(group, user)
+                        && self.model.list_final_exclusions(group, user).is_empty(),
                 "node {anchor} lists the removed user {user} in group {group}"
             );
         }
@@ -228,26 +230,17 @@ impl Simulation<'_> {
                 .filter(|other| self.model.nodes[other].user == user);
             let model = &self.model.groups[&group];
             let has_joined = devices.any(|device| match get_state(device) {
-                Some(GroupState::Joining) => self.model.is_securely_member(group, user),
+                // A device must not join through a user whose exclusion it has heard of.
+                Some(GroupState::Joining) => {
+                    self.model.is_securely_member(group, user)
+                        && !model.has_change(self.model.nodes[anchor].user, ChangeKind::Exclusion)
+                }
                 // The exclusion was lost or is void.
                 Some(GroupState::Excluded) => {
                     expected.contains_key(&user) && !model.is_readmitted(user)
                 }
                 state => state == Some(GroupState::Member),
             });
-            // Every member lost the exclusion, and its author is no member that could tell the device so.
-            // The device is no subscriber, and to any other member's acceptance it fails closed.
-            if get_state(node) == Some(GroupState::Excluded)
-                && model.list_removals(user).any(|removal| {
-                    let author = removal.actor.node;
-                    let has_author = nodes.contains(&author) && get_view(&author).is_some();
-                    removal.kind == ChangeKind::Exclusion
-                        && !has_author
-                        && !removal.holders.iter().any(|node| nodes.contains(node))
-                })
-            {
-                continue;
-            }
             let roster = get_view(node).map(|view| &view.roster);
             require!(
                 self,
@@ -275,7 +268,12 @@ impl Simulation<'_> {
         let (entry, model) = (&self.model.entries[index], &self.model.groups[&group]);
         let mut witnesses = members.to_vec();
         witnesses.retain(|&node| self.model.is_steady(group, node));
-        self.check_delivery(index, &witnesses, members)?;
+        let sources = if witnesses.is_empty() {
+            members
+        } else {
+            &witnesses
+        };
+        self.check_delivery(index, sources, members)?;
         if let Some(void) = &entry.void_message
             && let Some(node) = void.informed_reader
         {

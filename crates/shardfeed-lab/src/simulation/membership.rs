@@ -36,6 +36,8 @@ pub(super) struct Change {
     pub(super) kind: ChangeKind,
     pub(super) actor: Actor,
     pub(super) target: UserIndex,
+    /// The admission that an invitation starts, or the last one that an exclusion ends.
+    pub(super) admission: u32,
     /// The nodes that have shown its effect since they last lost data.
     pub(super) holders: BTreeSet<NodeId>,
     /// Whether its actor was removed by a node that had not shown its effect.
@@ -59,6 +61,17 @@ pub(super) fn holds_removal(
     actor: Actor,
     user_id: UserId,
 ) -> Result<bool> {
+    Ok(find_removed_admission(store, group_id, actor, user_id)?.is_some())
+}
+
+/// Returns the last admission of `user_id` that the device of `actor` removes in `store`.
+pub(super) fn find_removed_admission(
+    store: &Store,
+    group_id: GroupId,
+    actor: Actor,
+    user_id: UserId,
+) -> Result<Option<u32>> {
+    let mut admission = None;
     for log in store.list_logs_of_kind(&Topic::Group(group_id), LogKind::Membership)? {
         if store.describe_leaf(&log)?.shard.device_id != actor.device_id {
             continue;
@@ -71,13 +84,14 @@ pub(super) fn holds_removal(
             if let Ok((_, body)) = PayloadHeader::split_payload(&entry.payload)
                 && let Ok(operation) = Operation::decode(body)
                 && let OperationBody::Attest { attestation, .. } = operation.body
-                && matches!(attestation.claim, Claim::Removed(removed) if removed.user_id == user_id)
+                && let Claim::Removed(removed) = attestation.claim
+                && removed.user_id == user_id
             {
-                return Ok(true);
+                admission = admission.max(Some(removed.admission));
             }
         }
     }
-    Ok(false)
+    Ok(admission)
 }
 
 impl Change {
@@ -95,6 +109,14 @@ impl GroupModel {
     pub(super) fn list_removals(&self, target: UserIndex) -> impl Iterator<Item = &Change> {
         self.list_changes(target)
             .filter(|change| change.is_removal())
+    }
+
+    /// Lists the indexes of the changes that `node` holds.
+    pub(super) fn list_held_changes(&self, node: NodeId) -> BTreeSet<usize> {
+        let indexes = 0..self.changes.len();
+        indexes
+            .filter(|&index| self.changes[index].holders.contains(&node))
+            .collect()
     }
 
     pub(super) fn has_change(&self, target: UserIndex, kind: ChangeKind) -> bool {
@@ -138,6 +160,7 @@ impl Model {
         actor: Actor,
         kind: ChangeKind,
         target: UserIndex,
+        admission: u32,
     ) {
         let is_past_cutoff = self.is_device_named(actor.device_id)
             || self.groups[&group].has_removal(actor.user)
@@ -146,6 +169,7 @@ impl Model {
             kind,
             actor,
             target,
+            admission,
             holders: BTreeSet::from([actor.node]),
             is_past_cutoff: is_past_cutoff || self.nodes[&actor.node].is_doubtful,
         };
@@ -248,7 +272,8 @@ impl Model {
                         let user_id = self.users[&change.target].user_id;
                         view.former_members.contains(&change.target)
                             && !change.holders.contains(&node)
-                            && holds_removal(store, group.group_id, change.actor, user_id)?
+                            && find_removed_admission(store, group.group_id, change.actor, user_id)?
+                                >= Some(change.admission)
                     }
                 };
                 // A change that nobody holds is lost, whatever else has the same effect.
@@ -355,6 +380,29 @@ impl Model {
 
     /// Whether `user` must be off the final roster, and must not return to a roster that it left.
     pub(super) fn is_securely_removed(&self, index: GroupIndex, user: UserIndex) -> bool {
+        !self.groups[&index].is_readmitted(user)
+            && !self.list_effective_removals(index, user).is_empty()
+    }
+
+    /// Lists the indexes of the exclusions of `user` that are beyond doubt and end every admission
+    /// to which it was ever invited. Unlike [`Self::is_securely_removed`], it covers a readmitted user.
+    pub(super) fn list_final_exclusions(&self, index: GroupIndex, user: UserIndex) -> Vec<usize> {
+        let (group, mut positions) = (
+            &self.groups[&index],
+            self.list_effective_removals(index, user),
+        );
+        positions.retain(|&position| {
+            let exclusion = &group.changes[position];
+            // An exclusion does not repeat the departure from an earlier admission.
+            exclusion.kind == ChangeKind::Exclusion
+                && !group.has_void_departure(user)
+                && (group.list_changes(user)).all(|change| change.admission <= exclusion.admission)
+        });
+        positions
+    }
+
+    /// Lists the indexes of the removals of `user` that nothing can void or lose.
+    fn list_effective_removals(&self, index: GroupIndex, user: UserIndex) -> Vec<usize> {
         let group = &self.groups[&index];
         let has_removed = |other: UserIndex| {
             group.list_changes(other).any(|change| {
@@ -365,7 +413,7 @@ impl Model {
         // A departure that a revocation voids also removes the user from a roster for a while, so
         // that roster does not show whether the node holds another device's departure.
         let is_ambiguous = group.has_void_departure(user);
-        let is_effective = |(position, change): (usize, &Change)| {
+        let is_effective = |&(position, change): &(usize, &Change)| {
             let is_opposed = match change.kind {
                 ChangeKind::Exclusion => {
                     has_removed(change.actor.user)
@@ -384,6 +432,7 @@ impl Model {
                 })
                 && self.has_secure_authority(group, position)
         };
-        !group.is_readmitted(user) && group.changes.iter().enumerate().any(is_effective)
+        let removals = group.changes.iter().enumerate().filter(is_effective);
+        removals.map(|(position, _)| position).collect()
     }
 }

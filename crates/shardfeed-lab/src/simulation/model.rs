@@ -115,6 +115,8 @@ pub(super) struct EntryModel {
     pub(super) causal_past: Vec<EntryIndex>,
     /// Who deleted or hid it.
     pub(super) deleter: Option<Actor>,
+    /// The indexes of the changes of its group that the author held.
+    pub(super) known_changes: BTreeSet<usize>,
     /// Users and devices whose removal the author knew of.
     pub(super) hidden_from_users: BTreeSet<UserIndex>,
     pub(super) hidden_from_devices: BTreeSet<DeviceId>,

@@ -4,12 +4,13 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result};
 use serde_json::json;
+use shardfeed_core::group::Invitation;
 use shardfeed_node::app::feed::{Audience, NewEntry, PageRequest, PublishedEntry};
 use shardfeed_node::app::groups::NewGroup;
 use shardfeed_node::app::identity::LateKind;
 use shardfeed_node::{App, ErrorKind};
 
-use super::membership::{ChangeKind, GroupModel};
+use super::membership::{ChangeKind, GroupModel, find_removed_admission};
 use super::model::{EntryIndex, EntryModel};
 use super::script::{GroupIndex, NodeId, UserIndex};
 use super::{Feed, Operation, Simulation};
@@ -189,7 +190,18 @@ impl Simulation<'_> {
         })?;
         if let Some(code) = result {
             let actor = self.model.get_actor(node);
-            self.model.add_change(group, actor, kind, user);
+            let admission = match &code {
+                Some(code) => (Invitation::parse_code(code)?.verify_invitee())
+                    .map(|(invitee, _)| invitee.admission),
+                None => find_removed_admission(
+                    self.network.get_store(self.get_index(node)),
+                    group_id,
+                    actor,
+                    user_id,
+                )?,
+            };
+            self.model
+                .add_change(group, actor, kind, user, admission.unwrap_or(0));
             let group = self.model.groups.get_mut(&group).expect("it exists");
             group.invite_codes.extend(code.map(|code| (user, code)));
         }
@@ -303,12 +315,14 @@ impl Simulation<'_> {
         let (first_index, state) = (self.model.entries.len(), &self.model.nodes[&node]);
         let author = self.model.get_actor(node);
         let (mut hidden_from_users, mut void_message) = (BTreeSet::new(), None);
+        let mut known_changes = BTreeSet::new();
         let audience = match &feed {
             Feed::Public(purpose) => Audience::Public(purpose.clone()),
             &Feed::Group(group) => {
                 let Some(view) = state.get_member_view(group).filter(|_| !state.is_relay) else {
                     return Ok(first_index..first_index);
                 };
+                known_changes = self.model.groups[&group].list_held_changes(node);
                 hidden_from_users.clone_from(&view.former_members);
                 void_message = self.model.describe_void_message(group, author.user);
                 Audience::Group(self.model.groups[&group].group_id)
@@ -339,6 +353,7 @@ impl Simulation<'_> {
                 causal_past: causal_past.clone(),
                 deleter: None,
                 keeper: None,
+                known_changes: known_changes.clone(),
                 hidden_from_users: hidden_from_users.clone(),
                 hidden_from_devices: hidden_from_devices.clone(),
                 void_message: void_message.clone(),

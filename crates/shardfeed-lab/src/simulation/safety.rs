@@ -145,10 +145,12 @@ impl Simulation<'_> {
                         removal.target == user
                             && !(removal.kind == ChangeKind::Departure && removal.is_past_cutoff)
                     });
+                let holds_exclusion = (self.model.list_final_exclusions(group, user).iter())
+                    .any(|&index| model.changes[index].holders.contains(&node));
                 require!(
                     self,
                     Removal,
-                    !(is_returned && is_known),
+                    !(is_returned && is_known || holds_exclusion),
                     "node {node} lists the removed user {user} in group {group} again"
                 );
             }
@@ -329,6 +331,8 @@ impl Simulation<'_> {
         let is_barred = self.model.nodes[&node].is_relay
             || (entry.hidden_from_users.contains(&viewer.user)
                 && self.model.is_securely_removed(group, viewer.user))
+            || (self.model.list_final_exclusions(group, viewer.user).iter())
+                .any(|index| entry.known_changes.contains(index))
             || (entry.hidden_from_devices.contains(&viewer.device_id)
                 && self.model.is_device_revoked(viewer.device_id));
         require!(

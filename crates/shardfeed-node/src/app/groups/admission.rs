@@ -188,6 +188,8 @@ impl App {
                     .any(|suspension| suspension.membership.user_id == user_id)
             };
             let is_small = batches.iter().map(Vec::len).sum::<usize>() <= MAX_VOID_ADDITION_BYTES;
+            // Only the invitees of the lost device can bring a restarted group's history back.
+            let is_restarted = self.is_group_restarted(group_id)?;
             let is_kept = |(is_member, ledger): &(bool, Arc<Ledger>)| {
                 was_member
                     || (*is_member
@@ -196,6 +198,7 @@ impl App {
                         || count_members(ledger) < count_members(&previous))
                         && (*is_member || !is_suspended(ledger))
                         && !ledger.has_backdated_departure(&previous)
+                        && (is_restarted || !ledger.has_new_barred_addition(&previous))
             };
             (is_member, ledger) = match imported
                 .map_err(Into::into)

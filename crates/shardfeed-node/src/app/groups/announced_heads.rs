@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use shardfeed_core::codec::encode_value;
-use shardfeed_core::group::{CutOff, Membership, Role};
+use shardfeed_core::group::{Author, CutOff, Membership, RemovalNotice, Role};
 use shardfeed_core::{GroupId, Hash};
 
 use super::ledger::{Ledger, MAX_CUT_OFFS};
@@ -55,6 +55,30 @@ impl App {
         }
         // A device that is linked later gets the stored settings.
         (registers.values()).try_for_each(|register| self.merge_register(register).map(drop))
+    }
+
+    /// Stores the cut-offs in the `notice` of a departure by `leaver`, a device of this user.
+    pub(super) fn save_departure_cut_offs(
+        &mut self,
+        group_id: GroupId,
+        leaver: Author,
+        notice: &RemovalNotice,
+    ) -> Result<()> {
+        if self
+            .list_announced_heads(group_id, leaver.membership)?
+            .len()
+            >= MAX_CUT_OFFS / 2
+        {
+            return Ok(());
+        }
+        notice.iter_cut_offs().try_for_each(|head| {
+            let setting = Setting::MembershipHead(group_id, leaver, head);
+            self.merge_register(&Register {
+                version: head.sequence,
+                setting,
+            })
+            .map(drop)
+        })
     }
 
     /// Lists the cut-offs of this user's `membership` that keep every held or announced entry.

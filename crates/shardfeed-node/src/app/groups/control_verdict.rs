@@ -85,7 +85,7 @@ impl App {
                         ledger,
                         merged_graph,
                         peer.membership,
-                        notice,
+                        notice.with_departure_cut_offs(&ledger.graph),
                     )?,
                     false => RemovalNotice::build_filtered(
                         &ledger.roster,
@@ -206,6 +206,12 @@ impl App {
             {
                 self.queue_membership_entries(session, &hello)?;
                 Verdict::Accepted(Vec::new())
+            }
+            // Another member or the revocation's cut-offs may yet show that the addition is valid.
+            Standing::Unknown
+                if merged_ledger.is_some_and(|merged| merged.has_new_barred_addition(&ledger)) =>
+            {
+                Verdict::Refused
             }
             // No admin is left to confirm the peer, which continues with the users that only it accepts.
             _ if (merged_ledger.unwrap_or(&ledger).roster)

@@ -132,7 +132,7 @@ impl App {
     }
 
     /// Lists the devices whose settings brought the departure from the present admission.
-    pub(super) fn list_sharer_ids(&self, group_id: GroupId) -> Result<Vec<DeviceId>> {
+    fn list_sharer_ids(&self, group_id: GroupId) -> Result<Vec<DeviceId>> {
         let admission = self.get_record(group_id)?.membership.admission;
         let sharers = self
             .store

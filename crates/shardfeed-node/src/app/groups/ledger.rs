@@ -124,6 +124,22 @@ impl Ledger {
         })
     }
 
+    /// Whether `previous` lacks a valid addition by a device that it and this ledger bar. Until its
+    /// revocation has cut-offs, a stolen device can sign any.
+    pub(super) fn has_new_barred_addition(&self, previous: &Self) -> bool {
+        self.roster
+            .iter_valid_operations(&self.graph)
+            .any(|operation| {
+                let signer = operation.get_signer();
+                (operation.change.get_invitees().iter())
+                    .any(|invitee| previous.roster.get_role(invitee).is_none())
+                    && previous.roster.is_device_barred(signer)
+                    && self.roster.is_device_barred(signer)
+                    && !self.roster.is_only_retired(signer)
+                    && !self.roster.has_revocation_cut_offs(signer)
+            })
+    }
+
     /// Whether a member that had left in `previous` leaves again, and an operation becomes void.
     pub(super) fn has_backdated_departure(&self, previous: &Self) -> bool {
         let valid_operations = self.roster.iter_valid_operations(&self.graph);

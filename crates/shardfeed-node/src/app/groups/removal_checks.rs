@@ -283,14 +283,18 @@ impl App {
             None => admin.map(|admin| (admin.author, Some(admin))),
         };
         tracing::debug!(?group_id, device_id = ?self.get_device_id(), state = ?record.state, ?excluder, ?inviter, "handling a refusal");
+        let leaver = excluder.filter(|leaver| leaver.membership == membership);
+        if let (Verdict::Removed(notice), Some(leaver)) = (refusal, leaver) {
+            self.save_departure_cut_offs(group_id, leaver, notice)?;
+        }
+        let record = self.get_record(group_id)?;
         let Some((remover, signer)) = ending.filter(|_| record.is_active()) else {
-            // A departure that this device lacks is recorded, so it no longer appends one. With the
-            // leaver's settings it has the announced heads, and still does for a member that lacks it.
-            if let Some(leaver) = excluder.filter(|leaver| leaver.membership == membership)
+            // A device that has joined still appends the departure for a member that lacks it.
+            if let Some(leaver) = leaver
                 && !self.list_inactive_device_ids().contains(&leaver.device_id)
                 && record.state == GroupState::Left
                 && record.remover.is_some()
-                && (self.list_sharer_ids(group_id)?.iter()).all(|id| *id == self.get_device_id())
+                && record.keys.is_empty()
                 && !roster.is_removed(&membership)
             {
                 let remover = (leaver.device_id != self.get_device_id()).then_some(leaver);
@@ -303,10 +307,10 @@ impl App {
             }
             return Ok(());
         };
-        // As its own remover, a restored device would append the departure again.
+        // As its own remover, a restored device appends the departure again if the members lose it.
         let is_own = remover == self.get_own_author(group_id)?;
         self.update_record(group_id, |record| {
-            (record.remover, record.removal_check_count) = ((!is_own).then_some(remover), 0);
+            (record.remover, record.removal_check_count) = (Some(remover), 0);
             record.state = if remover.membership == membership {
                 GroupState::Left
             } else {

@@ -71,3 +71,28 @@ fn revocation_by_a_later_primary_cuts_no_live_device() {
     fixture.reconnect_nodes(&[primary]);
     assert_eq!(fixture.list_late_texts(member), [""; 0]);
 }
+
+#[test]
+fn invitee_of_a_device_that_is_revoked_without_cut_offs_gets_no_key() {
+    let mut fixture = Fixture::new(3);
+    let primary = fixture.add_device(LEFT_RELAY, IdentitySource::NewUser);
+    fixture.call_with_user(FOUNDER, App::invite_member, primary);
+    fixture.wait_for_state(primary, GroupState::Invited);
+    let stolen = fixture.link_device(primary, LEFT_RELAY);
+    fixture.disconnect_nodes(&[primary]);
+    fixture.accept_invitation(stolen);
+    fixture.disconnect_nodes(&[FOUNDER, stolen]);
+    revoke_device(&mut fixture, primary, stolen);
+    fixture.reconnect_nodes(&[primary]);
+    fixture.disconnect_nodes(&[primary]);
+    fixture.reconnect_nodes(&[FOUNDER]);
+    fixture.send_message(FOUNDER, "members only");
+
+    let accomplice = fixture.add_device(stolen, IdentitySource::NewUser);
+    let code = fixture.call_with_user(stolen, App::invite_member, accomplice);
+    fixture.call(accomplice, |app, _| app.join_group_by_code(&code));
+    fixture.wait_for_state(accomplice, GroupState::Member);
+    fixture.network.disconnect(accomplice, stolen);
+    fixture.reconnect_nodes(&[accomplice]);
+    fixture.wait_for_texts(accomplice, &[]);
+}
