@@ -26,7 +26,7 @@ const MAX_ADDRESS_COUNT: usize = 32;
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct RelayAddress {
     pub(super) key: PeerKey,
-    /// `None` for a sibling that the sender has not reached.
+    /// `None` for a sibling that the sender has not reached, and in a relay's copy for a second-hand address.
     pub(super) user_id: Option<UserId>,
     pub(super) kind: AddressKind,
     /// `host:port`.
@@ -81,6 +81,24 @@ impl RelayInfo {
         self.addresses
             .iter()
             .filter(move |listed| listed.key == key)
+    }
+
+    /// Takes the addresses that `sibling_info` lists for the relay `key`, beside those that the relay
+    /// itself announced.
+    fn replace_second_hand_addresses(&mut self, key: PeerKey, sibling_info: &Self) {
+        self.addresses
+            .retain(|listed| listed.key != key || listed.user_id.is_some());
+        for listed in sibling_info.iter_addresses(key) {
+            if self
+                .iter_addresses(key)
+                .all(|known| known.address != listed.address)
+            {
+                self.addresses.push(RelayAddress {
+                    user_id: None,
+                    ..listed.clone()
+                });
+            }
+        }
     }
 
     fn lists_key(&self, key: PeerKey) -> bool {
@@ -207,7 +225,9 @@ impl Engine {
                 // A sibling knows where the relay has moved, or which key has replaced it.
                 Some(known) if known.lists_key(sender) => {
                     let mut updated = known.clone();
-                    if relay_info.lists_key(key) {
+                    if relay_info.lists_key(key) && self.app.config.is_relay {
+                        updated.replace_second_hand_addresses(key, &relay_info);
+                    } else if relay_info.lists_key(key) {
                         updated.addresses.retain(|listed| listed.key != key);
                         updated
                             .addresses
@@ -276,10 +296,12 @@ impl Engine {
             let peer = self.peers.get(&address);
             let key = peer.and_then(|peer| peer.record.pinned_key).unwrap_or(key);
             let relay_info = peer.and_then(|peer| peer.relay_info.as_ref());
+            // Two relays that published each other's second-hand addresses would swap them for ever.
             let announced = Vec::from_iter(
                 relay_info
                     .iter()
-                    .flat_map(|relay_info| relay_info.iter_addresses(key)),
+                    .flat_map(|relay_info| relay_info.iter_addresses(key))
+                    .filter(|listed| listed.user_id.is_some()),
             );
             if announced
                 .iter()
