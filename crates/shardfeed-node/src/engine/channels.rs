@@ -6,12 +6,15 @@ use std::time::Duration;
 use rand::RngExt;
 use rayon::prelude::*;
 use shardfeed_core::replica::{HeadChange, Origin, Replica, ReplicaError, TopicChange};
-use shardfeed_core::{Hash, Instant, Secret, Subscription, Topic, UserId};
+use shardfeed_core::{Hash, Instant, Secret, Selection, Subscription, Topic, UserId};
 use shardfeed_store::LogKind;
-use shardfeed_sync::router::{ChannelId, ChannelSpec, CloseReason, NamedChannel};
+use shardfeed_sync::router::{ChannelId, ChannelSpec, CloseReason, NamedChannel, is_pseudonym};
+use shardfeed_sync::session::count_purposes;
+use shardfeed_sync::session::limits::MAX_TABLE_PURPOSES;
 use shardfeed_sync::{CircuitId, LinkId};
 
 use super::first_sync::DeferredJoins;
+use super::pseudonyms::Pseudonyms;
 use super::tunnels::Tunnels;
 use super::urgency::ServiceUrgency;
 use super::{Engine, Output, log_failure};
@@ -46,8 +49,11 @@ pub(super) struct Channels {
     by_topic: BTreeSet<(Topic, ChannelId)>,
     /// The application's subscriptions.
     pub(super) subscribed: BTreeMap<Topic, ChannelId>,
+    /// The purposes that they name.
+    purpose_count: usize,
     /// Public channels that this node serves to remote subscribers.
     served: BTreeMap<Subscription, ChannelId>,
+    pub(super) pseudonyms: Pseudonyms,
     services: BTreeMap<Service, ChannelId>,
     /// Indexed by [`hash_service_key`]. A mirror has a service for each of its groups.
     services_by_key: BTreeMap<Hash, ChannelId>,
@@ -104,6 +110,14 @@ impl Channels {
 
     pub(super) fn find_service_channel(&self, key: &Secret) -> Option<ChannelId> {
         self.services_by_key.get(&hash_service_key(key)).copied()
+    }
+
+    fn release_purposes(&mut self, channel: Option<ChannelId>) {
+        if let Some(Content::Topic(subscription)) =
+            channel.and_then(|channel| self.get_content(channel))
+        {
+            self.purpose_count -= count_purposes(&subscription.selection);
+        }
     }
 
     fn is_unchanged(&self, channel: ChannelId, content: &Content, key: Option<&Secret>) -> bool {
@@ -213,13 +227,34 @@ impl Engine {
 
     pub(super) fn set_public_interest(&mut self, subscription: Subscription, is_active: bool) {
         if !is_active {
+            self.channels.pseudonyms.remove_subscription(&subscription);
             let channel = self.channels.served.remove(&subscription);
             self.release_channel(channel);
+        } else if is_pseudonym(&subscription.topic) {
+            self.channels.pseudonyms.add_subscription(subscription);
         } else if !self.channels.served.contains_key(&subscription) {
             let channel = self.acquire_topic_channel(subscription.clone(), None);
             self.channels.served.insert(subscription, channel);
             self.channels.unread_fingerprints.insert(channel);
         }
+    }
+
+    /// Serves `topic` on the channel of `pseudonymous`.
+    pub(super) fn serve_pseudonym(&mut self, pseudonymous: Subscription, topic: Topic) {
+        let subscription = Subscription {
+            topic,
+            selection: pseudonymous.selection.clone(),
+        };
+        let spec = ChannelSpec::Pseudonymous(subscription.clone());
+        let channel = self.acquire_channel(spec, Content::Topic(subscription), None);
+        self.channels.by_topic.insert((topic, channel));
+        self.channels.served.insert(pseudonymous, channel);
+        self.channels.unread_fingerprints.insert(channel);
+    }
+
+    /// Iterates over the topics that have a channel.
+    pub(super) fn iter_channel_topics(&self) -> impl Iterator<Item = Topic> {
+        self.channels.by_topic.iter().map(|(topic, _)| *topic)
     }
 
     /// Publishes local entries and gives the router the new fingerprints.
@@ -274,13 +309,21 @@ impl Engine {
             })
     }
 
-    fn subscribe(&mut self, subscription: Subscription, key: Option<Secret>) {
+    fn subscribe(&mut self, mut subscription: Subscription, key: Option<Secret>) {
         let topic = subscription.topic;
         assert!(
             topic.is_public() || key.is_some(),
             "private topic {topic:?} needs a sync key"
         );
         let previous = self.channels.subscribed.get(&topic).copied();
+        self.channels.release_purposes(previous);
+        // Contacts, or concurrent follows on two devices, can exceed what a link's table takes.
+        if self.channels.purpose_count + count_purposes(&subscription.selection)
+            > MAX_TABLE_PURPOSES
+        {
+            subscription.selection = Selection::AllPurposes;
+        }
+        self.channels.purpose_count += count_purposes(&subscription.selection);
         if previous.is_some_and(|channel| {
             self.channels
                 .is_unchanged(channel, &Content::Topic(subscription.clone()), key.as_ref())
@@ -310,6 +353,7 @@ impl Engine {
     fn unsubscribe(&mut self, topic: Topic, keep_checkpoints: bool) {
         self.replicator.unsubscribe(self.app.now, &topic);
         let channel = self.channels.subscribed.remove(&topic);
+        self.channels.release_purposes(channel);
         self.remove_subscriber(topic, channel, keep_checkpoints);
         self.release_channel(channel);
     }

@@ -15,6 +15,8 @@ mod failure;
 mod files;
 mod first_sync;
 mod forwarder;
+mod forwarding_limit;
+mod full_disk;
 mod identity;
 mod input;
 mod known_relays;
@@ -23,6 +25,7 @@ mod mirror_overview;
 mod peer;
 mod peer_address;
 mod peers;
+mod pseudonyms;
 mod receipts;
 mod refusals;
 mod relay_info;
@@ -176,7 +179,8 @@ pub struct Engine {
     session_inputs: InputQueue<SessionInput>,
     storer_outcome: StorerOutcome,
     deferred: DeferredWork,
-    max_forward_bytes_per_hour: Option<u64>,
+    forwarding_limit: forwarding_limit::ForwardingLimit,
+    disk_probe: full_disk::DiskProbe,
     message_filter: Option<MessageFilter>,
     /// Set while the state in memory is older or newer than the store.
     reload_at: Option<Instant>,
@@ -233,12 +237,14 @@ impl Engine {
             session_inputs: InputQueue::new(&config.step, InputClass::Other),
             storer_outcome: StorerOutcome::default(),
             deferred: DeferredWork::default(),
-            max_forward_bytes_per_hour: None,
+            forwarding_limit: Default::default(),
+            disk_probe: Default::default(),
             message_filter: None,
             reload_at: None,
             save_key_copy_at: None,
             rebuild_error: None,
         };
+        engine.load_forwarding_usage()?;
         engine.set_forwarding_limit(config.max_forward_bytes_per_hour);
         engine.load_saved_peers()?;
         for address in config.peers {
@@ -257,12 +263,6 @@ impl Engine {
     /// repeats the rebuild.
     pub fn check_store_open(&self) -> Result<(), StoreError> {
         self.rebuild_error.clone().map_or(Ok(()), Err)
-    }
-
-    /// Replaces [`EngineConfig::max_forward_bytes_per_hour`].
-    pub fn set_forwarding_limit(&mut self, bytes_per_hour: Option<u64>) {
-        self.max_forward_bytes_per_hour = bytes_per_hour;
-        self.router.set_forwarding_limit(bytes_per_hour);
     }
 
     /// Sets the time of the following inputs and step.
@@ -310,6 +310,8 @@ impl Engine {
             self.channels.poll_timeout(self.app.now),
             self.channels.deferred_joins.poll_timeout(),
             self.channels.urgency.poll_timeout(),
+            self.channels.pseudonyms.poll_timeout(),
+            self.disk_probe.poll_timeout(),
             self.subscribers.poll_timeout(),
             self.receipts.poll_timeout(),
             self.app.poll_timeout(),
@@ -344,6 +346,7 @@ impl Engine {
     fn run_timers(&mut self) {
         let now = self.app.now;
         let is_due = |deadline: Option<Instant>| deadline.is_some_and(|deadline| deadline <= now);
+        self.probe_disk();
         self.app.is_relay_congested = self.router.is_relay_congested(now);
         log_failure("run an application timer", self.app.handle_timeout());
         if is_due(self.replicator.poll_timeout()) {
@@ -362,6 +365,8 @@ impl Engine {
         self.open_receipt_circuits();
         self.advance_suspension();
         self.run_dial_timers();
+        log_failure("resolve pseudonyms", self.resolve_pseudonyms());
+        log_failure("save the forwarding usage", self.save_forwarding_usage());
     }
 
     fn update_key_copy(&mut self) {
@@ -409,6 +414,9 @@ impl Engine {
     fn reset_after_rollback(&mut self, error: &StoreError) {
         tracing::error!(%error, "commit failed; closing all links");
         self.traffic.failed_commit_count += 1;
+        if matches!(error, StoreError::DiskFull) {
+            self.disk_probe.record_failure(self.app.now);
+        }
         if matches!(error, StoreError::Damaged(_)) {
             self.rebuild_error = self.app.store.reopen(&mut self.app.rng).err();
             match &self.rebuild_error {
@@ -421,10 +429,12 @@ impl Engine {
 
     /// Closes every link, drops every subscription and schedules a reload of the application.
     fn reset_protocols(&mut self, reason: &dyn std::fmt::Display) {
+        self.update_forwarding_usage();
         (self.replicator, self.router) =
             create_protocols(&mut self.app, self.repair_config, &self.session_config);
-        self.router
-            .set_forwarding_limit(self.max_forward_bytes_per_hour);
+        self.apply_forwarding_limit();
+        self.replicator
+            .set_disk_full(self.disk_probe.is_disk_full());
         (self.channels, self.subscribers, self.receipts) = Default::default();
         self.reload_at = Some(self.app.now + RELOAD_RETRY_INTERVAL);
         for link in self.connections.list_links() {

@@ -5,9 +5,10 @@ use std::collections::{BTreeMap, VecDeque};
 use shardfeed_core::{Instant, SeededRng};
 
 use super::channel::{
-    Channel, ChildMessage, Declaration, Host, LinkActivity, Pairing, ParentMessage, PortId,
+    Channel, ChildMessage, Declaration, Host, LinkActivity, Pairing, ParentMessage, PortId, Update,
 };
 use super::circuit::Circuits;
+use super::fragments::{Fragment, Reassembler};
 use super::keys::ChannelKey;
 use super::meter::ForwardingMeter;
 use super::neighbour::Neighbour;
@@ -15,7 +16,7 @@ use super::outbox::{Class, Outbox};
 use super::progress::ProgressMeter;
 use super::uplink::Uplink;
 use super::wire::{Alias, Frame};
-use super::{ChannelId, DeltaQuery, RepairConfig, Router, RouterEvent};
+use super::{ChannelId, ChunkId, DeltaQuery, RepairConfig, Router, RouterEvent, UpdateKind};
 use crate::{LinkId, LinkKind, Priority};
 
 /// A pinned relay acts for many devices, so it may be the target of this many times more repairs.
@@ -36,6 +37,9 @@ pub(super) struct ChannelHost<'a> {
     outbox: &'a mut Outbox,
     meter: &'a mut ForwardingMeter,
     events: &'a mut VecDeque<RouterEvent>,
+    reassembler: &'a mut Reassembler,
+    /// The fragments that the local subscription acknowledges after the operation.
+    acknowledged_count: u16,
     held_bytes: usize,
     pairings: Vec<Pairing>,
     deadline: Option<Instant>,
@@ -87,6 +91,8 @@ impl Router {
             outbox: &mut self.outbox,
             meter: &mut self.meter,
             events: &mut self.events,
+            reassembler: &mut self.reassembler,
+            acknowledged_count: 0,
             held_bytes,
             pairings: Vec::new(),
 
@@ -94,7 +100,10 @@ impl Router {
         };
         operation(&mut entry.state, &mut host);
         let ChannelHost {
-            pairings, deadline, ..
+            pairings,
+            deadline,
+            acknowledged_count,
+            ..
         } = host;
         if let Some(deadline) = deadline {
             self.channels.schedule_evaluation(id, deadline);
@@ -102,6 +111,9 @@ impl Router {
         self.channels
             .update_held_bytes(self.now, id, self.config.repair.max_held_bytes);
 
+        for _ in 0..acknowledged_count {
+            self.acknowledge_update(self.now, id, true);
+        }
         for pairing in pairings {
             self.splice_circuit(id, pairing);
         }
@@ -109,12 +121,32 @@ impl Router {
 }
 
 impl ChannelHost<'_> {
-    fn create_event(&self, message: ParentMessage<'_>) -> RouterEvent {
+    /// Returns the batch of `update` and its chunk ids, or `None` while it lacks further fragments. The
+    /// batch is empty if its seal is invalid.
+    fn open_update(&mut self, update: Update<'_>) -> Option<(Vec<u8>, Vec<ChunkId>)> {
+        let key = self.key?;
+        let opened = key.open_batch(update.sealed);
+        if opened.is_none()
+            && update.kind == UpdateKind::Backlog
+            && let Some(fragment) = Fragment::open(key, update.sealed)
+        {
+            let chunk_id = ChunkId::from_sealed(update.sealed);
+            let reassembly = self
+                .reassembler
+                .add_fragment(self.now, self.id, chunk_id, fragment);
+            self.acknowledged_count += reassembly.acknowledged_count;
+            let (sealed, fragment_ids) = reassembly.batch?;
+            let (batch, chunks) = key.open_batch(&sealed).unwrap_or_default();
+            return Some((batch, [chunks, fragment_ids].concat()));
+        }
+        Some(opened.unwrap_or_default())
+    }
+
+    fn create_event(&mut self, message: ParentMessage<'_>) -> Option<RouterEvent> {
         let channel = self.id;
-        match message {
+        Some(match message {
             ParentMessage::Update(update) => {
-                let opened = self.key.and_then(|key| key.open_batch(update.sealed));
-                let (batch, chunks) = opened.unwrap_or_default();
+                let (batch, chunks) = self.open_update(update)?;
                 let update = super::ReceivedUpdate {
                     link: None,
                     kind: update.kind,
@@ -136,7 +168,7 @@ impl ChannelHost<'_> {
                     format: request.format,
                 },
             },
-        }
+        })
     }
 }
 
@@ -228,7 +260,10 @@ impl Host for ChannelHost<'_> {
         message: ParentMessage<'_>,
     ) {
         match port {
-            PortId::Local => self.events.push_back(self.create_event(message)),
+            PortId::Local => {
+                let event = self.create_event(message);
+                self.events.extend(event);
+            }
             PortId::Link(link) => {
                 self.outbox
                     .send_frame(link, priority, &Frame::Down { alias, message })

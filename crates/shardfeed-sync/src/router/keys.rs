@@ -15,6 +15,8 @@ use super::wire::truncate_hash;
 use super::{ChannelSpec, StateId};
 
 const MIN_PADDING_STEP: usize = 64;
+/// The associated data of a sealed fragment. A batch has none.
+const FRAGMENT_LABEL: &[u8] = b"fragment";
 
 /// The name of a private channel: the Ristretto255 public key of a scalar derived from its key.
 pub(super) type Tag = [u8; 32];
@@ -62,6 +64,11 @@ impl ChannelKey {
         match spec {
             ChannelSpec::Public(subscription) => {
                 let key = Self::from_public_name(&encode_value(&subscription));
+                (ChannelName::Public(Box::new(subscription)), key)
+            }
+            ChannelSpec::Pseudonymous(mut subscription) => {
+                let key = Self::from_public_name(&encode_value(&subscription));
+                subscription.topic = super::compute_pseudonym(subscription.topic);
                 (ChannelName::Public(Box::new(subscription)), key)
             }
             ChannelSpec::Private(secret) => {
@@ -135,6 +142,14 @@ impl ChannelKey {
         let mut chunks: Vec<_> = postcard::from_bytes(reader.read_remaining()).unwrap_or_default();
         chunks.push(ChunkId::from_sealed(sealed));
         Some((batch.into(), chunks))
+    }
+
+    pub(super) fn seal_fragment(&self, fragment: &[u8]) -> Vec<u8> {
+        seal_deterministic(&self.derive_batch_key(), FRAGMENT_LABEL, fragment)
+    }
+
+    pub(super) fn open_fragment(&self, sealed: &[u8]) -> Option<Vec<u8>> {
+        open_deterministic(&self.derive_batch_key(), FRAGMENT_LABEL, sealed).ok()
     }
 
     fn derive_batch_key(&self) -> Secret {

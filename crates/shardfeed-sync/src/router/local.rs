@@ -1,18 +1,23 @@
 //! This node's own subscriptions, as the router's owner sees them.
 
+use std::collections::VecDeque;
+
 use shardfeed_core::Instant;
 
-use super::channel::{ChildMessage, PortId, PortKind, Report, Update};
+use super::channel::{ChildMessage, PortId, Report, Update};
+use super::fragments::split_batch;
 use super::keys::{ChannelKey, NamedChannel};
 use super::limits::MAX_UPDATE_BYTES;
 use super::{ChannelId, ChunkId, DeltaFormat, DeltaQuery, Demand, Router, StateId, UpdateKind};
-use crate::LinkId;
+use crate::{CircuitId, LinkId};
 
 pub(super) struct LocalSubscription {
     pub(super) key: ChannelKey,
     pub(super) reference_count: usize,
     pub(super) is_urgent: bool,
     is_deferred: bool,
+    /// The newest circuits of audits. Their imports may be committed after they have ended.
+    audit_circuits: VecDeque<CircuitId>,
     /// `None` until the owner has set a state. The channel gets it at its next evaluation, so the
     /// changes of one step form one report.
     report: Option<Report>,
@@ -32,6 +37,7 @@ impl Router {
                 reference_count: 0,
                 is_urgent: false,
                 is_deferred: false,
+                audit_circuits: VecDeque::new(),
                 report: None,
             })
         });
@@ -54,6 +60,7 @@ impl Router {
             entry.local = None;
             entry.state.remove_port(PortId::Local);
             self.local_channel_count -= 1;
+            self.reassembler.remove_channel(channel);
             self.run_circuits(|circuits, io| circuits.reset_channel_circuits(io, channel));
             for link in self.sharing_links.clone() {
                 self.set_shared(now, link, channel, false);
@@ -133,10 +140,7 @@ impl Router {
             self.sharing_links.insert(link);
             self.topology
                 .set_similar(now, link, shared.len() * 2 > self.local_channel_count);
-            let kind = neighbour.get_port_kind(channel);
-            self.modify_channel(channel, |channel, _| {
-                channel.set_port_kind(PortId::Link(link), kind)
-            });
+            self.update_port_kind(channel, PortId::Link(link));
         }
     }
 
@@ -155,17 +159,22 @@ impl Router {
             .get_key(channel)
             .filter(|_| batch.len() <= MAX_UPDATE_BYTES)
         {
-            let sealed = &key.seal_batch(batch, &[], kind != UpdateKind::Backlog);
-            self.send_local_message(
-                channel,
-                ChildMessage::Update(Update {
-                    kind,
-                    hop_count: 0,
-                    sealed,
-                }),
-            );
-            if kind != UpdateKind::Preview {
-                self.acknowledge_update(now, channel, true);
+            let updates = match kind {
+                UpdateKind::Backlog => split_batch(key, key.seal_batch(batch, &[], false)),
+                UpdateKind::Live | UpdateKind::Preview => vec![key.seal_batch(batch, &[], true)],
+            };
+            for sealed in &updates {
+                self.send_local_message(
+                    channel,
+                    ChildMessage::Update(Update {
+                        kind,
+                        hop_count: 0,
+                        sealed,
+                    }),
+                );
+                if kind != UpdateKind::Preview {
+                    self.acknowledge_update(now, channel, true);
+                }
             }
         }
     }
@@ -191,6 +200,29 @@ impl Router {
         }
     }
 
+    /// Whether `circuit` belongs to an audit. The owner then publishes what it has stored from it.
+    pub fn is_audit_circuit(&self, channel: ChannelId, circuit: CircuitId) -> bool {
+        let local = self
+            .channels
+            .get(channel)
+            .and_then(|entry| entry.local.as_ref());
+        local.is_some_and(|local| local.audit_circuits.contains(&circuit))
+    }
+
+    /// Records that the circuit which is inserted next belongs to an audit.
+    pub(super) fn register_audit_circuit(&mut self, channel: ChannelId) {
+        if let Some(local) = self
+            .channels
+            .get_mut(channel)
+            .and_then(|entry| entry.local.as_mut())
+        {
+            local.audit_circuits.push_front(self.circuits.get_next_id());
+            local
+                .audit_circuits
+                .truncate(self.config.repair.max_round_circuits as usize);
+        }
+    }
+
     /// Whether `query` asks for the changes since `state`.
     pub fn is_delta_base(&self, channel: ChannelId, query: DeltaQuery, state: StateId) -> bool {
         (self.channels.get_key(channel)).is_some_and(|key| key.compute_digest(state) == query.base)
@@ -212,8 +244,9 @@ impl Router {
         while let Some(batch) = remaining.split_off_first() {
             if let Some(key) = self.channels.get_key(channel) {
                 let chunks = if remaining.is_empty() { chunks } else { &[] };
-                let sealed = &key.seal_batch(batch, chunks, false);
-                self.send_local_message(channel, ChildMessage::DeltaPart { id, sealed });
+                for sealed in &split_batch(key, key.seal_batch(batch, chunks, false)) {
+                    self.send_local_message(channel, ChildMessage::DeltaPart { id, sealed });
+                }
             }
         }
         let is_complete = batches.is_some();
@@ -233,9 +266,9 @@ impl Router {
             Demand::OnOffer | Demand::Ready if local.is_urgent => Demand::Urgent,
             demand => demand,
         };
-        let now = self.now;
+        let (now, kind) = (self.now, self.get_port_kind(id, PortId::Local));
         self.run_channel(id, |channel, host| {
-            channel.insert_port(now, PortId::Local, 0, PortKind::Device, report);
+            channel.insert_port(now, PortId::Local, 0, kind, report);
             channel.handle_child_message(PortId::Local, ChildMessage::Report(report), host);
         });
     }

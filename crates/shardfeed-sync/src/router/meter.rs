@@ -4,12 +4,14 @@ use std::time::Duration;
 
 use shardfeed_core::Instant;
 
+use super::Router;
+use super::wire::Frame;
 use crate::TokenBucket;
 
 const SECONDS_PER_HOUR: u64 = 3600;
 const RECHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// Circuits that are already open may overdraw the limit by this much, so that they can finish.
-const OVERDRAFT_BYTES: u64 = 256 * 1024;
+pub const OVERDRAFT_BYTES: u64 = 256 * 1024;
 
 #[derive(Default)]
 enum Limit {
@@ -73,5 +75,53 @@ impl ForwardingMeter {
         }
         self.forwarded_bytes += byte_count as u64;
         true
+    }
+}
+
+impl Router {
+    /// Limits the bytes forwarded on behalf of other nodes, starting with a whole hour's allowance.
+    /// `Some(0)` disables forwarding.
+    pub fn set_forwarding_limit(&mut self, bytes_per_hour: Option<u64>) {
+        self.meter.set_limit(bytes_per_hour);
+        self.announce_forwarding();
+    }
+
+    /// Takes `byte_count` from the allowance, for bytes that were forwarded before the limit was set.
+    pub fn charge_forwarding_limit(&mut self, now: Instant, byte_count: u64) {
+        self.now = now;
+        if let Limit::Hourly {
+            allowance,
+            overdraft,
+        } = &mut self.meter.limit
+        {
+            allowance.consume_tokens(now, byte_count);
+            overdraft.consume_tokens(now, byte_count);
+        }
+        self.announce_forwarding();
+    }
+
+    /// Returns when [`Self::announce_forwarding`] next has a change to announce. Each one moves the
+    /// tree, so an exhausted allowance must first be half restored.
+    pub(super) fn poll_forwarding_timeout(&self) -> Option<Instant> {
+        match &self.meter.limit {
+            _ if self.topology.is_forwarding() => {
+                self.meter.get_blocked_until(self.now).map(|_| self.now)
+            }
+            Limit::Unlimited => Some(self.now),
+            Limit::Disabled => None,
+            Limit::Hourly { allowance, .. } => Some(allowance.get_refill_deadline()),
+        }
+    }
+
+    /// Tells the neighbours if this node has stopped or resumed forwarding, so that they prefer other paths.
+    pub(super) fn announce_forwarding(&mut self) {
+        if self.is_due(self.poll_forwarding_timeout()) {
+            let is_forwarding = !self.topology.is_forwarding();
+            self.topology.set_forwarding(self.now, is_forwarding);
+            for link in self.neighbours.keys() {
+                self.outbox
+                    .send_control(*link, &Frame::Forwarding(is_forwarding));
+            }
+        }
     }
 }

@@ -9,6 +9,7 @@ mod channel;
 mod circuit;
 mod config;
 mod congestion;
+mod fragments;
 mod host;
 mod interest;
 mod keys;
@@ -23,6 +24,7 @@ mod outbox;
 mod possession;
 mod progress;
 mod provider;
+mod pseudonym;
 mod public;
 mod refusal;
 mod resume;
@@ -51,8 +53,10 @@ pub use keys::NamedChannel;
 pub use lan::{ClaimConfig, ClaimEvent, ClaimRequest, Claimant, MAX_SHARED_BYTES, SharedChanges};
 pub use limits::{MAX_DELTA_BYTES, MAX_HELD_CHUNKS, MAX_UPDATE_BYTES};
 use meter::ForwardingMeter;
+pub use meter::OVERDRAFT_BYTES;
 use neighbour::Neighbour;
 use outbox::Outbox;
+pub use pseudonym::{compute_pseudonym, is_pseudonym};
 use resume::{SaveSchedule, SavedTables, TableChange};
 use table::ChannelTable;
 use topology::Topology;
@@ -91,6 +95,7 @@ pub struct Router {
     lan: lan::LanSharing,
     circuits: Circuits,
     tunnel: Tunnel,
+    reassembler: fragments::Reassembler,
     meter: ForwardingMeter,
     access_bytes: BytesByCause,
     congestion: congestion::Congestion,
@@ -123,6 +128,7 @@ impl Router {
             lan,
             circuits: Circuits::default(),
             tunnel: Tunnel::Unneeded,
+            reassembler: Default::default(),
             meter: ForwardingMeter::default(),
             access_bytes: BytesByCause::default(),
             congestion: Default::default(),
@@ -131,11 +137,6 @@ impl Router {
             outbox: Outbox::default(),
             events: VecDeque::new(),
         }
-    }
-
-    /// Limits the bytes forwarded on behalf of other nodes. `Some(0)` disables forwarding.
-    pub fn set_forwarding_limit(&mut self, bytes_per_hour: Option<u64>) {
-        self.meter.set_limit(bytes_per_hour);
     }
 
     /// Says whether a link to a relay may be about to come up. If not, a phone becomes the parent sooner.
@@ -180,12 +181,16 @@ impl Router {
         self.outbox.add_link(link);
         self.circuits.add_link(link, peer.role);
         self.saves.add_link(now, link);
-        self.topology.add_link(now, link, peer.kind);
+        self.topology.add_link(now, link, peer);
+        if !self.topology.is_forwarding() {
+            self.outbox.send_control(link, &Frame::Forwarding(false));
+        }
         if neighbour.is_unchosen_relay {
             self.topology.mark_bridge(link);
         }
         self.neighbours.insert(link, neighbour);
-        self.send_join_requests(link);
+        self.add_link_refusals(link);
+        self.review_pseudonyms(link);
         self.add_lan_link(link);
         if self.is_congested() {
             self.announce_congestion(link);
@@ -204,6 +209,7 @@ impl Router {
         self.run_circuits(|circuits, io| circuits.remove_link(io, link));
         self.remove_lan_link(link);
         self.remove_link_refusals(link);
+        self.review_pseudonyms(link);
         self.saves.remove_link(link);
         self.sharing_links.remove(&link);
         self.neighbours.remove(&link);
@@ -251,6 +257,7 @@ impl Router {
     /// Runs the timers that are due.
     pub fn handle_timeout(&mut self, now: Instant) {
         self.now = now;
+        self.announce_forwarding();
         self.update_tree();
         self.update_congestion();
         if self.is_due(self.tunnel.poll_timeout()) {
@@ -259,6 +266,7 @@ impl Router {
         self.run_circuits(Circuits::sweep_circuits);
         self.match_changed_channels();
         self.detect_silent_links();
+        self.expire_fragments();
         self.run_lan_timers();
         self.evaluate_channels();
         self.flush_uplink();
@@ -269,12 +277,14 @@ impl Router {
     pub fn poll_timeout(&self) -> Option<Instant> {
         let deadlines = [
             self.topology.poll_timeout(),
+            self.poll_forwarding_timeout(),
             self.tunnel.poll_timeout(),
             self.circuits.poll_timeout(),
             self.unmatched.first().map(|_| self.now),
             self.answer_deadlines.first().map(|(deadline, _)| *deadline),
             self.congestion.poll_timeout(),
             self.lan.poll_timeout(),
+            self.reassembler.poll_timeout(),
             self.channels.poll_timeout(),
             self.uplinks.poll_timeout(),
             self.saves.poll_timeout(),
@@ -367,6 +377,10 @@ impl Router {
             } => self.handle_proof(link, binding, tags, proof),
             Frame::Solicit { alias, selection } => self.handle_solicit(link, alias, selection),
             Frame::Congested(is_congested) => self.handle_congestion(link, is_congested),
+            Frame::Forwarding(is_forwarding) => {
+                self.topology
+                    .set_neighbour_forwarding(self.now, link, is_forwarding)
+            }
             Frame::LanRoute(route) => self.handle_lan_route(link, route),
             Frame::Claim { token, signal } => self.handle_claim_signal(link, token, signal),
             Frame::JoinRequest {

@@ -99,9 +99,9 @@ impl Neighbour {
         is_admitted
     }
 
-    pub(super) fn get_port_kind(&self, channel: ChannelId) -> PortKind {
+    pub(super) fn get_port_kind(&self, channel: ChannelId, is_refused: bool) -> PortKind {
         match self.kind {
-            _ if self.shared_channels.contains(&channel) => PortKind::Shared,
+            _ if !is_refused && self.shared_channels.contains(&channel) => PortKind::Shared,
             LinkKind::Backhaul => PortKind::Backhaul,
             _ => PortKind::Device,
         }

@@ -11,6 +11,7 @@ use shardfeed_core::{Selection, Subscription, Topic};
 use super::interest::is_forwardable;
 use super::keys::ChannelName;
 use super::limits::MAX_SELECTIONS_PER_TOPIC;
+use super::pseudonym::is_pseudonym;
 use super::wire::{Alias, Frame};
 use super::{ChannelId, Router, RouterEvent};
 use crate::LinkId;
@@ -65,7 +66,11 @@ impl Router {
     /// Updates solicitations and served channels after the subscribers of `changed` changed.
     fn match_public_channels(&mut self, changed: &Subscription) {
         self.update_join_request(changed);
-        if self.config.is_relay && !self.refusals.is_refused_locally(&changed.topic) {
+        let may_be_unknown = self.config.is_relay && is_pseudonym(&changed.topic);
+        if self.config.is_relay
+            && !may_be_unknown
+            && !self.refusals.is_refused_locally(&changed.topic)
+        {
             let id = self
                 .channels
                 .find_id(&ChannelName::Public(Box::new(changed.clone())));
@@ -73,13 +78,14 @@ impl Router {
                 id.is_some_and(|id| self.channels[id].state.iter_links().next().is_some());
             return self.set_served(
                 changed.clone(),
-                has_children || self.refusals.is_requested(changed),
+                has_children || self.is_requested_by_parent(changed),
             );
         }
         let topic = changed.topic;
         let channels = self.list_topic_channels(topic);
         let mut served = BTreeSet::new();
         for (id, selection) in &channels {
+            served.extend(may_be_unknown.then(|| selection.clone()));
             let channel = &self.channels[*id];
             let solicited = channel
                 .solicitations

@@ -1,29 +1,31 @@
-//! Routes a public topic through a relay that refuses to store it.
+//! Routes a public topic through a node that refuses to store it.
 //!
-//! Such a relay forwards the topic as a phone does. Its devices declare their channels to it, it
-//! declares them to its parent, and it asks the relays below it to join them.
+//! Such a node forwards the topic as a phone without a subscription does. Its children declare their
+//! channels to it, and it declares them to its parent. A relay also asks the relays below it to join them.
 
 use std::collections::BTreeSet;
 
-use shardfeed_core::{Subscription, Topic};
+use shardfeed_core::{Selection, Subscription, Topic};
 
 use super::channel::{Host, PortId, PortKind};
 use super::interest::is_forwardable;
 use super::keys::ChannelName;
-use super::limits::MAX_CHANNELS_PER_LINK;
+use super::limits::{MAX_CHANNEL_COUNT, MAX_CHANNELS_PER_LINK};
 use super::wire::Frame;
 use super::{ChannelId, Router};
 use crate::LinkId;
 
 #[derive(Default)]
 pub(super) struct Refusals {
-    /// The topics that this relay refuses.
+    /// The topics that this node refuses.
     local: BTreeSet<Topic>,
     /// The subscribed topics that neighbours refuse.
     by_neighbour: BTreeSet<(LinkId, Topic)>,
     /// The channels that this relay has asked other relays to join.
     sent_requests: BTreeSet<Subscription>,
     received_requests: BTreeSet<(Subscription, LinkId)>,
+    /// The links from this relay to others.
+    relay_links: BTreeSet<LinkId>,
 }
 
 impl Refusals {
@@ -42,13 +44,20 @@ impl Refusals {
                 .contains(&(subscription.clone(), link))
     }
 
-    pub(super) fn is_requested(&self, subscription: &Subscription) -> bool {
-        let mut later = self
-            .received_requests
-            .range((subscription.clone(), LinkId(0))..);
-        later
-            .next()
-            .is_some_and(|(requested, _)| requested == subscription)
+    /// Whether either end of `link` refuses `topic`, so that their session does not deliver it.
+    pub(super) fn is_refused_on_link(&self, link: LinkId, topic: Topic) -> bool {
+        self.is_refused_locally(&topic) || self.is_refused_by(link, topic)
+    }
+
+    pub(super) fn iter_requested(&self) -> impl Iterator<Item = &Subscription> {
+        self.received_requests
+            .iter()
+            .map(|(subscription, _)| subscription)
+    }
+
+    /// Whether this relay may be the only path between two others.
+    fn joins_relays(&self) -> bool {
+        self.relay_links.len() > 1
     }
 }
 
@@ -64,7 +73,6 @@ impl Router {
         }
         let refusals = &mut self.refusals;
         let has_changed = match link {
-            None if !self.config.is_relay => false,
             None if is_refused => refusals.local.insert(topic),
             None => refusals.local.remove(&topic),
             Some(link) if !self.neighbours.contains_key(&link) => false,
@@ -77,10 +85,43 @@ impl Router {
         let channels: Vec<_> = (self.channels.iter_topic(topic))
             .map(|(id, subscription)| (id, subscription.clone()))
             .collect();
+        self.unmatched.insert(topic.into());
         for (id, subscription) in channels {
+            let ports = match link {
+                Some(link) => vec![PortId::Link(link)],
+                None => (self.channels[id].state.iter_links())
+                    .map(|(link, _)| PortId::Link(link))
+                    .chain([PortId::Local])
+                    .collect(),
+            };
+            for port in ports {
+                self.update_port_kind(id, port);
+            }
             self.queue_report(id);
             self.unmatched.insert(subscription);
         }
+    }
+
+    /// Returns the kind with which `port` of the channel `id` starts.
+    pub(super) fn get_port_kind(&self, id: ChannelId, port: PortId) -> PortKind {
+        let subscription = self
+            .channels
+            .get(id)
+            .and_then(|entry| entry.name.as_subscription());
+        let is_refused = subscription.is_some_and(|&Subscription { topic, .. }| match port {
+            PortId::Local => self.refusals.is_refused_locally(&topic),
+            PortId::Link(link) => self.refusals.is_refused_on_link(link, topic),
+        });
+        match port {
+            PortId::Local if is_refused => PortKind::Partial,
+            PortId::Local => PortKind::Device,
+            PortId::Link(link) => self.neighbours[&link].get_port_kind(id, is_refused),
+        }
+    }
+
+    pub(super) fn update_port_kind(&mut self, id: ChannelId, port: PortId) {
+        let kind = self.get_port_kind(id, port);
+        self.modify_channel(id, |channel, _| channel.set_port_kind(port, kind));
     }
 
     /// Records whether this node refuses a part of the private `channel`. Its digest then has no
@@ -104,13 +145,17 @@ impl Router {
         subscription: Subscription,
         is_active: bool,
     ) {
+        let limit = match self.neighbours[&link].is_trusted() {
+            true => MAX_CHANNEL_COUNT / 2,
+            false => MAX_CHANNELS_PER_LINK,
+        };
         let requests = &mut self.refusals.received_requests;
         if !is_active {
             requests.remove(&(subscription.clone(), link));
         } else if self.config.is_relay
             && self.neighbours[&link].is_relay()
             && is_forwardable(&subscription)
-            && requests.len() < MAX_CHANNELS_PER_LINK
+            && requests.len() < limit
         {
             requests.insert((subscription.clone(), link));
         }
@@ -123,18 +168,31 @@ impl Router {
         self.unmatched.insert(subscription);
     }
 
-    /// Asks the neighbouring relays to join a refused channel for as long as a device declares it.
+    /// Whether the parent has asked this relay to join the channel of `subscription`. Requests count only
+    /// along the tree, because a cycle of relays would sustain them.
+    pub(super) fn is_requested_by_parent(&self, subscription: &Subscription) -> bool {
+        (self.get_uplink_link())
+            .is_some_and(|link| self.refusals.is_requested_by(link, subscription))
+    }
+
+    /// Asks the neighbouring relays to join a refused channel for as long as a device or another relay
+    /// may need it.
     pub(super) fn update_join_request(&mut self, subscription: &Subscription) {
-        let is_active = self.refusals.is_refused_locally(&subscription.topic)
-            && (self
+        let is_needed = || {
+            let id = self
                 .channels
-                .find_id(&ChannelName::Public(Box::new(subscription.clone()))))
-            .is_some_and(|id| {
-                self.channels[id]
-                    .state
-                    .iter_links()
-                    .any(|(link, _)| !self.neighbours[&link].is_relay())
-            });
+                .find_id(&ChannelName::Public(Box::new(subscription.clone())));
+            let mut ports = id
+                .into_iter()
+                .flat_map(|id| self.channels[id].state.iter_links());
+            let joins_relays = self.refusals.joins_relays();
+            joins_relays && subscription.selection == Selection::Complete
+                || self.is_requested_by_parent(subscription)
+                || ports.any(|(link, _)| joins_relays || !self.neighbours[&link].is_relay())
+        };
+        let is_active = self.config.is_relay
+            && self.refusals.is_refused_locally(&subscription.topic)
+            && is_needed();
         let has_changed = if is_active {
             self.refusals.sent_requests.insert(subscription.clone())
         } else {
@@ -145,18 +203,34 @@ impl Router {
                 subscription: subscription.clone(),
                 is_active,
             };
-            for (link, _) in self
-                .neighbours
-                .iter()
-                .filter(|(_, neighbour)| neighbour.is_relay())
-            {
+            for link in &self.refusals.relay_links {
                 self.outbox.send_control(*link, &frame);
             }
         }
     }
 
-    pub(super) fn send_join_requests(&mut self, link: LinkId) {
-        if self.neighbours[&link].is_relay() {
+    fn set_relay_link(&mut self, link: LinkId, is_up: bool) {
+        let refusals = &mut self.refusals;
+        let joined_relays = refusals.joins_relays();
+        match is_up {
+            true => refusals.relay_links.insert(link),
+            false => refusals.relay_links.remove(&link),
+        };
+        if refusals.joins_relays() != joined_relays {
+            self.unmatched
+                .extend(refusals.sent_requests.iter().cloned());
+            for topic in &refusals.local {
+                let channels = self.channels.iter_topic(*topic);
+                self.unmatched
+                    .extend(channels.map(|(_, subscription)| subscription.clone()));
+                self.unmatched.insert((*topic).into());
+            }
+        }
+    }
+
+    pub(super) fn add_link_refusals(&mut self, link: LinkId) {
+        if self.config.is_relay && self.neighbours[&link].is_relay() {
+            self.set_relay_link(link, true);
             for subscription in self.refusals.sent_requests.iter().cloned() {
                 self.outbox.send_control(
                     link,
@@ -170,6 +244,7 @@ impl Router {
     }
 
     pub(super) fn remove_link_refusals(&mut self, link: LinkId) {
+        self.set_relay_link(link, false);
         self.refusals
             .by_neighbour
             .retain(|(neighbour, _)| *neighbour != link);

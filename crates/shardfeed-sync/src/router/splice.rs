@@ -233,12 +233,7 @@ impl Router {
                     starts_handshake,
                     is_urgent: pairing.is_urgent,
                 };
-                let choice = if pairing.round == 0 {
-                    PartnerChoice::Head
-                } else {
-                    PartnerChoice::Any
-                };
-                self.create_channel_side(channel, port, choice, request)
+                self.create_channel_side(channel, port, pairing.choice, request)
             });
         match partner.zip(target) {
             Some(sides) => drop(self.insert_circuit(sides.into(), Some((channel, pairing)), false)),
@@ -343,6 +338,7 @@ impl Router {
             target: None,
             partner: Some(port),
             round: 0,
+            choice,
             is_urgent: request.is_urgent,
         };
         Some((side, Some((channel, pairing))))
@@ -394,6 +390,9 @@ impl Router {
     ) -> Option<Side> {
         let (link, destination) = match port {
             Some(PortId::Local) => {
+                if choice == PartnerChoice::Audit {
+                    self.register_audit_circuit(channel);
+                }
                 return self.create_local_side(Purpose::Channel(channel), request.starts_handshake);
             }
             Some(port @ PortId::Link(link)) => {

@@ -22,6 +22,8 @@ pub struct RouterConfig {
 pub enum ChannelSpec {
     /// A part of a public topic.
     Public(Subscription),
+    /// The same, under the [pseudonym](super::compute_pseudonym) of its topic.
+    Pseudonymous(Subscription),
     /// The channel of all holders of a key.
     Private(Secret),
 }
@@ -148,7 +150,8 @@ pub enum RouterEvent {
         event: super::ClaimEvent,
     },
     /// Remote subscribers need a public channel that this node can serve: it is a relay, or it
-    /// subscribes to a wider selection of the topic. The owner subscribes while `is_active`.
+    /// subscribes to a wider selection of the topic. The owner subscribes while `is_active`. For a pseudonym, it
+    /// does so with [`ChannelSpec::Pseudonymous`], if it knows the topic.
     PublicInterest {
         /// The channel's subscription.
         subscription: Subscription,

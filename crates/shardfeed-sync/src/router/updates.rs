@@ -2,7 +2,7 @@
 
 use shardfeed_core::Instant;
 
-use super::channel::{ChildMessage, ParentMessage, PortId, Update};
+use super::channel::{ChildMessage, ParentMessage, PortId, PortKind, Update};
 use super::limits::{MAX_HOP_COUNT, MAX_UPDATE_BYTES};
 use super::resume::TableChange;
 use super::wire::{Alias, Frame};
@@ -28,7 +28,7 @@ impl Router {
         };
         match &mut message {
             ChildMessage::Report(report) => {
-                let kind = neighbour.get_port_kind(id);
+                let kind = self.get_port_kind(id, port);
                 if let Some(entry) = self
                     .channels
                     .get_mut(id)
@@ -139,7 +139,10 @@ impl Router {
                         chunks,
                     },
                 });
-            return self.events.extend(event);
+            self.events.extend(event);
+            if self.get_port_kind(channel, PortId::Local) != PortKind::Partial {
+                return;
+            }
         }
         for receiver in self.list_receivers(channel, Some(link)) {
             if update.hop_count < MAX_HOP_COUNT
@@ -169,7 +172,7 @@ impl Router {
             .chain(parent.map(|uplink| uplink.link))
             .filter(|link| {
                 let is_pushed = self.neighbours[link].shared_channels.contains(&id)
-                    && !self.refusals.is_refused_by(*link, subscription.topic);
+                    && !self.refusals.is_refused_on_link(*link, subscription.topic);
                 Some(*link) != source && !is_pushed && self.outbox.has_live_capacity(*link)
             })
             .collect()

@@ -2,11 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use shardfeed_core::Instant;
+use shardfeed_core::{Instant, Subscription};
 
 use super::channel::{self, ChildMessage, Report};
 use super::interest::is_forwardable;
 use super::keys::{ChannelName, Tag};
+use super::pseudonym::{compute_pseudonym, is_pseudonym};
 use super::resume::TableChange;
 use super::topology::Parents;
 use super::wire::{Alias, Frame};
@@ -188,6 +189,8 @@ impl Router {
         }
         if parents[0] != previous[0] {
             self.reroute_tunnels();
+            self.unmatched
+                .extend(self.refusals.iter_requested().cloned());
         }
     }
 
@@ -209,16 +212,22 @@ impl Router {
             .filter(|channel| self.uplinks.parents[channel.name.get_tree_index()] == Some(link))?;
         if let Some(subscription) = channel.name.as_subscription() {
             let parent = &self.neighbours[&link];
+            let is_refused = self.refusals.is_refused_locally(&subscription.topic);
+            let has_children = channel.state.iter_links().next().is_some();
             let is_synced_directly = if self.config.is_relay {
-                !self.refusals.is_refused_locally(&subscription.topic)
+                !is_refused
+                    && !is_pseudonym(&subscription.topic)
                     && !self.refusals.is_requested_by(link, subscription)
             } else {
                 channel.local.is_some()
+                    && !(is_refused && has_children)
                     && (parent.is_relay() || parent.shared_channels.contains(&id))
                     && !self.refusals.is_refused_by(link, subscription.topic)
             };
-            // A declaration names its topic, and a relay would fetch and keep it.
-            if is_synced_directly || parent.is_unchosen_relay || !is_forwardable(subscription) {
+            // A relay can test a pseudonym against the users whom it knows.
+            let is_withheld =
+                parent.is_unchosen_relay && !has_children && self.has_chosen_relay_link();
+            if is_synced_directly || is_withheld || !is_forwardable(subscription) {
                 return None;
             }
         }
@@ -307,7 +316,13 @@ impl Router {
                 ChannelName::Private(tag) => return Some(*tag),
                 ChannelName::Public(subscription) => Frame::DeclarePublic {
                     alias: uplink.allocate_alias(id),
-                    subscription: (**subscription).clone(),
+                    subscription: Subscription {
+                        topic: match self.neighbours[&link].is_unchosen_relay {
+                            true => compute_pseudonym(subscription.topic),
+                            false => subscription.topic,
+                        },
+                        selection: subscription.selection.clone(),
+                    },
                 },
             },
             (Some(&mut Declaration { alias, .. }), None) => {

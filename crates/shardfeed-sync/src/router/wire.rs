@@ -129,6 +129,8 @@ pub(super) enum Frame<'a> {
     Congested(bool),
     /// Answers a request at once, so that the sender is not taken for silent.
     Received,
+    /// Whether the sender forwards for others. A link starts with `true`.
+    Forwarding(bool),
 }
 
 /// The parameters of a new circuit.

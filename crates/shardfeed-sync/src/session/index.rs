@@ -1,6 +1,6 @@
 //! Finds the link sessions that share a topic, without a scan over all sessions.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use shardfeed_core::{Selection, Subscription, Topic};
@@ -10,7 +10,7 @@ use crate::LinkId;
 
 #[derive(Default)]
 pub(super) struct TopicIndex {
-    /// Never iterated, so its order cannot reach behaviour.
+    /// Its order must not reach behaviour.
     topics: HashMap<Topic, IndexEntry>,
 }
 
@@ -25,6 +25,10 @@ struct IndexEntry {
 impl TopicIndex {
     pub(super) fn count_topics(&self) -> usize {
         self.topics.len()
+    }
+
+    pub(super) fn list_topics(&self) -> BTreeSet<Topic> {
+        self.topics.keys().copied().collect()
     }
 
     pub(super) fn list_slots(&self, topic: &Topic) -> &[(LinkId, SlotId)] {

@@ -8,7 +8,7 @@ use crate::token_bucket::TokenBucket;
 
 /// Slots in one link's table: subscriptions, group keys and padding.
 pub const MAX_SLOTS: usize = 32_768;
-/// Purposes named by all selections in one link's table.
+/// Purposes named by all selections of one end in a link's table.
 pub const MAX_TABLE_PURPOSES: usize = 65_536;
 /// Bytes of one purpose in a selection.
 pub const MAX_PURPOSE_BYTES: usize = 256;

@@ -107,6 +107,14 @@ impl Candidate {
     }
 }
 
+/// A user's own devices select everything, and an empty selection is only the root.
+pub(super) fn is_follow(subscription: &Subscription) -> bool {
+    match &subscription.selection {
+        Selection::Purposes(purposes) => !purposes.is_empty(),
+        selection => *selection == Selection::AllPurposes,
+    }
+}
+
 fn truncate_hash(hash: &Hash) -> Tag {
     std::array::from_fn(|index| hash.0[index])
 }
@@ -426,13 +434,9 @@ impl Session {
                 if self.kind == SessionKind::Downlink && link_count == 1 {
                     node.newly_followed_topics.push(subscription.topic);
                 }
-                // A user's own devices select everything, and an empty selection is only the root.
-                let is_follow = match &subscription.selection {
-                    Selection::Purposes(purposes) => !purposes.is_empty(),
-                    selection => *selection == Selection::AllPurposes,
-                };
+
                 if let (SessionKind::Downlink, Topic::User(user_id), true) =
-                    (self.kind, subscription.topic, is_follow)
+                    (self.kind, subscription.topic, is_follow(&subscription))
                 {
                     node.events.push_back(ReplicatorEvent::Followed(user_id));
                 }

@@ -6,11 +6,12 @@
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
-use shardfeed_core::replica::{RefusalReason, Replica};
-use shardfeed_core::{Topic, UserId};
+use shardfeed_core::replica::{ImportOutcome, Origin, RefusalReason, Replica, ReplicaError};
+use shardfeed_core::{Subscription, Topic, UserId};
 
 use super::frame::TopicFrame;
 use super::limits::{MAX_PENDING_TOPICS, MAX_REFUSED_AUTHORS, MAX_REFUSED_TOPICS, check_limit};
+use super::negotiate::is_follow;
 use super::node::NodeState;
 use super::state::{Session, SharedTopic};
 use super::{RefusalCounts, ReplicatorEvent, Result, SessionId};
@@ -22,11 +23,17 @@ pub(super) struct LocalRefusals {
     /// The topics whose reason changed since [`Self::pop_change`] returned them.
     changes: Vec<Topic>,
     last_reviewed: Option<Topic>,
+    /// Whether every batch is refused, because the disk has no room for it.
+    pub(super) is_disk_full: bool,
 }
 
 impl LocalRefusals {
     pub(super) fn is_empty(&self) -> bool {
         self.topics.is_empty()
+    }
+
+    pub(super) fn count_topics(&self) -> usize {
+        self.topics.len()
     }
 
     pub(super) fn get_reason(&self, topic: &Topic) -> Option<RefusalReason> {
@@ -47,7 +54,7 @@ impl LocalRefusals {
     ) -> Result<Vec<(UserId, RefusalReason)>> {
         let previous_reason = self.get_reason(&topic);
         let known = self.topics.remove(&topic).into_iter().flatten();
-        let known = known.filter(|(_, reason)| *reason != RefusalReason::MirrorFull);
+        let known = known.filter(|(user_id, _)| *user_id != UserId::default());
         let mut authors: Vec<_> = match topic {
             Topic::User(owner) | Topic::Inbox(owner) => vec![owner],
             _ => known.map(|(user_id, _)| user_id).chain(author).collect(),
@@ -55,7 +62,11 @@ impl LocalRefusals {
         authors.sort_unstable();
         authors.dedup();
         let mut refusals = Vec::new();
-        if replica.is_mirror_full(&topic) {
+        if self.is_disk_full {
+            let owner = authors.drain(..).next().filter(|_| topic.is_public());
+            refusals.push((owner.unwrap_or_default(), RefusalReason::StoreFull));
+        }
+        if replica.is_mirror_full(&topic) || self.is_disk_full && matches!(topic, Topic::Group(_)) {
             refusals.push((UserId::default(), RefusalReason::MirrorFull));
         }
         for user_id in authors
@@ -75,6 +86,23 @@ impl LocalRefusals {
             self.changes.push(topic);
         }
         Ok(refusals)
+    }
+
+    /// Imports `batches`, or counts each as one refused record while the disk is full.
+    pub(super) fn import_batches(
+        &self,
+        replica: &mut dyn Replica,
+        batches: &[(&Subscription, &[u8])],
+        origin: Origin,
+    ) -> std::result::Result<Vec<ImportOutcome>, ReplicaError> {
+        if !self.is_disk_full {
+            return replica.import_batches(batches, origin);
+        }
+        let refuse_batch = |(_, batch): &(_, &[u8])| ImportOutcome {
+            refused_count: usize::from(!batch.is_empty()),
+            ..ImportOutcome::default()
+        };
+        Ok(batches.iter().map(refuse_batch).collect())
     }
 
     /// Returns the next `count` topics of a round over all.
@@ -145,9 +173,12 @@ impl Session {
         let topic = shared.subscription.topic;
         let reason = node.refusals.get_reason(&topic);
         if self.peer.is_some() && self.sent_refusals.set_reason(topic, reason) {
-            // A device does not reveal whom its user blocks.
-            let announced = reason
-                .filter(|reason| node.config.is_relay || *reason != RefusalReason::NotAdmitted);
+            // A device does not reveal whom its user blocks. Of such a user it selects at most the root.
+            let announced = reason.filter(|reason| {
+                node.config.is_relay
+                    || is_follow(&shared.subscription)
+                    || *reason != RefusalReason::NotAdmitted
+            });
             if announced == reason {
                 self.outbox
                     .queue_topic_frame(shared.target, TopicFrame::Refusal(reason));

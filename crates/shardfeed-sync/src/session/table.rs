@@ -56,7 +56,8 @@ pub(super) struct SlotTable {
     slots: Vec<Slot>,
     answers: BTreeMap<SlotId, Answer>,
     next_id: SlotId,
-    purpose_count: usize,
+    offered_purpose_count: usize,
+    answered_purpose_count: usize,
     /// A Bloom filter of the tags that the table has ever had.
     tag_filter: [u128; 32],
 }
@@ -76,7 +77,8 @@ impl SlotTable {
 
     pub(super) fn estimate_memory(&self) -> MemoryUsage {
         MemoryUsage {
-            exclusive_bytes: self.slots.len() * SLOT_BYTES + self.purpose_count * MAX_PURPOSE_BYTES,
+            exclusive_bytes: self.slots.len() * SLOT_BYTES
+                + (self.offered_purpose_count + self.answered_purpose_count) * MAX_PURPOSE_BYTES,
             shared_item_count: self.slots.len(),
         }
     }
@@ -110,7 +112,7 @@ impl SlotTable {
 
     pub(super) fn append_offer(&mut self, offer: Offer) -> Result<SlotId> {
         check_limit("subscriptions on a link", self.slots.len() + 1, MAX_SLOTS)?;
-        self.add_purposes(offer.get_selection())?;
+        add_purposes(&mut self.offered_purpose_count, offer.get_selection())?;
         let id = self.next_id;
         self.next_id = id
             .checked_add(1)
@@ -136,17 +138,18 @@ impl SlotTable {
                 "answer to a slot that expects none",
             ));
         }
-        self.add_purposes(&answer.selection)?;
+        add_purposes(&mut self.answered_purpose_count, &answer.selection)?;
         self.answers.insert(id, answer);
         Ok(())
     }
 
     pub(super) fn remove_slot(&mut self, id: SlotId) {
         if let Some(index) = self.find_index(id) {
-            self.purpose_count -= count_purposes(self.slots.remove(index).offer.get_selection());
+            self.offered_purpose_count -=
+                count_purposes(self.slots.remove(index).offer.get_selection());
         }
         if let Some(answer) = self.answers.remove(&id) {
-            self.purpose_count -= count_purposes(&answer.selection);
+            self.answered_purpose_count -= count_purposes(&answer.selection);
         }
     }
 
@@ -186,15 +189,15 @@ impl SlotTable {
             _ => self.slots.binary_search_by_key(&id, |slot| slot.id).ok(),
         }
     }
+}
 
-    fn add_purposes(&mut self, selection: &Selection) -> Result {
-        self.purpose_count += count_purposes(selection);
-        check_limit(
-            "selected purposes on a link",
-            self.purpose_count,
-            MAX_TABLE_PURPOSES,
-        )
-    }
+fn add_purposes(purpose_count: &mut usize, selection: &Selection) -> Result {
+    *purpose_count += count_purposes(selection);
+    check_limit(
+        "selected purposes on a link",
+        *purpose_count,
+        MAX_TABLE_PURPOSES,
+    )
 }
 
 impl Offer {
@@ -261,7 +264,8 @@ impl Answer {
     }
 }
 
-fn count_purposes(selection: &Selection) -> usize {
+/// Returns what `selection` counts against [`MAX_TABLE_PURPOSES`].
+pub fn count_purposes(selection: &Selection) -> usize {
     match selection {
         Selection::Purposes(purposes) => purposes.len(),
         _ => 0,

@@ -93,7 +93,7 @@ impl Subscribers {
                     Ok(false)
                 );
                 // The neighbour may only have forwarded them, so bad changes do not close the link.
-                let is_complete = import_reply(context.store, subscription, &changes)
+                let is_complete = import_reply(context, subscription, &changes)
                     .inspect_err(|error| tracing::warn!(%error, "dropping claimed changes"));
                 if let Some(group) = self.groups.get_mut(&channel) {
                     if was_behind {
@@ -139,18 +139,19 @@ impl Subscribers {
 
 /// Returns whether the replica now has as much as the holder, or as much as its policy accepts.
 fn import_reply(
-    replica: &mut dyn Replica,
+    context: &mut Context<'_>,
     subscription: &Subscription,
     changes: &SharedChanges,
 ) -> Result<bool, ReplicaError> {
     let mut is_refused = false;
     for batch in &changes.batches {
-        is_refused |= replica
-            .import_batch(subscription, batch, Origin::BACKLOG)?
+        is_refused |= context
+            .replicator
+            .import_batch(context.store, subscription, batch, Origin::BACKLOG)?
             .refused_count
             > 0;
     }
-    Ok(is_refused || has_weight(replica, subscription, changes.weight)?)
+    Ok(is_refused || has_weight(context.store, subscription, changes.weight)?)
 }
 
 fn has_weight(

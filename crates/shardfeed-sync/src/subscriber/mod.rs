@@ -22,7 +22,7 @@ use crate::router::{
     ChannelId, DeltaQuery, MAX_DELTA_BYTES, ReceivedUpdate, Router, StateId, UpdateKind,
 };
 use crate::session::Replicator;
-use crate::{LinkId, TokenBucket};
+use crate::{CircuitId, LinkId, TokenBucket};
 
 /// A change of more logs than this is not sent live.
 const MAX_LIVE_LOG_COUNT: usize = 64;
@@ -213,9 +213,12 @@ impl Subscribers {
         change: &TopicChange,
     ) -> Result<(), ReplicaError> {
         let (now, is_public) = (context.now, change.topic.is_public());
-        // Only its author publishes a private entry. Each subscriber passes on a public one if it is live.
+        let is_audit = matches!(change.origin, Origin::Circuit(id) if context.router.is_audit_circuit(channel, CircuitId(id)));
+        // Only its author publishes a private entry, unless an audit has found it missing. Each subscriber
+        // passes on a public one if it is live.
         let source = match change.origin {
             Origin::Local | Origin::Bundle => None,
+            _ if is_audit => None,
             Origin::Multicast(link) if is_public => Some(LinkId(link)),
             Origin::Link(link) if is_public && context.replicator.has_live_entry(&change.topic) => {
                 Some(LinkId(link))
@@ -232,7 +235,7 @@ impl Subscribers {
         if change.origin == Origin::Local {
             self.record_writes(context, channel, change);
         }
-        if change.heads.len() > MAX_LIVE_LOG_COUNT {
+        if change.heads.len() > MAX_LIVE_LOG_COUNT && !is_audit {
             return Ok(());
         }
         let encoding = Encoding {
@@ -248,7 +251,7 @@ impl Subscribers {
         let batches = encoding
             .export_logs(context.store, subscription, requests)?
             .unwrap_or_default();
-        let is_live = batches.iter().map(Vec::len).sum::<usize>() <= MAX_LIVE_BYTES;
+        let is_live = !is_audit && batches.iter().map(Vec::len).sum::<usize>() <= MAX_LIVE_BYTES;
         let kind = if is_live {
             UpdateKind::Live
         } else {
@@ -297,7 +300,8 @@ impl Subscribers {
         };
         *counter += batch.len() as u64;
         // The neighbour may only have forwarded the batch, so a bad one does not close the link.
-        let result = (context.store.import_batch(subscription, batch, origin))
+        let result = (context.replicator)
+            .import_batch(context.store, subscription, batch, origin)
             .inspect_err(|error| tracing::warn!(%error, "dropping an update"));
         let is_stored = !batch.is_empty()
             && (result.as_ref())

@@ -4,6 +4,8 @@ use std::collections::BTreeSet;
 
 use serde::Serialize;
 use shardfeed_core::{Selection, Subscription, Topic, UserId};
+use shardfeed_sync::session::count_purposes;
+use shardfeed_sync::session::limits::MAX_TABLE_PURPOSES;
 
 use super::publish::parse_purpose;
 use super::{POSTS_PURPOSE, PageRequest};
@@ -52,6 +54,16 @@ impl App {
             return Err(Error::LimitExceeded(format!(
                 "the limit of {MAX_FOLLOW_COUNT} follows is reached"
             )));
+        }
+        if count_purposes(&selection) > 0 {
+            let others =
+                (self.feed.follows.iter()).filter(|(followed_id, _)| **followed_id != user_id);
+            let selections = others.map(|(_, selection)| selection).chain([&selection]);
+            if selections.map(count_purposes).sum::<usize>() > MAX_TABLE_PURPOSES {
+                return Err(Error::LimitExceeded(format!(
+                    "all follows together would name more than {MAX_TABLE_PURPOSES} purposes"
+                )));
+            }
         }
         self.change_follow(user_id, Some(selection))
     }
@@ -193,7 +205,7 @@ impl App {
                 .follows
                 .compute_selection(&user_id, contact_selection)
                 .map(|selection| {
-                    if lacks_space {
+                    if lacks_space || matches!(self.store.is_blocked(&user_id), Ok(true)) {
                         Selection::Purposes(BTreeSet::new())
                     } else {
                         selection

@@ -84,6 +84,7 @@ impl Channel {
         if update.kind == UpdateKind::Backlog {
             return;
         }
+        self.advance_audit(host);
         let update = Update {
             hop_count,
             ..update

@@ -60,6 +60,8 @@ pub(in crate::router) struct Report {
 
 impl Report {
     pub(super) const MAX_WEIGHT: u8 = 7;
+    /// Inverted in `update_count` while the digest may include a backlog that the child has yet to send.
+    pub(super) const PROVISIONAL_COUNT_BIT: u16 = 1 << 15;
 
     /// Returns the report as it would be at the start of a new link.
     pub(in crate::router) fn reset_counters(self) -> Self {

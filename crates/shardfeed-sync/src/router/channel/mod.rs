@@ -5,6 +5,7 @@
 //! ports with the same base. Neither is trusted: ports report their digests, and one that still
 //! differs from the channel's *head* is repaired over circuits.
 
+mod audit;
 mod delivery;
 mod delta;
 mod head;
@@ -19,6 +20,7 @@ use std::time::Duration;
 
 use shardfeed_core::{Instant, SeededRng};
 
+use self::audit::Auditor;
 use self::delta::Deltas;
 use self::log::{UpdateLog, Version};
 pub(super) use self::message::{ChildMessage, Digest, ParentMessage, Report, Update};
@@ -135,6 +137,7 @@ pub(super) struct Channel {
     /// When a port last got entries from a circuit or its LAN, which explains a change of its digest.
     synced_at: Option<Instant>,
     stalls: Stalls,
+    auditor: Auditor,
 }
 
 impl Channel {
@@ -238,6 +241,9 @@ impl Channel {
                 if update.kind != UpdateKind::Preview {
                     self.ports[index].count_update(now);
                 }
+                if update.kind == UpdateKind::Backlog {
+                    self.ports[index].counted_at = now;
+                }
                 self.forward_update(Some(id), update, host);
                 self.record_acknowledgement(index);
             }
@@ -260,6 +266,11 @@ impl Channel {
         if previous.update_count != report.update_count {
             port.counted_at = now;
         }
+        // A port that catches up after its timeout was only slow.
+        if previous.update_count != report.update_count && report.update_count == port.update_count
+        {
+            port.count_offset = 0;
+        }
         // The offer may have overtaken a backlog and its `InStep`.
         if port.delivery == Delivery::Offered
             && (previous.base, previous.update_count) != (report.base, report.update_count)
@@ -267,6 +278,7 @@ impl Channel {
             port.delivery = Delivery::Unconfirmed;
         }
         if previous.digest != report.digest {
+            self.auditor.record_digest(port.id, report.digest);
             let was_at_head = previous.digest == self.head.digest
                 && port.version == Some(self.head.version)
                 && port.acknowledged_version == port.version
@@ -317,6 +329,7 @@ impl Channel {
     pub(super) fn evaluate(&mut self, host: &mut impl Host) {
         self.parent.review_wait(host);
         self.update_head(host);
+        self.review_audit();
         self.update_deltas(host);
         self.start_repairs(host);
         self.start_deliveries(host);

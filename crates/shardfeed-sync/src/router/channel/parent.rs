@@ -44,6 +44,8 @@ pub(super) struct Parent {
     is_awaited: bool,
     /// Whether the head may include entries that came without an update, and that the parent lacks.
     is_behind_gap: bool,
+    /// Whether `report` has an update count that the parent cannot reach.
+    is_report_provisional: bool,
     /// The chunks to name once the report has the digest of their port.
     held_chunks: Option<(PortId, Vec<ChunkId>)>,
     /// Its digest and update count are the last ones that matched each other.
@@ -264,12 +266,21 @@ impl Channel {
         let unsent =
             (self.log.iter_after(parent.version)).find(|(_, update)| update.source.is_some());
         parent.version = unsent.map_or(newest, |(version, _)| version - 1);
+        let mut unsent_bytes = 0;
+        let has_large_backlog = self.log.iter_after(parent.version).any(|(_, update)| {
+            unsent_bytes += update.source.map_or(0, |_| update.sealed.len());
+            unsent_bytes > TURN_BYTES
+        });
         if (parent.counted_version..=parent.version).contains(&self.head.version) {
             (parent.report.digest, parent.report.update_count) =
                 (self.head.digest, parent.update_count);
             if matches!(parent.supply, Supply::Complete(version) if version <= self.head.version) {
                 (parent.report.base, parent.supply) = (self.head.digest, Supply::Confirmed);
             }
+            parent.is_report_provisional = false;
+        } else if has_large_backlog && !std::mem::replace(&mut parent.is_report_provisional, true) {
+            // The digest may include the unsent updates, and the parent would request them as a delta.
+            parent.report.update_count ^= Report::PROVISIONAL_COUNT_BIT;
         }
         if let Some(holder) = self.find_holder_report() {
             self.parent.report.base = holder.base;

@@ -75,7 +75,9 @@ pub(super) struct Port {
     pub(super) acknowledged_version: Option<Version>,
     /// The updates in both directions, modulo 2^16.
     pub(super) update_count: u16,
-    /// When the oldest unacknowledged update passed, or the last one was acknowledged.
+    /// By how much the reported count differed when the wait for it timed out. The port may also catch up.
+    pub(super) count_offset: u16,
+    /// When the oldest unacknowledged update passed, or the port last acknowledged one or sent backlog.
     pub(super) counted_at: Instant,
     /// Whether a backlog is unacknowledged, which a live update could overtake.
     pub(super) has_backlog_in_flight: bool,
@@ -124,6 +126,7 @@ impl Port {
             version: None,
             acknowledged_version: None,
             update_count: 0,
+            count_offset: 0,
             counted_at: now,
             has_backlog_in_flight: false,
             is_at_base: false,
@@ -149,7 +152,13 @@ impl Port {
 
     /// Whether the port's digest reflects every update that has passed in either direction.
     pub(super) fn is_acknowledged(&self) -> bool {
-        self.report.update_count == self.update_count
+        [0, self.count_offset].contains(&self.report.update_count.wrapping_sub(self.update_count))
+    }
+
+    /// Whether the port's report is provisional, because it has a backlog left to send.
+    pub(super) fn is_uploading(&self) -> bool {
+        let difference = self.report.update_count.wrapping_sub(self.update_count) as i16;
+        difference.unsigned_abs() > Report::PROVISIONAL_COUNT_BIT / 2 && !self.is_acknowledged()
     }
 
     pub(super) fn is_urgent(&self) -> bool {

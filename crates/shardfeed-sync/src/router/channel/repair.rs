@@ -36,8 +36,9 @@ pub(in crate::router) struct Pairing {
     /// The port under repair, which starts the handshake. `None` is a subscriber beyond the parent.
     pub(in crate::router) target: Option<PortId>,
     pub(in crate::router) partner: Option<PortId>,
-    /// After round 0, a forwarder behind either port picks any of its subscribers.
     pub(in crate::router) round: u8,
+    /// Which subscriber a forwarder behind either port picks.
+    pub(in crate::router) choice: PartnerChoice,
     pub(in crate::router) is_urgent: bool,
 }
 
@@ -57,6 +58,8 @@ pub(in crate::router) enum PartnerChoice {
     Head,
     /// Each once per pass, in random order.
     Any,
+    /// The same, for an [audit](super::audit). The subscriber publishes what it gains.
+    Audit,
 }
 
 /// The sort key of a partner within one pass over all.
@@ -138,6 +141,10 @@ impl Port {
         matches!(&self.standing, Standing::Repairing(repair) if repair.round == 0)
     }
 
+    pub(super) fn has_open_round(&self) -> bool {
+        matches!(&self.standing, Standing::Repairing(repair) if repair.round == 0 || repair.circuit_count > 0)
+    }
+
     /// Returns a pseudo-random sort key.
     pub(super) fn shuffle(&self, seed: u64) -> u64 {
         let mixed = (self.id.as_link().map_or(0, |link| link.0 + 1) ^ seed)
@@ -159,11 +166,17 @@ impl Channel {
             }
             // A forwarder acknowledges once one of its own subscribers has been served.
             let timeout = config.answer_timeout * (1 + u32::from(port.is_forwarder()));
-            if !port.is_acknowledged()
-                && port.kind != PortKind::Backhaul
-                && host.has_passed(port.counted_at + timeout)
-            {
-                port.update_count = port.report.update_count;
+            let compute_deadline = |host: &_| match port.kind {
+                // A relay whose link is busy may be serving a mass return.
+                PortKind::Backhaul => {
+                    let busy_at = Host::get_activity(host, port.id).uploaded_at;
+                    (port.counted_at.max(busy_at) + config.retry_interval)
+                        .min(port.counted_at + timeout)
+                }
+                _ => port.counted_at + timeout,
+            };
+            if !port.is_acknowledged() && host.has_passed(compute_deadline(host)) {
+                port.count_offset = port.report.update_count.wrapping_sub(port.update_count);
                 port.start_repair(now, "it does not acknowledge");
             }
             if self.is_round_due(index, host) {
@@ -208,7 +221,10 @@ impl Channel {
                     && !right.is_forwarder()
                     && host.get_declaration() == Declaration::None =>
             {
-                (activity.active_at, config.retry_interval)
+                (
+                    activity.active_at + config.max_stall_extension,
+                    config.retry_interval,
+                )
             }
             ports if ports.len() <= MAX_SMALL_PORT_COUNT => {
                 (repaired_at, config.max_stall_extension)
@@ -257,8 +273,10 @@ impl Channel {
             || port.report.demand == Demand::Urgent && repair.round == 0;
         let is_due = if let Some(deadline) = round_deadline {
             // The circuits stay open, in case their paths are merely slow.
+            let partner = repair.partner.filter(|_| port.id == PortId::Local);
+            let is_congested = host.get_activity(partner.unwrap_or(port.id)).is_congested;
             let is_stalled = host.has_passed(deadline)
-                && (!activity.is_congested || host.has_passed(now + config.stall_timeout));
+                && (!is_congested || host.has_passed(now + config.stall_timeout));
             if is_stalled {
                 repair.end_round(now);
                 if !is_remote {
@@ -342,6 +360,7 @@ impl Channel {
             let best = others.filter(is_free).min_by_key(|port| {
                 let is_behind = port.report.digest != self.head.digest;
                 (
+                    port.kind == PortKind::Partial,
                     port.id != PortId::Local,
                     has_stalls && !host.get_activity(port.id).has_sent_burst,
                     is_behind,
@@ -413,6 +432,11 @@ impl Channel {
                 target,
                 partner,
                 round,
+                choice: if round == 0 {
+                    PartnerChoice::Head
+                } else {
+                    PartnerChoice::Any
+                },
                 is_urgent,
             });
         }
@@ -491,6 +515,7 @@ impl Channel {
         if let Some(index) = pairing.target.and_then(|id| self.find_port(id))
             && let port = &mut self.ports[index]
             && let Standing::Repairing(repair) = &mut port.standing
+            && pairing.choice != PartnerChoice::Audit
             && repair.round == pairing.round
             && repair.circuit_count > 0
         {
@@ -530,12 +555,22 @@ impl Channel {
         choice: PartnerChoice,
         seed: u64,
     ) -> Option<PortId> {
-        if choice == PartnerChoice::Any {
+        if matches!(choice, PartnerChoice::Any | PartnerChoice::Audit) {
             let others = self.ports.iter_mut().filter(|port| Some(port.id) != origin);
             // With a fixed order, the rotation at the other end could always meet the same port.
             let port = others.min_by_key(|port| {
                 let was_selected = port.selected_pass == Some(self.selection_pass);
-                (port.is_silent, was_selected, port.shuffle(seed))
+                // An audit must not reach a subscriber that is catching up, which would publish its backlog.
+                let is_unsuitable = choice == PartnerChoice::Audit
+                    && (port.kind == PortKind::Partial
+                        || port.kind != PortKind::Shared
+                            && (port.is_repairing() || port.version < Some(self.head.version)));
+                (
+                    port.is_silent,
+                    is_unsuitable,
+                    was_selected,
+                    port.shuffle(seed),
+                )
             })?;
             if port.selected_pass == Some(self.selection_pass) {
                 self.selection_pass = self.selection_pass.wrapping_add(1);
@@ -548,7 +583,9 @@ impl Channel {
             Some(origin) if choice == PartnerChoice::SameDigest => {
                 let origin = &self.ports[self.find_port(origin)?];
                 let is_current = |port: &Port| {
-                    port.is_reliable() && port.version == Some(self.log.get_version())
+                    port.is_reliable()
+                        && !port.is_uploading()
+                        && port.version == Some(self.log.get_version())
                 };
                 // While updates are less than a round trip apart, two reports need never be equal.
                 let will_be_equal = |port: &Port| {
@@ -573,6 +610,7 @@ impl Channel {
             _ => others.min_by_key(|port| {
                 let is_behind = port.report.digest != self.head.digest;
                 (
+                    port.kind == PortKind::Partial,
                     port.id != PortId::Local,
                     port.is_silent,
                     is_behind,

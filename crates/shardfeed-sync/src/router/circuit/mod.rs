@@ -201,6 +201,10 @@ impl Circuits {
         self.circuits.len()
     }
 
+    pub(super) fn get_next_id(&self) -> CircuitId {
+        CircuitId(self.next_circuit_id)
+    }
+
     pub(super) fn is_open(&self, id: CircuitId) -> bool {
         self.circuits.contains_key(&id)
     }

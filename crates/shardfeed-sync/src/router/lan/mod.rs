@@ -17,6 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hashlink::LinkedHashMap;
+use rand::RngExt;
 use shardfeed_core::Instant;
 use shardfeed_core::codec::{decode_value, encode_value};
 
@@ -51,6 +52,8 @@ struct Round {
     channel: ChannelId,
     position: u64,
     generation: u32,
+    /// When a claim that still waits next probes for a cycle.
+    probe_at: Instant,
     expiry: Instant,
 }
 
@@ -294,7 +297,7 @@ impl Router {
         };
         if matches!(
             signal,
-            ClaimSignal::Claim | ClaimSignal::Held | ClaimSignal::Request
+            ClaimSignal::Claim | ClaimSignal::Held | ClaimSignal::Request | ClaimSignal::Probe(_)
         ) {
             if !rate_limit.has_tokens(self.now) {
                 return;
@@ -424,6 +427,7 @@ impl Router {
                 channel,
                 position: claim.position,
                 generation,
+                probe_at: now + lan.config.min_wait,
                 expiry: now + lan.config.lifetime,
             },
         );
@@ -558,6 +562,20 @@ impl Router {
         self.lan
             .own
             .set_state(now, channel, ClaimState::Waiting, Some(deadline));
+        self.probe_holder(channel);
+    }
+
+    /// Sends a probe if one is due. The intervals grow with the wait.
+    fn probe_holder(&mut self, channel: ChannelId) {
+        let now = self.now;
+        if let Some(claim) = self.lan.own.get_claim_mut(channel)
+            && let Some(round) = self.lan.rounds.get_mut(&claim.token)
+            && round.probe_at <= now
+        {
+            round.probe_at = now + 2 * (now - claim.get_start_time());
+            let (token, probe) = (claim.token, ClaimSignal::Probe(self.rng.random()));
+            self.lan.handle_signal(now, None, token, probe);
+        }
     }
 
     fn grant_claim(&mut self, channel: ChannelId) {

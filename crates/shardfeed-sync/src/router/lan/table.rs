@@ -10,6 +10,8 @@ use crate::LinkId;
 
 /// The most claims in a table. The oldest make room.
 pub(super) const MAX_CLAIM_COUNT: usize = 32_768;
+/// The most probes that an entry passes on before a reply.
+const MAX_PROBE_COUNT: usize = 256;
 
 /// Names one round of claims of a channel. Only holders of the channel's key can compute it.
 pub(in crate::router) type Token = [u8; 8];
@@ -31,6 +33,8 @@ pub(in crate::router) enum ClaimSignal {
     Request,
     /// The holder's sealed changes, or `None` if it has none or is unreachable.
     Reply(Option<Vec<u8>>),
+    /// A nonce that travels toward the holder. If it returns, the directions form a cycle.
+    Probe(u32),
 }
 
 impl ClaimSignal {
@@ -41,6 +45,7 @@ impl ClaimSignal {
             Self::Grant => "grant",
             Self::Busy => "busy",
             Self::Request => "request",
+            Self::Probe(_) => "probe",
             Self::Reply(Some(_)) => "reply",
             Self::Reply(None) => "failure",
         }
@@ -60,6 +65,8 @@ struct Entry {
     /// The parents that got `Held`. Repeating it at each change of parent floods a tree that counts to
     /// its maximum depth, which delays the routes that would end the count.
     announced_links: Vec<LinkId>,
+    /// The nonces of the probes that were passed on since the last reply.
+    probe_nonces: Vec<u32>,
     expiry: Instant,
 }
 
@@ -116,6 +123,10 @@ impl ClaimTable {
     ) {
         let holder = self.entries.get(&token).map(|entry| entry.holder);
         match (signal, holder) {
+            (ClaimSignal::Probe(nonce), _) if self.is_waiter(&token, source) => {
+                self.forward_probe(token, nonce)
+            }
+
             (signal @ (ClaimSignal::Claim | ClaimSignal::Request), Some(Some(holder)))
                 if holder != source =>
             {
@@ -142,12 +153,13 @@ impl ClaimTable {
                     is_requested: false,
                     has_granted: false,
                     announced_links: Vec::new(),
+                    probe_nonces: Vec::new(),
                     expiry,
                 };
                 self.entries.insert(token, entry);
                 self.forward_claim(token);
             }
-            (ClaimSignal::Request, _) => {
+            (ClaimSignal::Request, _) | (ClaimSignal::Probe(_), None) => {
                 self.output
                     .push_back((source, token, ClaimSignal::Reply(None)))
             }
@@ -159,6 +171,7 @@ impl ClaimTable {
                     is_requested: false,
                     has_granted: false,
                     announced_links: Vec::new(),
+                    probe_nonces: Vec::new(),
                     expiry,
                 };
                 self.entries.insert(token, entry);
@@ -231,6 +244,26 @@ impl ClaimTable {
         }
     }
 
+    fn is_waiter(&self, token: &Token, port: Port) -> bool {
+        (self.entries.get(token)).is_some_and(|entry| entry.waiters.contains(&port))
+    }
+
+    /// Passes a probe on in the direction from which this phone awaits an answer. If it has passed before,
+    /// that answer never comes.
+    fn forward_probe(&mut self, token: Token, nonce: u32) {
+        let Some(entry) = self.entries.get_mut(&token) else {
+            return;
+        };
+        let direction = entry.holder.unwrap_or(self.parent);
+        if entry.probe_nonces.contains(&nonce) {
+            self.forward_reply(token, direction, None);
+        } else if direction.is_some() && entry.probe_nonces.len() < MAX_PROBE_COUNT {
+            entry.probe_nonces.push(nonce);
+            self.output
+                .push_back((direction, token, ClaimSignal::Probe(nonce)));
+        }
+    }
+
     fn add_waiter(&mut self, token: Token, port: Port) {
         if let Some(entry) = self
             .entries
@@ -294,6 +327,7 @@ impl ClaimTable {
             return;
         };
         (entry.holder, entry.is_requested) = (Some(source), false);
+        entry.probe_nonces = Vec::new();
         if let Some(link) = entry.alternative.take_if(|_| sealed.is_none())
             && !entry.waiters.contains(&Some(link))
         {

@@ -113,3 +113,22 @@ fn a_port_that_replaces_the_last_one_between_two_reports_gets_the_backlog() {
 fn frames_from_before_a_detach_count_for_no_later_declaration() {
     [2202, 3030, 4189].into_iter().for_each(run_failover);
 }
+
+#[test]
+fn a_relay_whose_update_count_differs_is_still_repaired() {
+    for seed in 0..8 {
+        let mut network = Network::new(seed);
+        let relays = [(); 2].map(|()| network.add_relay(&[]));
+        let backhaul = network.connect_nodes(relays[0], relays[1]);
+        let members = relays.map(|relay| network.add_member(&[relay], &[0]));
+        network.run_for(seconds(10));
+        // Only one end counts this update.
+        network.silent_links.insert(backhaul);
+        network.publish_entry(members[0], 0, 1);
+        network.run_for(Duration::from_millis(200));
+        network.silent_links.clear();
+        network.publish_entry(members[1], 0, 2);
+        network.run_for(seconds(55));
+        assert!(network.is_converged(0), "seed {seed}");
+    }
+}

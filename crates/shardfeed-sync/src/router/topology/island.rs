@@ -17,7 +17,7 @@ use shardfeed_core::crypto::VerifyingKey;
 
 use super::TopologyFrame;
 use super::route::{EdgeKind, RootId, Route};
-use super::tree::{Constraint, Tree};
+use super::tree::{Constraint, EdgeUsage, Tree};
 use crate::{LinkId, TokenBucket};
 
 /// How long a better exit must last before the grant moves. Routes that derive from a lost exit
@@ -97,6 +97,15 @@ impl Island {
 
     pub(super) fn set_stalled(&mut self, now: Instant, link: LinkId, is_stalled: bool) {
         self.tree.set_stalled(now, link, is_stalled);
+    }
+
+    /// The spanning tree contains every edge of the island's tree, so that has no fallback edges.
+    pub(super) fn set_usage(&mut self, now: Instant, link: LinkId, usage: EdgeUsage) {
+        let usage = match usage {
+            EdgeUsage::Normal => EdgeUsage::Normal,
+            EdgeUsage::Fallback | EdgeUsage::Suppressed => EdgeUsage::Suppressed,
+        };
+        self.tree.set_usage(now, link, usage);
     }
 
     pub(super) fn handle_frame(

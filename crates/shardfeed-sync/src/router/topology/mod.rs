@@ -1,11 +1,13 @@
 //! The node's position in the spanning tree.
 
+mod flaps;
 mod island;
 mod probe;
 mod route;
 mod stripes;
 mod tree;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::SeedableRng;
@@ -13,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use shardfeed_core::crypto::SigningKey;
 use shardfeed_core::{Instant, Secret, SeededRng};
 
+use self::flaps::FlapDamper;
 #[cfg(test)]
 pub(super) use self::island::Exit;
 use self::island::Island;
@@ -23,8 +26,8 @@ pub(super) use self::route::Route;
 use self::route::{EdgeKind, RootId, is_relay_root};
 pub(super) use self::stripes::STRIPE_COUNT;
 use self::stripes::{StripeFrame, Stripes};
-use self::tree::Tree;
-use crate::{LinkId, LinkKind, TokenBucket};
+use self::tree::{EdgeUsage, Tree};
+use crate::{LinkId, LinkKind, PeerInfo, TokenBucket};
 
 /// LAN links come up before relay links. Waiting this long before attaching to a device keeps a
 /// returning node from declaring its channels twice. A similar phone with a route to a relay
@@ -72,6 +75,10 @@ pub(super) struct Topology {
     /// Until when no phone becomes the parent.
     failover_deadline: Instant,
     is_dialling_relay: bool,
+    is_forwarding: bool,
+    /// The links whose neighbours have reached their forwarding limits.
+    non_forwarding_links: BTreeSet<LinkId>,
+    flaps: FlapDamper,
     prober: Prober,
 }
 
@@ -92,6 +99,9 @@ impl Topology {
             attach_at: None,
             failover_deadline: Instant::ZERO,
             is_dialling_relay: true,
+            is_forwarding: true,
+            non_forwarding_links: BTreeSet::new(),
+            flaps: FlapDamper::default(),
             attachment_tokens: TokenBucket::new(1, ATTACHMENT_BURST * SECONDS_PER_ATTACHMENT),
             prober: Prober::new(root_key, rng.fork()),
             stripes: Stripes::new(is_relay, rng),
@@ -114,12 +124,50 @@ impl Topology {
         self.tree.accepts_vouching(link)
     }
 
-    pub(super) fn add_link(&mut self, now: Instant, link: LinkId, kind: LinkKind) {
+    pub(super) fn add_link(&mut self, now: Instant, link: LinkId, peer: &PeerInfo) {
+        let kind = peer.kind;
+        self.flaps
+            .add_link(now, link, peer.key, self.tree.has_normal_edge());
         self.tree.add_edge(now, link, kind.into());
         self.island.add_edge(now, link, kind.into());
         if kind == LinkKind::Backhaul {
             self.stripes.add_backhaul(now, link);
         }
+        self.update_usage(now, link);
+    }
+
+    pub(super) fn is_forwarding(&self) -> bool {
+        self.is_forwarding
+    }
+
+    /// Sets whether this node forwards for others.
+    pub(super) fn set_forwarding(&mut self, now: Instant, is_forwarding: bool) {
+        self.is_forwarding = is_forwarding;
+        self.stripes.schedule_update(now);
+    }
+
+    /// Sets whether the neighbour on `link` forwards for others.
+    pub(super) fn set_neighbour_forwarding(
+        &mut self,
+        now: Instant,
+        link: LinkId,
+        is_forwarding: bool,
+    ) {
+        match is_forwarding {
+            true => self.non_forwarding_links.remove(&link),
+            false => self.non_forwarding_links.insert(link),
+        };
+        self.update_usage(now, link);
+    }
+
+    fn update_usage(&mut self, now: Instant, link: LinkId) {
+        let mut usage = self.flaps.get_usage(now, link);
+        if self.non_forwarding_links.contains(&link) {
+            usage = usage.max(EdgeUsage::Fallback);
+        }
+        self.tree.set_usage(now, link, usage);
+        self.island.set_usage(now, link, usage);
+        self.stripes.set_usage(now, link, usage);
     }
 
     /// Makes devices that can reach each other attach to the neighbour on `link` by one link at most, so
@@ -129,10 +177,14 @@ impl Topology {
     }
 
     pub(super) fn remove_link(&mut self, now: Instant, link: LinkId) {
-        if self.parent == Some(link) && self.tree.get_edge_kind(link) == Some(EdgeKind::PinnedRelay)
+        if self.parent == Some(link)
+            && self.tree.get_edge_kind(link) == Some(EdgeKind::PinnedRelay)
+            && self.tree.get_usage(link) == EdgeUsage::Normal
         {
             self.failover_deadline = now + FAILOVER_DELAY;
         }
+        self.flaps.remove_link(now, link);
+        self.non_forwarding_links.remove(&link);
         self.tree.remove_edge(now, link);
         self.island.remove_edge(now, link);
         self.stripes.remove_link(now, link);
@@ -197,6 +249,7 @@ impl Topology {
             self.island.poll_timeout(),
             self.stripes.poll_timeout(),
             self.attach_at,
+            self.flaps.poll_timeout(),
             self.prober.poll_timeout(),
         ];
         deadlines.into_iter().flatten().min()
@@ -205,15 +258,20 @@ impl Topology {
     /// Updates the parent. Returns the link and nonce of a circuit to open to the root, if a probe is due.
     pub(super) fn handle_timeout(&mut self, now: Instant) -> Option<(LinkId, Nonce)> {
         let is_due = |deadline: Option<Instant>| deadline.is_some_and(|deadline| deadline <= now);
+        while let Some(link) = self.flaps.pop_stable_link(now) {
+            self.update_usage(now, link);
+        }
         if is_due(self.tree.poll_timeout()) || is_due(self.island.poll_timeout()) {
             self.island.handle_timeout(now, &mut self.tree);
             self.tree.handle_timeout(now);
         }
         self.attach_parent(now);
-        self.stripes.handle_timeout(now, self.tree.get_parent());
+        self.stripes
+            .handle_timeout(now, self.tree.get_parent(), self.is_forwarding);
         let parent = self.parent.filter(|_| is_due(self.prober.poll_timeout()))?;
-        let has_alternative =
-            self.tree.has_alternative_parent() || self.island.has_alternative_exit();
+        // A fallback edge drops probes, whichever parent leads to it.
+        let has_alternative = !self.tree.has_fallback_route()
+            && (self.tree.has_alternative_parent() || self.island.has_alternative_exit());
         match self
             .prober
             .handle_timeout(now, self.tree.get_root(), has_alternative)?

@@ -13,7 +13,7 @@ use shardfeed_core::{Instant, SeededRng};
 
 use super::TopologyFrame;
 use super::route::{EdgeKind, RootId, Route};
-use super::tree::Tree;
+use super::tree::{EdgeUsage, Tree};
 use crate::LinkId;
 
 /// Part of the protocol.
@@ -103,6 +103,12 @@ impl Stripes {
         }
     }
 
+    pub(super) fn set_usage(&mut self, now: Instant, link: LinkId, usage: EdgeUsage) {
+        for stripe in &mut self.stripes {
+            stripe.tree.set_usage(now, link, usage);
+        }
+    }
+
     pub(super) fn handle_frame(&mut self, now: Instant, link: LinkId, frame: StripeFrame) {
         let Some(is_neighbour_striped) = self.neighbours.get_mut(&link) else {
             return;
@@ -130,16 +136,26 @@ impl Stripes {
         }
     }
 
+    pub(super) fn schedule_update(&mut self, now: Instant) {
+        self.update_at = Some(now);
+    }
+
     pub(super) fn poll_timeout(&self) -> Option<Instant> {
         let deadlines =
             (self.stripes.iter()).flat_map(|stripe| [stripe.tree.poll_timeout(), stripe.attach_at]);
         deadlines.flatten().chain(self.update_at).min()
     }
 
-    /// Updates the parents. It must also be called when `tree_parent` has changed.
-    pub(super) fn handle_timeout(&mut self, now: Instant, tree_parent: Option<LinkId>) {
+    /// Updates the parents. It must also be called when `tree_parent` or `is_forwarding` has changed.
+    pub(super) fn handle_timeout(
+        &mut self,
+        now: Instant,
+        tree_parent: Option<LinkId>,
+        is_forwarding: bool,
+    ) {
         self.update_at = None;
-        let is_striped = !self.stripes.is_empty()
+        let is_striped = is_forwarding
+            && !self.stripes.is_empty()
             && tree_parent.is_none_or(|link| self.neighbours.get(&link) == Some(&true));
         if std::mem::replace(&mut self.is_striped, is_striped) != is_striped {
             let frame = StripeFrame::Striped(is_striped);

@@ -26,6 +26,10 @@ const DISTANCE_LIFETIME: Duration = Duration::from_secs(8);
 const MAX_DISTANCE_COUNT: usize = 256;
 /// Exceeds the cost of a detour over relays, but not that of transit through a phone.
 const STALLED_EDGE_COST: u64 = 32;
+/// The rank is shifted by this for the cost of a fallback edge. Two ranks then nearly always differ by
+/// more than any path without one.
+const FALLBACK_COST_SHIFT: u32 = 43;
+const MIN_RANK: u64 = 1 << 16;
 /// Keeps a lying neighbour from exhausting the root's sequence numbers.
 const MAX_SEQUENCE_STEP: u64 = 1 << 24;
 
@@ -37,8 +41,20 @@ pub(super) enum Constraint {
     RootBelow(RootId),
 }
 
+/// When a tree uses the routes that an edge offers.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum EdgeUsage {
+    Normal,
+    /// Only without another route. Nodes that can reach each other then all use the same such edge.
+    Fallback,
+    Suppressed,
+}
+
 struct Edge {
     kind: EdgeKind,
+    usage: EdgeUsage,
+    /// The offer that is kept out of `Tree::offers` while the edge is suppressed.
+    suppressed_offer: Option<Route>,
     sent_route: Option<Route>,
     is_stalled: bool,
     /// Whether it counts as a bridge whatever other parents this node could have.
@@ -60,6 +76,7 @@ pub(super) struct Tree {
     allows_transit: bool,
     own_route: Route,
     bridge_cost: u64,
+    fallback_cost: u64,
     route: Route,
     parent: Option<Candidate>,
     constraint: Constraint,
@@ -87,7 +104,7 @@ impl Tree {
     pub(super) fn with_root(root: RootId, is_relay: bool) -> Self {
         // Bridge costs differ between nodes by more than any path among relays and their phones, so
         // these all prefer the same bridge. Two bridges cost more than any one.
-        let rank = (1 << 16) + u64::from_be_bytes(root) % (1 << 16);
+        let rank = MIN_RANK + u64::from_be_bytes(root) % MIN_RANK;
         let own_route = Route {
             root,
             sequence: 0,
@@ -99,6 +116,7 @@ impl Tree {
             allows_transit: true,
             own_route,
             bridge_cost: rank << if is_relay { 14 } else { 32 },
+            fallback_cost: rank << FALLBACK_COST_SHIFT,
             route: own_route,
             parent: None,
             constraint: Constraint::RootBelow(root),
@@ -177,7 +195,33 @@ impl Tree {
     }
 
     pub(super) fn get_avoidance_cost(&self, link: LinkId) -> u64 {
-        u64::from(self.avoided.contains_key(&link)) << 52
+        (u64::from(self.avoided.contains_key(&link)) << 52)
+            + u64::from(self.get_usage(link) != EdgeUsage::Normal) * self.fallback_cost
+    }
+
+    pub(super) fn get_usage(&self, link: LinkId) -> EdgeUsage {
+        self.edges
+            .get(&link)
+            .map_or(EdgeUsage::Normal, |edge| edge.usage)
+    }
+
+    pub(super) fn set_usage(&mut self, now: Instant, link: LinkId, usage: EdgeUsage) {
+        if let Some(edge) = self.edges.get_mut(&link).filter(|edge| edge.usage != usage) {
+            edge.usage = usage;
+            let offer = edge.suppressed_offer.take().or(self.offers.remove(&link));
+            self.handle_offer(now, link, offer);
+        }
+    }
+
+    pub(super) fn has_normal_edge(&self) -> bool {
+        self.edges
+            .values()
+            .any(|edge| edge.usage == EdgeUsage::Normal)
+    }
+
+    /// Whether the path to the root has a fallback edge.
+    pub(super) fn has_fallback_route(&self) -> bool {
+        self.route.cost >= MIN_RANK << FALLBACK_COST_SHIFT
     }
 
     pub(super) fn poll_timeout(&self) -> Option<Instant> {
@@ -189,6 +233,8 @@ impl Tree {
             link,
             Edge {
                 kind,
+                usage: EdgeUsage::Normal,
+                suppressed_offer: None,
                 sent_route: None,
                 is_stalled: false,
                 is_bridge: false,
@@ -250,6 +296,12 @@ impl Tree {
     }
 
     pub(super) fn handle_offer(&mut self, now: Instant, link: LinkId, offer: Option<Route>) {
+        if let Some(edge) = self.edges.get_mut(&link)
+            && edge.usage == EdgeUsage::Suppressed
+        {
+            edge.suppressed_offer = offer;
+            return;
+        }
         match offer.filter(|offer| offer.root < self.own_route.root && offer.depth < MAX_TREE_DEPTH)
         {
             Some(offer) => self.offers.insert(link, offer),
@@ -373,7 +425,9 @@ impl Tree {
         let best_kind = if self.is_relay {
             Some(EdgeKind::Relay)
         } else {
-            self.relay_edges.first().map(|(kind, _)| *kind)
+            (self.relay_edges.iter())
+                .find(|(_, link)| self.get_usage(*link) == EdgeUsage::Normal)
+                .map(|(kind, _)| *kind)
         };
         let is_bridge = is_bridge || best_kind.is_some_and(|best_kind| kind > best_kind);
         let edge_cost = kind as u64

@@ -7,9 +7,10 @@ pub(super) mod queue;
 mod transfer;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use shardfeed_core::replica::Replica;
-use shardfeed_core::{Selection, Topic};
+use shardfeed_core::{Instant, Selection, Topic};
 
 use self::queue::{Phase, PullClass, PullQueue, STORAGE_BLOCK_TOPICS};
 use self::transfer::ActivePull;
@@ -26,6 +27,10 @@ const RESERVED_PULLS: usize = 4;
 /// A greater difference in weight comes from a head whose sequence is not a length, such as that of a
 /// delegation, a revocation or an envelope. It says nothing about the size of the pull.
 const MAX_ESTIMATED_ENTRY_COUNT: u32 = 1 << 20;
+/// A node that has kept deferring to its peer for this long pulls too.
+const MAX_DEFERRAL_DURATION: Duration = Duration::from_secs(2);
+/// Two deferrals that are further apart are unrelated.
+const MAX_DEFERRAL_INTERVAL: Duration = Duration::from_secs(8);
 
 #[derive(Default)]
 pub(super) struct Pulls {
@@ -41,6 +46,8 @@ pub(super) struct Pulls {
     /// The digests at which a short pull ended. Another pull at the same digests is exact.
     attempts: BTreeMap<Topic, (Digest, Digest)>,
     partial_batches: BTreeMap<Topic, PartialBatch>,
+    /// When this node first and last let the peer pull a group first, without an agreement in between.
+    deferrals: BTreeMap<Topic, (Instant, Instant)>,
 }
 
 impl Pulls {
@@ -57,6 +64,21 @@ impl Pulls {
 
     pub(super) fn is_empty(&self) -> bool {
         self.queue.is_empty()
+    }
+
+    /// Returns whether the peer may pull `topic` first. In a busy group, both ends can have grown past
+    /// every advertisement by the time that it arrives.
+    fn defer_to_peer(&mut self, now: Instant, topic: Topic) -> bool {
+        if topic.is_public() {
+            return true;
+        }
+        let recent = (self.deferrals.remove(&topic))
+            .filter(|(_, last_at)| now < *last_at + MAX_DEFERRAL_INTERVAL);
+        let first_at = recent.map_or(now, |(first_at, _)| first_at);
+        let may_defer = now < first_at + MAX_DEFERRAL_DURATION;
+        self.deferrals
+            .extend(may_defer.then_some((topic, (first_at, now))));
+        may_defer
     }
 
     pub(super) fn has_active_pulls(&self) -> bool {
@@ -232,10 +254,14 @@ impl Session {
         };
         let (local, remote) = (self.read_state(replica, &shared.subscription)?, pull.remote);
         if local.digest == remote.digest {
+            self.pulls.deferrals.remove(&topic);
             self.complete_pull(node, replica, shared);
         } else if self.pulls.declined.get(&topic) == Some(&(local.digest, remote.digest)) {
             self.decline_pull(node, shared);
-        } else if local.weight > remote.weight && !pull.is_remote_ahead {
+        } else if local.weight > remote.weight
+            && !pull.is_remote_ahead
+            && self.pulls.defer_to_peer(node.now, topic)
+        {
             // The peer pulls first. Its summary then shows whether it also holds something new.
             self.advertisements.queue_topic(shared.target, false);
             if self.peer.is_some() && !self.kind.is_peer_relay() && remote.weight == 0 {

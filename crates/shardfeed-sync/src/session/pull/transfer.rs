@@ -328,7 +328,7 @@ impl Session {
             .map(|((shared, _), batch)| (&*shared.subscription, &**batch))
             .collect();
         self.progressed_at = node.now;
-        let outcomes = replica.import_batches(&batches, self.id.into())?;
+        let outcomes = (node.refusals).import_batches(replica, &batches, self.id.into())?;
         for (((shared, frame), (_, batch)), outcome) in responses.iter().zip(batches).zip(outcomes)
         {
             self.count_import(node, shared, batch, outcome);
@@ -427,7 +427,8 @@ impl Session {
         let mut is_unlinked = false;
         // Most copies of a flooded entry arrive after the first; they need no decoding.
         if self.read_state(replica, &shared.subscription)? != remote {
-            let outcome = replica.import_batch(&shared.subscription, batch, self.id.into())?;
+            let batches = [(&*shared.subscription, batch)];
+            let outcome = (node.refusals).import_batches(replica, &batches, self.id.into())?[0];
             self.count_import(node, shared, batch, outcome);
             if outcome.stored_count > 0 {
                 node.live_topics.insert(topic);

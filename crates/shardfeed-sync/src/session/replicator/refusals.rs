@@ -1,10 +1,11 @@
 //! Keeps the sessions and the caller informed of what the storage policy refuses.
 
-use shardfeed_core::replica::{RefusalReason, Replica};
-use shardfeed_core::{Instant, Topic};
+use shardfeed_core::replica::{ImportOutcome, Origin, RefusalReason, Replica, ReplicaError};
+use shardfeed_core::{Instant, Subscription, Topic};
 
 use super::Replicator;
 use crate::LinkId;
+use crate::session::limits::MAX_REFUSED_TOPICS;
 use crate::session::{RefusalCounts, ReplicatorEvent, SessionId};
 
 /// A refusal also ends without a change of the policy, when space is freed.
@@ -15,6 +16,23 @@ impl Replicator {
     pub fn retry_refused(&mut self, now: Instant, replica: &mut dyn Replica) {
         self.node.now = now;
         self.review_refusals(replica, usize::MAX);
+    }
+
+    /// While `is_disk_full`, this node refuses every topic, so that the router forwards it. Call
+    /// [`Self::retry_refused`] afterwards.
+    pub fn set_disk_full(&mut self, is_disk_full: bool) {
+        self.node.refusals.is_disk_full = is_disk_full;
+    }
+
+    /// Imports a `batch` that came without a session, unless the disk is full.
+    pub(crate) fn import_batch(
+        &self,
+        replica: &mut dyn Replica,
+        subscription: &Subscription,
+        batch: &[u8],
+        origin: Origin,
+    ) -> Result<ImportOutcome, ReplicaError> {
+        Ok((self.node.refusals).import_batches(replica, &[(subscription, batch)], origin)?[0])
     }
 
     /// Asks the replica whether it refuses `topic`, and tells the neighbours of a change.
@@ -67,7 +85,12 @@ impl Replicator {
             // A follower that connects later must learn that this node does not store the topic.
             let is_evicted = topic.is_public()
                 && self.node.refusals.get_reason(&topic) == Some(RefusalReason::StoreFull);
+            // A relay forwards the topic, and may have heard of it only over a circuit.
+            let is_forwarded = topic.is_public()
+                && self.node.config.is_relay
+                && self.node.refusals.count_topics() < MAX_REFUSED_TOPICS / 2;
             if !is_evicted
+                && !is_forwarded
                 && !self.node.topics.contains_key(&topic)
                 && !self.list_sessions(topic).iter().any(is_announced)
             {

@@ -1,5 +1,6 @@
 //! Changes to the topics and services that a node replicates.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use shardfeed_core::{Hash, Instant, Secret, Subscription, Topic};
@@ -70,6 +71,11 @@ impl Replicator {
             true => self.node.urgent_topics.insert(topic),
             false => self.node.urgent_topics.remove(&topic),
         };
+    }
+
+    /// Lists the topics that have a slot on any link.
+    pub fn list_shared_topics(&self) -> BTreeSet<Topic> {
+        self.node.index.list_topics()
     }
 
     /// Advertises `topic` again. Each peer that holds all of it causes a
