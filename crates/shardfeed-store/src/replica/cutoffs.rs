@@ -103,9 +103,14 @@ impl Store {
         Ok(Some(length))
     }
 
-    /// Returns the greatest cut-off of the public `log` if its device is revoked and the entry that it
-    /// names is stored. Only certificates decide which one that is, so all stores select the same chain.
+    /// Returns the greatest cut-off of `log` if its device is revoked and the entry that it
+    /// names is stored. No stored entry decides which one that is, so all stores select the same chain.
     pub(super) fn find_settling_cutoff(&self, log: &LogRow) -> Result<Option<Cutoff>, StoreError> {
+        if log.kind == LogKind::Group
+            && let Some(cutoff) = self.read_message_cutoff(log)?
+        {
+            return Ok((self.match_cutoff(log, &cutoff)? == Some(true)).then_some(cutoff));
+        }
         if log.kind == LogKind::Public
             && let device_id = self.describe_leaf(log)?.shard.device_id
             && let Some(certificate) = self.read_tracked_certificate(&log.author, &device_id)?

@@ -126,6 +126,9 @@ impl Store {
         };
         if insertion == Insertion::Stored {
             self.review_orphans(log)?;
+            if log.kind == LogKind::Group {
+                self.settle_fork(log)?;
+            }
         }
         if insertion == Insertion::Stored
             && log.kind == LogKind::Public

@@ -1,4 +1,4 @@
-//! Forks of a revoked device's public log that precede its cut-off.
+//! Forks of a revoked device's log that precede its cut-off.
 //!
 //! The cut-off names one chain by its hash, so the prefix of the log extends to it, and the device
 //! cannot withdraw entries by signing others. The fork stays flagged. The branches that contradict
@@ -8,8 +8,8 @@ use std::cmp::Ordering;
 
 use shardfeed_core::LogId;
 use shardfeed_core::codec::{decode_value, encode_value};
-use shardfeed_core::replica::Origin;
-use shardfeed_core::tree::Cutoff;
+use shardfeed_core::replica::{Head, Origin};
+use shardfeed_core::tree::{Cutoff, Record};
 
 use super::branches::MAX_BRANCHES;
 use super::markers::compute_branch_id;
@@ -17,8 +17,38 @@ use crate::{LogRow, RecordOwner, Scope, Store, StoreError};
 
 /// Holds the ids of a log's overruled branches.
 const OVERRULED_RECORD: &[u8] = b"overruled";
+/// Holds the cut-off of a message log, which only the group's roster names.
+const CUTOFF_RECORD: &[u8] = b"cut-off";
 
 impl Store {
+    /// Sets the last valid entry of the message `log` of a revoked device, or `None` for any other.
+    pub fn set_message_cutoff(
+        &mut self,
+        log: &mut LogRow,
+        head: Option<Head>,
+    ) -> Result<(), StoreError> {
+        let (owner, cutoff) = (RecordOwner::Log(log.key), Cutoff::from_heads(head).pop());
+        if cutoff.is_none() && log.visible_limit.is_none()
+            || self.read_message_cutoff(log)? == cutoff
+        {
+            return Ok(());
+        }
+        match cutoff {
+            Some(cutoff) => self.put_record(owner, CUTOFF_RECORD, &cutoff.to_bytes())?,
+            None => _ = self.delete_record(owner, CUTOFF_RECORD)?,
+        }
+        self.limit_branches(log)?;
+        self.settle_fork(log)
+    }
+
+    pub(in crate::replica) fn read_message_cutoff(
+        &self,
+        log: &LogRow,
+    ) -> Result<Option<Cutoff>, StoreError> {
+        let record = self.get_record(RecordOwner::Log(log.key), CUTOFF_RECORD)?;
+        Ok(record.map(|bytes| Cutoff::from_bytes(&bytes)).transpose()?)
+    }
+
     /// Lists the branches of `log` that contradict its cut-off.
     pub fn list_overruled_branches(&self, log: &LogRow) -> Result<Vec<LogRow>, StoreError> {
         let Some(bytes) = self.get_record(RecordOwner::Log(log.key), OVERRULED_RECORD)? else {
@@ -81,7 +111,12 @@ impl Store {
                 continue;
             };
             if log.head.sequence < cutoff.sequence {
+                // The entries that the fork removed from the prefix must not raise the order times.
+                let sql = "SELECT max(order_ms) FROM entries WHERE log = ?";
+                let prefix_ms = self.database.query_value(sql, [log.key.0])?.unwrap_or(0);
+                let activity_ms = std::mem::replace(&mut log.activity_ms, prefix_ms);
                 self.copy_entries(&branch, log, log.head.sequence + 1..=cutoff.sequence)?;
+                log.activity_ms = log.activity_ms.max(activity_ms);
                 self.set_head(log, cutoff.sequence, hash, origin)?;
             }
             if branch.head.sequence == cutoff.sequence || branch.scope == Scope::Unlisted {

@@ -2,11 +2,13 @@
 
 use std::ops::{ControlFlow, RangeInclusive};
 
-use shardfeed_core::group::{HiddenContent, Role};
+use shardfeed_core::group::{CutOff, HiddenContent, Role, Visibility};
 use shardfeed_core::log::{EntryKind, PayloadHeader};
+use shardfeed_core::replica::Head;
 use shardfeed_core::{GroupId, Topic};
 use shardfeed_store::{LogKind, LogRow};
 
+use super::revocations::is_device_revoked;
 use crate::app::{Action, App};
 use crate::{Event, Result};
 
@@ -41,6 +43,19 @@ impl App {
     ) -> Result<()> {
         let author = self.get_log_author(log)?;
         let roster = &self.load_ledger(group_id)?.roster;
+        let head = match roster.get_visibility(&author, &log.head.log_id) {
+            Visibility::Until(CutOff {
+                log_id,
+                sequence,
+                hash,
+            }) if is_device_revoked(roster, &author) => Some(Head {
+                log_id,
+                sequence,
+                hash,
+            }),
+            _ => None,
+        };
+        self.store.set_message_cutoff(log, head)?;
         let mut limit = self.accept_late_entries(group_id, roster, &author, log)?;
         if self.is_author_hidden(log)? {
             limit = Some(0);

@@ -98,3 +98,45 @@ fn cutoff_selects_its_branch_in_any_order_of_arrival() {
         assert_eq!(texts.contains(&"late".into()), has_late_entry);
     }
 }
+
+#[test]
+fn cutoff_selects_its_branch_of_a_message_log() {
+    for is_fork_first in [false, true] {
+        let mut fixture = Fixture::new(3);
+        let (phone, member) = (fixture.pair_device(), fixture.network.add_device());
+        fixture.network.connect(member, RELAY);
+        let group_id = fixture.create_group(FOLLOWER, &[PRIMARY, member]);
+        fixture.send_message(phone, group_id, "a");
+        fixture.run_sync();
+        let snapshot = fixture.copy_store(phone);
+        fixture.send_message(phone, group_id, "b");
+        fixture.sync_and_disconnect(&[PRIMARY, phone, member]);
+        fixture.revoke_device(PRIMARY, phone);
+        fixture.replace_store(phone, snapshot);
+        fixture.send_message(phone, group_id, "x");
+        fixture.connect_and_sync(phone, member);
+        fixture.network.stop_node(phone);
+        assert_eq!(fixture.list_messages(member, group_id), ["a"]);
+        let order = if is_fork_first {
+            [member, PRIMARY]
+        } else {
+            [PRIMARY, member]
+        };
+        for node in order {
+            fixture.connect_and_sync(node, RELAY);
+        }
+        let newcomer = fixture.network.add_device();
+        fixture.network.connect(newcomer, RELAY);
+        fixture.add_member(group_id, FOLLOWER, newcomer);
+        for node in [PRIMARY, FOLLOWER, member, newcomer] {
+            assert_eq!(
+                fixture.list_messages(node, group_id),
+                ["a", "b"],
+                "{node:?}"
+            );
+            let list = fixture.call(node, |app| app.list_forks(&PageRequest::default()));
+            assert_eq!(list.forks.len(), 1, "{node:?}");
+        }
+        assert_eq!(list_branch_texts(&mut fixture, member), ["x"]);
+    }
+}
