@@ -1,7 +1,11 @@
 // Delivers a post between two nodes through the generated Kotlin bindings.
 
+import kotlinx.coroutines.CoroutineStart
+import kotlinx.coroutines.cancel
+import kotlinx.coroutines.launch
 import kotlinx.coroutines.runBlocking
 import kotlinx.coroutines.withTimeout
+import uniffi.shardfeed.Event
 import uniffi.shardfeed.NewEntry
 import uniffi.shardfeed.Node
 import uniffi.shardfeed.NodeOptions
@@ -26,6 +30,20 @@ fun main() =
             }
         }
         check(follower.getEntry(entryId).entry.content == content)
+
+        // Cancelled calls consume no event.
+        val followEvents = author.subscribeEvents()
+        author.followUser(follower.getStatus().userId, null)
+        author.getStatus()
+        repeat(100) {
+            launch(start = CoroutineStart.UNDISPATCHED) {
+                cancel()
+                followEvents.receiveEvent()
+            }
+        }
+        withTimeout(20_000) {
+            while (followEvents.receiveEvent() != Event.Follows) continue
+        }
 
         follower.shutDown()
         author.shutDown()

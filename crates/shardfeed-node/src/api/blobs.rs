@@ -34,6 +34,7 @@ impl Node {
             handle,
             size: 0,
             range: 0..0,
+            pending_read: None,
         };
         reader.size = reader.read_range().await?.size;
         reader.range.end = reader.size;
@@ -61,6 +62,8 @@ pub struct BlobReader {
     size: u64,
     /// The bytes that have yet to be returned.
     range: Range<u64>,
+    /// The result of a read of `range` whose caller was cancelled.
+    pending_read: Option<oneshot::Receiver<Result<FileChunk>>>,
 }
 
 impl BlobReader {
@@ -72,10 +75,11 @@ impl BlobReader {
     /// Restricts further reads to the part of `range` that is inside the file.
     pub fn select_range(&mut self, range: Range<u64>) {
         self.range = range.start..range.end.min(self.size);
+        self.pending_read = None;
     }
 
-    /// Returns the next bytes as soon as any have arrived, or `None` at the end. After an error it
-    /// can be called again.
+    /// Returns the next bytes as soon as any have arrived, or `None` at the end. After an error or
+    /// a cancellation it can be called again.
     pub async fn read_chunk(&mut self) -> Result<Option<Vec<u8>>> {
         if self.range.is_empty() {
             return Ok(None);
@@ -85,8 +89,12 @@ impl BlobReader {
         Ok(Some(bytes))
     }
 
-    async fn read_range(&self) -> Result<FileChunk> {
+    async fn read_range(&mut self) -> Result<FileChunk> {
+        if let Some(result) = self.finish_pending_read().await {
+            return result;
+        }
         let (sender, receiver) = oneshot::channel();
+        self.pending_read = Some(receiver);
         let (handle, range) = (self.handle.clone(), self.range.clone());
         self.node
             .call_engine(move |engine| {
@@ -94,6 +102,12 @@ impl BlobReader {
                 Ok(())
             })
             .await?;
-        receiver.await.map_err(|_| Error::Stopped)?
+        self.finish_pending_read().await.ok_or(Error::Stopped)?
+    }
+
+    async fn finish_pending_read(&mut self) -> Option<Result<FileChunk>> {
+        let result = self.pending_read.as_mut()?.await;
+        self.pending_read = None;
+        result.ok()
     }
 }
