@@ -5,13 +5,16 @@ use std::io::{self, Write};
 use std::sync::{Arc, Mutex};
 
 use jiff::{Timestamp, tz::Offset};
+use shardfeed_core::blob::{BLOCK_BYTES, Block};
 use shardfeed_core::{BlobId, GroupId, UserId};
 use shardfeed_store::{BlobArea, BlobStore};
 use zip::write::{SimpleFileOptions, StreamWriter};
 use zip::{CompressionMethod, ZipWriter};
 
-use crate::app::feed::{EntryOrder, PageRequest, TimelineEntry, TimelineQuery};
-use crate::{BlobLocation, BlobReader, Error, Node, Result};
+use crate::app::attachments::LocalCopy;
+use crate::app::feed::{Entry, EntryOrder, EntryQuery, POSTS_PURPOSE, PageRequest, TimelineQuery};
+use crate::handle::run_blocking;
+use crate::{Error, Node, Result};
 
 /// The policy keeps an attached HTML or SVG file from being run by a page that embeds it.
 const PAGE_HEAD: &str = "<!doctype html><meta charset=utf-8>\
@@ -20,6 +23,8 @@ const PAGE_HEAD: &str = "<!doctype html><meta charset=utf-8>\
     <style>body{font-family:sans-serif;max-width:40em;margin:auto;padding:1em}\
     p{white-space:pre-wrap;overflow-wrap:anywhere}img{max-width:100%}</style>\n";
 const MAX_FILE_NAME_CHARACTERS: usize = 50;
+/// The most bytes of a file in one chunk.
+const CHUNK_BYTES: usize = 32 * BLOCK_BYTES;
 
 /// What the archive has yet to contain.
 enum Part {
@@ -27,9 +32,14 @@ enum Part {
     Page(String, TimelineQuery),
     /// More entries of the open page.
     Entries(TimelineQuery, Option<String>),
-    File(String, BlobId, BlobLocation),
-    /// More bytes of the open file.
-    FileBytes(String, BlobReader),
+    /// More of this user's public entries that have attachments and are not posts.
+    OtherEntries {
+        after: Option<String>,
+        is_page_open: bool,
+    },
+    File(String, BlobId),
+    /// More bytes of the open file, from an offset.
+    FileBytes(String, Box<LocalCopy>, u64),
 }
 
 /// The bytes that the archive writer has produced since they were last taken.
@@ -61,8 +71,9 @@ pub struct ReadableExport {
 }
 
 impl Node {
-    /// Starts an export of this user's posts, of every chat on this device and of the files that
-    /// this user attached or this device has received. Times are shown `utc_offset_minutes` ahead of UTC.
+    /// Starts an export of this user's posts, of every chat on this device, and of the files
+    /// on this device that those or this user's other entries attach. It waits for no peer.
+    /// Times are shown `utc_offset_minutes` ahead of UTC.
     pub async fn start_export(&self, utc_offset_minutes: i16) -> Result<ReadableExport> {
         let utc_offset =
             Offset::from_seconds(i32::from(utc_offset_minutes) * 60).map_err(|error| {
@@ -90,6 +101,10 @@ impl Node {
                     let title = format!("chat {name} {:.8}", group.group_id.to_string());
                     parts.push_back(Part::Page(title, create_query(None, Some(group.group_id))));
                 }
+                parts.push_back(Part::OtherEntries {
+                    after: None,
+                    is_page_open: false,
+                });
                 Ok((user_id, app.store.get_blobs().clone(), parts))
             })
             .await?;
@@ -128,11 +143,7 @@ impl ReadableExport {
         match part {
             Part::Page(title, query) => {
                 self.parts.push_front(Part::Entries(query, None));
-                let head = format!("{PAGE_HEAD}<h1>{}</h1>\n", html_escape::encode_safe(&title));
-                self.write_bytes(
-                    Some(&format!("{}.html", clean_file_name(&title))),
-                    head.as_bytes(),
-                )
+                self.start_page(&title)
             }
             Part::Entries(query, after) => {
                 let page = self
@@ -142,40 +153,94 @@ impl ReadableExport {
                 let html: String = page
                     .entries
                     .iter()
-                    .map(|item| self.format_entry(item))
+                    .map(|item| self.format_entry(&item.entry, item.author_name.as_deref()))
                     .collect();
                 if page.next.is_some() {
                     self.parts.push_front(Part::Entries(query, page.next));
                 }
                 self.write_bytes(None, html.as_bytes())
             }
-            Part::File(path, blob_id, location) => {
-                match self.node.open_blob(blob_id, location).await {
-                    Ok(reader) => {
+            Part::OtherEntries {
+                after,
+                is_page_open,
+            } => self.write_other_entries(after, is_page_open).await,
+            Part::File(path, blob_id) => {
+                let copy = self.node.call(move |app| {
+                    let mut copy = app.open_attachment(blob_id, app.find_known_group(blob_id));
+                    Ok(copy.has_last_block().then_some(copy))
+                });
+                match copy.await? {
+                    Some(copy) => {
                         self.write_bytes(Some(&path), &[])?;
-                        self.parts.push_front(Part::FileBytes(path, reader));
+                        self.parts.push_front(Part::FileBytes(path, copy.into(), 0));
                     }
-                    Err(_) => self.missing_paths.push(path),
+                    None => self.missing_paths.push(path),
                 }
                 Ok(())
             }
-            Part::FileBytes(path, mut reader) => {
-                match reader.read_chunk().await {
-                    Ok(Some(bytes)) => {
-                        self.write_bytes(None, &bytes)?;
-                        self.parts.push_front(Part::FileBytes(path, reader));
-                    }
-                    Ok(None) => {}
-                    Err(_) => self.missing_paths.push(path),
+            Part::FileBytes(_, copy, offset) if Some(offset) >= copy.get_size() => Ok(()),
+            Part::FileBytes(path, mut copy, offset) => {
+                let read = run_blocking(move || (read_blocks(&mut copy, offset), copy));
+                let (bytes, copy) = read.await.ok_or(Error::Stopped)?;
+                match bytes.len() as u64 {
+                    0 => self.missing_paths.push(path),
+                    length => self
+                        .parts
+                        .push_front(Part::FileBytes(path, copy, offset + length)),
                 }
-                Ok(())
+                self.write_bytes(None, &bytes)
             }
         }
     }
 
-    /// Formats `item`, and schedules its files if this user wrote it or this device has them.
-    fn format_entry(&mut self, item: &TimelineEntry) -> String {
-        let (entry, content) = (&item.entry, item.entry.parse_content());
+    fn start_page(&mut self, title: &str) -> Result<()> {
+        let head = format!("{PAGE_HEAD}<h1>{}</h1>\n", html_escape::encode_safe(title));
+        self.write_bytes(
+            Some(&format!("{}.html", clean_file_name(title))),
+            head.as_bytes(),
+        )
+    }
+
+    async fn write_other_entries(
+        &mut self,
+        after: Option<String>,
+        mut is_page_open: bool,
+    ) -> Result<()> {
+        let query = EntryQuery {
+            author: Some(self.user_id),
+            include_excerpts: true,
+            ..EntryQuery::default()
+        };
+        let page = self
+            .node
+            .list_entries(query, PageRequest { limit: None, after })
+            .await?;
+        for entry in &page.entries {
+            if entry
+                .purpose
+                .as_deref()
+                .is_some_and(|purpose| purpose != POSTS_PURPOSE)
+                && entry.parse_content()["attachments"].get(0).is_some()
+            {
+                if !std::mem::replace(&mut is_page_open, true) {
+                    self.start_page("other files")?;
+                }
+                let html = self.format_entry(entry, None);
+                self.write_bytes(None, html.as_bytes())?;
+            }
+        }
+        if page.next.is_some() {
+            self.parts.push_front(Part::OtherEntries {
+                after: page.next,
+                is_page_open,
+            });
+        }
+        Ok(())
+    }
+
+    /// Formats `entry`, and schedules its files if this user wrote it or this device has them.
+    fn format_entry(&mut self, entry: &Entry, author_name: Option<&str>) -> String {
+        let content = entry.parse_content();
         let time = i64::try_from(entry.timestamp)
             .ok()
             .and_then(|time| Timestamp::from_millisecond(time).ok());
@@ -187,7 +252,7 @@ impl ReadableExport {
         });
         let mut html = format!(
             "<hr><b><bdi>{}</bdi></b> <small>{:.8} {}</small><p dir=auto>{}</p>\n",
-            html_escape::encode_text(item.author_name.as_deref().unwrap_or_default()),
+            html_escape::encode_text(author_name.unwrap_or_default()),
             entry.author.to_string(),
             time.unwrap_or_default(),
             html_escape::encode_text(content["text"].as_str().unwrap_or_default()),
@@ -211,12 +276,7 @@ impl ReadableExport {
             let index = self.file_paths.len() + 1;
             let path = self.file_paths.entry(blob_id).or_insert_with(|| {
                 let path = format!("files/{index}-{name}");
-                let location = BlobLocation {
-                    author: Some(entry.author),
-                    group_id: entry.group_id,
-                };
-                self.parts
-                    .push_back(Part::File(path.clone(), blob_id, location));
+                self.parts.push_back(Part::File(path.clone(), blob_id));
                 path
             });
             html += &match attachment["media_type"].as_str() {
@@ -249,6 +309,15 @@ impl ReadableExport {
         }
         writer.write_all(bytes).map_err(create_write_error)
     }
+}
+
+/// Reads up to [`CHUNK_BYTES`] from `offset`, and stops before a missing or damaged block.
+fn read_blocks(copy: &mut LocalCopy, offset: u64) -> Vec<u8> {
+    let end = (offset + CHUNK_BYTES as u64).min(copy.get_size().unwrap_or(0));
+    let blocks = (offset..end)
+        .step_by(BLOCK_BYTES)
+        .map_while(|offset| copy.read_block(Block::at_offset(offset)).ok());
+    Vec::from_iter(blocks).concat()
 }
 
 fn create_write_error(source: impl Into<io::Error>) -> Error {
