@@ -115,6 +115,7 @@ impl Store {
             _ => self.reload_state()?,
         }
         self.copy_user_lists()?;
+        self.mark_terms_outdated()?;
         self.execute_script(&format!("PRAGMA user_version = {SCHEMA_VERSION}"))?;
         self.commit().map(drop)
     }

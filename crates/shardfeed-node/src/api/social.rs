@@ -36,18 +36,25 @@ impl Node {
     /// Searches fellow group members and public profiles. It sends `text` to the connected relays
     /// and waits up to 8 s for an answer.
     pub async fn search_people(&self, text: String) -> Result<PeopleList> {
-        let query = text.clone();
-        if self
-            .call_engine(move |engine| engine.query_directory(&query))
-            .await?
-        {
-            for _ in 0..MAX_ANSWER_POLL_COUNT {
-                if self.call(|app| Ok(app.has_directory_answer())).await? {
-                    break;
-                }
-                crate::handle::sleep(ANSWER_POLL_INTERVAL).await;
+        let start_search = || {
+            let text = text.clone();
+            self.call_engine(move |engine| engine.query_directory(&text))
+        };
+        let mut search_id = start_search().await?;
+        while !self.call(|app| app.update_directory_index()).await? {}
+        for _ in 0..MAX_ANSWER_POLL_COUNT {
+            let Some(id) = search_id else { break };
+            match self
+                .call(move |app| Ok(app.has_directory_answer(id)))
+                .await?
+            {
+                Some(true) => break,
+                Some(false) => {}
+                None => search_id = start_search().await?,
             }
+            crate::handle::sleep(ANSWER_POLL_INTERVAL).await;
         }
-        self.call(move |app| app.search_people(&text)).await
+        self.call(move |app| app.finish_people_search(&text, search_id))
+            .await
     }
 }

@@ -69,6 +69,7 @@ impl Node {
         mut page: PageRequest,
     ) -> Result<Timeline> {
         let (limit, mut entries) = (page.get_limit()?, Vec::<TimelineEntry>::new());
+        while !self.call(App::prepare_search).await? {}
         loop {
             let (text, query) = (text.clone(), query.clone());
             let Timeline {

@@ -36,14 +36,17 @@ impl DirectoryLimiter {
 
 impl Engine {
     /// Asks the connected relays that the user chose for the profiles that match `text`, and returns
-    /// whether there is one. [`App::search_people`](crate::App::search_people) lists the answers.
-    pub fn query_directory(&mut self, text: &str) -> Result<bool> {
-        let query = self.app.start_directory_query(text)?;
+    /// the id of the search if there is one. [`App::search_people`](crate::App::search_people) lists the answers.
+    pub fn query_directory(&mut self, text: &str) -> Result<Option<u64>> {
         let links = self.list_uplinks();
-        for &link in &links {
+        if links.is_empty() {
+            return Ok(None);
+        }
+        let (search_id, query) = self.app.start_directory_query(text)?;
+        for link in links {
             self.send_directory_message(link, &query);
         }
-        Ok(!links.is_empty())
+        Ok(Some(search_id))
     }
 
     /// Hands the next waiting notices, and a query for deletions that is due, to a relay.

@@ -99,7 +99,19 @@ impl Store {
         cache: &mut LogCache,
         limit: usize,
     ) -> Result<Vec<RelatedEntry>, StoreError> {
-        let (mut entries, mut start) = (Vec::new(), Some((0, 0)));
+        self.list_related_entries_from(relation, filter, cache, (LogKey(0), 0), limit)
+    }
+
+    /// Like [`Self::list_related_entries`], from the log and sequence in `start` onward.
+    pub fn list_related_entries_from(
+        &self,
+        relation: Relation,
+        filter: &EntryFilter,
+        cache: &mut LogCache,
+        start: (LogKey, u64),
+        limit: usize,
+    ) -> Result<Vec<RelatedEntry>, StoreError> {
+        let (mut entries, mut start) = (Vec::new(), Some((start.0.0, start.1)));
         // The rest of a hidden log is skipped with a new query, so it costs one row.
         while let Some((log_key, sequence)) = start.take() {
             self.database.visit_rows(

@@ -24,6 +24,8 @@ const GROUP_SHARD: u32 = 1 << (TEXT_TERM_BITS - TERM_BITS);
 const AUTHOR_SHARD: u32 = GROUP_SHARD + 1;
 /// The number of text terms that select candidates. More would rarely narrow the result.
 const QUERY_TERM_COUNT_MAX: usize = 16;
+/// Holds the last arrival position whose terms may follow the rules of store versions 2 and 3.
+const OUTDATED_NAMESPACE: &str = "outdated terms/v1";
 
 /// What the index needs of an entry's content. The caller extracts it, because only it can
 /// decrypt group messages.
@@ -125,12 +127,21 @@ impl Store {
         position_count: u64,
         limit: usize,
     ) -> Result<Vec<ContentEntry>, StoreError> {
+        let position = self.counters.position - position_count.min(self.get_term_backlog());
+        self.list_content_entries("position > ? ORDER BY position", position, limit)
+    }
+
+    /// Lists entries, hidden ones included, by the SQL `clause`, whose parameter is `position`.
+    fn list_content_entries(
+        &self,
+        clause: &str,
+        position: u64,
+        limit: usize,
+    ) -> Result<Vec<ContentEntry>, StoreError> {
         let (mut builder, mut cache) = (PageBuilder::new(limit), LogCache::default());
         self.database.visit_rows(
-            &format!(
-                "{SELECT_ENTRIES} WHERE position > ? AND order_ms IS NOT NULL ORDER BY position"
-            ),
-            [self.counters.position - position_count.min(self.get_term_backlog())],
+            &format!("{SELECT_ENTRIES} WHERE order_ms IS NOT NULL AND {clause}"),
+            [position],
             |row| match self.load_log(&mut cache, LogKey(row.get(6)?))? {
                 Some((log, _)) => Ok(builder.push_item(decode_content(row, log)?)),
                 None => Ok(ControlFlow::Continue(())),
@@ -139,8 +150,36 @@ impl Store {
         Ok(builder.page.items)
     }
 
-    /// Indexes `entries`: either a prefix of all unindexed entries, or indexed ones that have the
-    /// relation [`Relation::Sealed`], which this replaces. An empty list clears the backlog.
+    /// Makes [`Self::take_outdated_entries`] return every entry that is indexed.
+    pub(crate) fn mark_terms_outdated(&mut self) -> Result<(), StoreError> {
+        self.set_outdated_position(self.counters.search_position)
+    }
+
+    /// Returns up to `limit` of the entries that were indexed before the migration to version 4,
+    /// in arrival order. Each is returned once.
+    pub fn take_outdated_entries(&mut self, limit: usize) -> Result<Vec<ContentEntry>, StoreError> {
+        let Some(position) = self.get_value::<u64>(OUTDATED_NAMESPACE, &[])? else {
+            return Ok(Vec::new());
+        };
+        let mut items = self.list_content_entries(
+            "position <= ? ORDER BY position DESC",
+            position.min(self.counters.search_position),
+            limit,
+        )?;
+        items.reverse();
+        self.set_outdated_position(items.first().map_or(0, |item| item.cursor.position - 1))?;
+        Ok(items)
+    }
+
+    fn set_outdated_position(&mut self, position: u64) -> Result<(), StoreError> {
+        match position {
+            0 => self.delete_value(OUTDATED_NAMESPACE, &[]).map(drop),
+            _ => self.put_value(OUTDATED_NAMESPACE, &[], &position),
+        }
+    }
+
+    /// Indexes `entries`: either a prefix of all unindexed entries, or indexed ones, whose terms
+    /// this extends and whose relations it replaces. An empty list clears the backlog.
     pub fn index_entries(
         &mut self,
         entries: &[(ContentEntry, EntryTerms)],

@@ -140,17 +140,22 @@ impl App {
         }
     }
 
+    /// Whether an admin hid `item`, or it is an excerpt by a member who may not post.
+    pub(super) fn is_moderated(&mut self, item: &ContentEntry) -> Result<bool> {
+        let is_hidden = (item.log.get_group_id())
+            .is_some_and(|group_id| self.is_entry_hidden(group_id, &item.entry.hash));
+        Ok(is_hidden || item.is_excerpt() && self.is_excerpt_restricted(&item.log)?)
+    }
+
     /// Returns `None` if this device has no key for the entry, or an admin hid it.
     pub(crate) fn decode_entry(&mut self, item: &ContentEntry) -> Result<Option<Entry>> {
         let group_id = item.log.get_group_id();
-        let is_hidden =
-            group_id.is_some_and(|group_id| self.is_entry_hidden(group_id, &item.entry.hash));
-        let Some(plaintext) = self.read_plaintext(item)?.filter(|_| !is_hidden) else {
-            return Ok(None);
-        };
-        if item.is_excerpt() && self.is_excerpt_restricted(&item.log)? {
+        if self.is_moderated(item)? {
             return Ok(None);
         }
+        let Some(plaintext) = self.read_plaintext(item)? else {
+            return Ok(None);
+        };
         Ok(Some(Entry {
             entry_id: item.entry.hash,
             author: item.log.author,

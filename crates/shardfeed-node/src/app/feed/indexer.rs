@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use serde_json::Value;
 use shardfeed_store::{
-    ContentEntry, EntryFilter, EntryTerms, LogCache, Relation, UNINDEXED_POSITION_COUNT_MAX,
+    ContentEntry, EntryFilter, EntryTerms, Relation, UNINDEXED_POSITION_COUNT_MAX,
 };
 
-use super::terms::{extract_relations, extract_text};
+use super::content::parse_content;
+use super::terms::{extract_relations, extract_terms};
 use crate::app::{Action, Timer};
 use crate::{App, Event, Result};
 
@@ -32,8 +33,6 @@ const TIMELINE_SLICE_ENTRY_COUNT: usize = 4_096;
 const TIMELINE_BACKLOG_MAX: u64 = 120_000;
 /// The number of entries that one slice adds to the term index.
 const TERM_SLICE_ENTRY_COUNT: usize = 512;
-/// The number of entries that one slice indexes again. Each may rewrite another chunk of the index.
-const SEALED_SLICE_ENTRY_COUNT: usize = 16;
 /// The payload size at which a slice of the term index ends early.
 const TERM_SLICE_BYTES: usize = 128 << 10;
 
@@ -60,7 +59,7 @@ impl App {
     }
 
     /// Indexes the leading `items`, up to [`TERM_SLICE_BYTES`].
-    fn index_slice(&mut self, items: Vec<ContentEntry>) -> Result<()> {
+    pub(super) fn index_slice(&mut self, items: Vec<ContentEntry>) -> Result<()> {
         let (mut entries, mut payload_bytes) = (Vec::new(), 0);
         for item in items {
             if payload_bytes >= TERM_SLICE_BYTES {
@@ -70,10 +69,7 @@ impl App {
             let terms = match self.read_indexed_content(&item)? {
                 Some(content) => {
                     self.review_reaction(&item, &content)?;
-                    EntryTerms {
-                        text: extract_text(&content),
-                        relations: extract_relations(&content),
-                    }
+                    extract_terms(&content)
                 }
                 None => EntryTerms {
                     text: String::new(),
@@ -85,34 +81,8 @@ impl App {
         Ok(self.store.index_entries(&entries)?)
     }
 
-    /// Indexes the next group entries whose key arrived after them, and returns whether there
-    /// were none. Such an entry is hidden until it can be decrypted.
-    fn reindex_sealed_entries(&mut self) -> Result<bool> {
-        let (filter, cache) = (EntryFilter::default(), &mut LogCache::default());
-        let mut items = Vec::new();
-        for sealed in self.store.list_related_entries(
-            Relation::Sealed,
-            &filter,
-            cache,
-            SEALED_SLICE_ENTRY_COUNT,
-        )? {
-            if let Some(item) =
-                self.store
-                    .read_content_entry(sealed.log, sealed.sequence, &filter, cache)?
-                && self.read_indexed_content(&item)?.is_some()
-            {
-                items.push(item);
-            }
-        }
-        if items.is_empty() {
-            return Ok(true);
-        }
-        items.sort_by_key(|item| item.cursor.position);
-        self.index_slice(items).map(|()| false)
-    }
-
     /// Returns the content that the index covers, or `None` if this device has no key for it.
-    fn read_indexed_content(&mut self, item: &ContentEntry) -> Result<Option<Value>> {
+    pub(super) fn read_indexed_content(&mut self, item: &ContentEntry) -> Result<Option<Value>> {
         if item
             .log
             .get_group_id()
@@ -120,7 +90,11 @@ impl App {
         {
             return Ok(Some(Value::Null));
         }
-        Ok(self.decode_entry(item)?.map(|entry| entry.parse_content()))
+        Ok(self.read_plaintext(item)?.map(|plaintext| {
+            (parse_content(&plaintext.content).ok())
+                .and_then(|content| content.get().parse().ok())
+                .unwrap_or_default()
+        }))
     }
 
     /// Prepares the term index for a timeline or search, and returns the relations of the newest
@@ -143,7 +117,7 @@ impl App {
             if app.store.is_disk_full() {
                 return Ok(!app.has_long_term_backlog());
             }
-            let mut is_complete = app.reindex_sealed_entries()?;
+            let mut is_complete = app.reindex_entries()?;
             if app.has_long_term_backlog() || is_too_large(&items) {
                 is_complete &= app.update_search_index()?;
                 items = list_newest(app)?;
@@ -176,6 +150,12 @@ impl App {
         Ok(!self.store.needs_timeline_update(filter)?)
     }
 
+    /// Runs one slice of reindexing, and returns whether a search can be run without more.
+    pub(crate) fn prepare_search(&mut self) -> Result<bool> {
+        Ok(self.store.is_disk_full()
+            || self.run_index_update(Self::reindex_entries)? != Some(false))
+    }
+
     /// Runs `update` on behalf of a read, which a full disk must not fail. It then returns `None`.
     fn run_index_update<T>(
         &mut self,
@@ -188,6 +168,7 @@ impl App {
         {
             self.store.commit_index_updates()?;
             if self.store.is_disk_full() {
+                self.reset_sealed_cursor();
                 return Ok(None);
             }
         }
@@ -285,7 +266,7 @@ impl App {
             || self.feed.has_served_stale_counts;
         if has_work && !is_needed_soon && self.now < start {
             self.set_timer(Timer::Feed, start - self.now);
-        } else if has_work && !(self.reindex_sealed_entries()? && self.update_search_index()?) {
+        } else if has_work && !(self.reindex_entries()? && self.update_search_index()?) {
             self.feed.is_indexing = true;
             self.set_timer(Timer::Feed, SLICE_INTERVAL);
         } else {

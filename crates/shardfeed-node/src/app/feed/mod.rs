@@ -21,6 +21,7 @@ mod publish;
 mod reactions;
 mod read_marks;
 mod receipts;
+mod reindexer;
 mod scan;
 mod search;
 mod storage;
@@ -66,6 +67,7 @@ pub(crate) struct Feed {
     budget: budget::Budget,
     follows: follow_table::FollowTable,
     unconfirmed: receipts::UnconfirmedWrites,
+    sealed_cursor: reindexer::SealedCursor,
     /// The time of the first change since the last slice of indexing.
     indexing_pending_since: Option<Instant>,
     /// When the term backlog is indexed even without a reader.

@@ -1,11 +1,17 @@
 //! The replies to an entry and its likes.
 
-use shardfeed_core::{Hash, UserId};
+use std::collections::BTreeSet;
+
+use shardfeed_core::Hash;
 use shardfeed_store::{
-    ContentEntry, EntryFilter, LogCache, RelatedEntry, Relation, Store, StoreError,
+    ContentEntry, EntryFilter, LogCache, LogKey, RelatedEntry, Relation, Store, StoreError,
 };
 
+use super::MAX_REACTION_COUNT;
 use crate::{App, Result};
+
+/// The number of relations that a count reads at a time.
+const PAGE_ENTRY_COUNT: usize = 64;
 
 /// Finds the entries that refer to others, for the duration of one call.
 pub(super) struct Reactions {
@@ -34,13 +40,21 @@ impl Reactions {
         limit: usize,
     ) -> Result<Vec<RelatedEntry>> {
         let mut entries = store.list_related_entries(relation, filter, &mut self.cache, limit)?;
-        for (item, _) in self
-            .unindexed
-            .iter()
-            .filter(|(_, relations)| relations.contains(&relation))
-        {
+        entries.extend(self.list_unindexed(store, relation, filter)?);
+        entries.truncate(limit);
+        Ok(entries)
+    }
+
+    fn list_unindexed(
+        &mut self,
+        store: &Store,
+        relation: Relation,
+        filter: &EntryFilter,
+    ) -> Result<Vec<RelatedEntry>> {
+        let mut entries = Vec::new();
+        for (item, relations) in &self.unindexed {
             let (log, sequence) = (item.log.key, item.entry.sequence);
-            if entries.len() < limit
+            if relations.contains(&relation)
                 && store
                     .read_content_entry(log, sequence, filter, &mut self.cache)?
                     .is_some()
@@ -71,26 +85,67 @@ impl Reactions {
         )
     }
 
-    /// Counts the users among up to `limit` likes of `entry_id`, and finds the like by `user_id`.
+    /// Lists up to [`MAX_REACTION_COUNT`] of the entries of [`Self::list_related`], without
+    /// moderated ones, and with one like per user.
+    pub(super) fn list_counted(
+        &mut self,
+        app: &mut App,
+        relation: Relation,
+        filter: &EntryFilter,
+    ) -> Result<Vec<RelatedEntry>> {
+        let (mut entries, mut liker_ids) = (Vec::new(), BTreeSet::new());
+        let mut start = (LogKey(0), 0);
+        loop {
+            let mut page = app.store.list_related_entries_from(
+                relation,
+                filter,
+                &mut self.cache,
+                start,
+                PAGE_ENTRY_COUNT,
+            )?;
+            let last = page.get(PAGE_ENTRY_COUNT - 1).copied();
+            if last.is_none() {
+                page.extend(self.list_unindexed(&app.store, relation, filter)?);
+            }
+            for related in page {
+                if liker_ids.contains(&related.author) {
+                    continue;
+                }
+                if filter.group_id.is_some()
+                    && let Some(item) = self.read_entry(&app.store, related)?
+                    && app.is_moderated(&item)?
+                {
+                    continue;
+                }
+                liker_ids.extend(matches!(relation, Relation::Like(_)).then_some(related.author));
+                entries.push(related);
+                if entries.len() == MAX_REACTION_COUNT {
+                    return Ok(entries);
+                }
+            }
+            start = match last {
+                Some(last) if liker_ids.contains(&last.author) => (LogKey(last.log.0 + 1), 0),
+                Some(last) => (last.log, last.sequence + 1),
+                None => return Ok(entries),
+            };
+        }
+    }
+
+    /// Counts the users who like `entry_id`, and finds this user's like.
     pub(super) fn count_likes(
         &mut self,
-        store: &Store,
+        app: &mut App,
         entry_id: Hash,
         mut filter: EntryFilter,
-        user_id: UserId,
-        limit: usize,
     ) -> Result<(usize, Option<Hash>)> {
-        let mut likes = self.list_related(store, Relation::Like(entry_id), &filter, limit)?;
-        let mut own_like = likes.iter().rfind(|like| like.author == user_id).copied();
-        if own_like.is_none() && likes.len() == limit {
+        let (user_id, relation) = (app.get_user_id(), Relation::Like(entry_id));
+        let likes = self.list_counted(app, relation, &filter)?;
+        let mut own_like = likes.iter().find(|like| like.author == user_id).copied();
+        if own_like.is_none() && likes.len() == MAX_REACTION_COUNT {
             filter.author = Some(user_id);
-            own_like = self
-                .list_related(store, Relation::Like(entry_id), &filter, 1)?
-                .pop();
+            own_like = self.list_counted(app, relation, &filter)?.pop();
         }
-        likes.sort_unstable_by_key(|like| like.author);
-        likes.dedup_by_key(|like| like.author);
-        let own_like = own_like.map_or(Ok(None), |like| self.read_entry(store, like))?;
+        let own_like = own_like.map_or(Ok(None), |like| self.read_entry(&app.store, like))?;
         Ok((likes.len(), own_like.map(|like| like.entry.hash)))
     }
 }

@@ -281,7 +281,7 @@ impl App {
     }
 
     fn annotate_entry(
-        &self,
+        &mut self,
         reactions: &mut Reactions,
         item: &ContentEntry,
         entry: Entry,
@@ -291,19 +291,8 @@ impl App {
             include_excerpts: reactions.include_excerpts,
             ..self.create_audience_filter(entry.group_id, purpose)
         });
-        let (like_count, own_like_id) = reactions.count_likes(
-            &self.store,
-            entry.entry_id,
-            likes,
-            self.get_user_id(),
-            MAX_REACTION_COUNT,
-        )?;
-        let replies = reactions.list_related(
-            &self.store,
-            Relation::Reply(entry.entry_id),
-            &posts,
-            MAX_REACTION_COUNT,
-        )?;
+        let (like_count, own_like_id) = reactions.count_likes(self, entry.entry_id, likes)?;
+        let replies = reactions.list_counted(self, Relation::Reply(entry.entry_id), &posts)?;
         Ok(TimelineEntry {
             author_name,
             reply_count: replies.len(),

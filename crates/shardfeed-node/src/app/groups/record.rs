@@ -153,10 +153,16 @@ impl App {
         group_id: GroupId,
         update: impl FnOnce(&mut GroupRecord) -> T,
     ) -> Result<T> {
+        let count_read_keys =
+            |record: &GroupRecord| record.keys.iter().filter(|(_, key)| key.can_read()).count();
+        let previous_count = count_read_keys(self.get_record(group_id)?);
         let (output, has_changed) =
             self.groups
                 .registry
                 .update_record(&mut self.store, group_id, update)?;
+        if has_changed && count_read_keys(self.get_record(group_id)?) != previous_count {
+            self.reset_sealed_cursor();
+        }
         if has_changed {
             self.emit_group_event(group_id);
         }
@@ -189,3 +195,6 @@ impl App {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -4,6 +4,7 @@
 //! searches themselves, one slice each, so a relay that nobody asks pays nothing.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use serde::{Deserialize, Serialize};
 use shardfeed_core::{Topic, UserId};
@@ -19,8 +20,12 @@ const MAX_QUERY_BYTES: usize = 256;
 const MAX_ANSWER_COUNT: usize = 30;
 /// The most people in a result.
 const MAX_RESULT_COUNT: usize = 100;
-/// The part of a description that is searched and sent.
+/// The part of a description that is sent.
 const MAX_ABOUT_CHARACTERS: usize = 60;
+/// The part of a description that is searched. The app accepts half as much.
+const MAX_SEARCHED_CHARACTERS: usize = 1_000;
+/// The most searches whose answers are kept, as many as the API runs at once.
+const MAX_SEARCH_COUNT: usize = 512;
 /// How many users one search adds to the index.
 const SLICE_USER_COUNT: usize = 1024;
 
@@ -78,10 +83,11 @@ pub(super) struct Directory {
     /// The changed users up to the arrival position `position` that are not indexed yet.
     backlog: VecDeque<(UserId, u64)>,
     position: u64,
-    /// The relays' answers to the last query of this device.
-    answer: Option<Answer>,
+    /// The relays' answers to the searches in progress, by search id.
+    answers: BTreeMap<u64, Answer>,
 }
 
+#[derive(Clone)]
 struct Answer {
     query: String,
     profiles: Vec<Profile>,
@@ -103,13 +109,13 @@ impl Directory {
             .backlog
             .drain(..self.backlog.len().min(SLICE_USER_COUNT))
         {
-            let profile = shorten_profile(read_public_profile(store, user_id)?);
+            let profile = read_public_profile(store, user_id)?;
             if profile.name.is_some() {
                 let normalized_text = format_searchable_text(&profile);
                 self.profiles.insert(
                     user_id,
                     IndexedProfile {
-                        profile,
+                        profile: shorten_profile(profile),
                         normalized_text,
                         position,
                     },
@@ -153,6 +159,7 @@ fn shorten_profile(profile: Profile) -> Profile {
 
 fn format_searchable_text(Profile { name, about, .. }: &Profile) -> String {
     let [name, about] = [name, about].map(|text| text.as_deref().unwrap_or_default());
+    let about = String::from_iter(about.chars().take(MAX_SEARCHED_CHARACTERS));
     normalize_text(&format!("{name}\n{about}"))
 }
 
@@ -176,23 +183,42 @@ impl App {
     /// members, the profiles on this device and the relays' last answer. An empty text matches all.
     pub fn search_people(&mut self, text: &str) -> Result<PeopleList> {
         let query = parse_query(text)?;
+        let mut answers = self.social.directory.answers.values();
+        let answer = answers.rfind(|answer| answer.query == query).cloned();
+        self.list_people(query, answer)
+    }
+
+    /// Like [`Self::search_people`], with the answers to the search with `search_id`, which ends.
+    pub(crate) fn finish_people_search(
+        &mut self,
+        text: &str,
+        search_id: Option<u64>,
+    ) -> Result<PeopleList> {
+        let query = parse_query(text)?;
+        let answer =
+            search_id.and_then(|search_id| self.social.directory.answers.remove(&search_id));
+        self.list_people(query, answer)
+    }
+
+    /// Indexes one slice of the profiles on this device, and returns whether that was the last.
+    pub(crate) fn update_directory_index(&mut self) -> Result<bool> {
+        self.social.directory.update_index(&mut self.store)
+    }
+
+    fn list_people(&mut self, query: String, answer: Option<Answer>) -> Result<PeopleList> {
         let members = self.list_fellow_members()?;
         let mut profiles = Vec::new();
         for &user_id in &members {
             if profiles.len() < MAX_RESULT_COUNT - MAX_ANSWER_COUNT {
-                let profile = shorten_profile(self.get_profile(user_id)?);
+                let profile = self.get_profile(user_id)?;
                 let is_match = profile.name.is_some()
                     && contains_words(&format_searchable_text(&profile), &query);
-                profiles.extend(is_match.then_some(profile));
+                profiles.extend(is_match.then(|| shorten_profile(profile)));
             }
         }
         let directory = &mut self.social.directory;
         let is_complete = directory.update_index(&mut self.store)?;
         profiles.extend(directory.search_index(&mut self.store, &query)?);
-        let answer = directory
-            .answer
-            .as_ref()
-            .filter(|answer| answer.query == query);
         profiles.extend(answer.iter().flat_map(|answer| answer.profiles.clone()));
         let includes_relay = answer.map_or(self.config.is_relay && is_complete, |answer| {
             answer.is_complete
@@ -227,24 +253,27 @@ impl App {
         Ok(user_ids)
     }
 
-    /// Discards the earlier answers and returns the query to send to the relays.
-    pub(crate) fn start_directory_query(&mut self, text: &str) -> Result<DirectoryMessage> {
-        let query = parse_query(text)?;
-        self.social.directory.answer = Some(Answer {
+    /// Returns the id of a new search, and the query to send to the relays.
+    pub(crate) fn start_directory_query(&mut self, text: &str) -> Result<(u64, DirectoryMessage)> {
+        // A rollback resets `Directory`, so the counter is outside it.
+        static NEXT_SEARCH_ID: AtomicU64 = AtomicU64::new(0);
+        let (query, answers) = (parse_query(text)?, &mut self.social.directory.answers);
+        let search_id = NEXT_SEARCH_ID.fetch_add(1, Ordering::Relaxed);
+        let answer = Answer {
             query: query.clone(),
             profiles: Vec::new(),
             is_complete: false,
-        });
-        Ok(DirectoryMessage::Query(query))
+        };
+        answers.insert(search_id, answer);
+        if answers.len() > MAX_SEARCH_COUNT {
+            answers.pop_first();
+        }
+        Ok((search_id, DirectoryMessage::Query(query)))
     }
 
-    /// Whether the last query has a complete answer.
-    pub(crate) fn has_directory_answer(&self) -> bool {
-        self.social
-            .directory
-            .answer
-            .as_ref()
-            .is_some_and(|answer| answer.is_complete)
+    /// Whether the search with `search_id` has a complete answer, or `None` if it was discarded.
+    pub(crate) fn has_directory_answer(&self, search_id: u64) -> Option<bool> {
+        Some(self.social.directory.answers.get(&search_id)?.is_complete)
     }
 
     /// Answers the query of a device.
@@ -264,17 +293,19 @@ impl App {
         profiles: Vec<Profile>,
         is_complete: bool,
     ) -> bool {
-        let answer = self.social.directory.answer.as_mut();
-        let Some(answer) = answer.filter(|answer| answer.query == query) else {
-            return false;
-        };
-        let profiles = profiles
-            .into_iter()
-            .take(MAX_ANSWER_COUNT)
-            .map(shorten_profile);
-        answer.profiles.splice(..0, profiles);
-        answer.profiles.truncate(MAX_RESULT_COUNT);
-        answer.is_complete |= is_complete;
-        !is_complete
+        let profiles = profiles.into_iter().take(MAX_ANSWER_COUNT);
+        let profiles = Vec::from_iter(profiles.map(shorten_profile));
+        let answers = self.social.directory.answers.values_mut();
+        let mut is_awaited = false;
+        for answer in answers.filter(|answer| answer.query == query) {
+            answer
+                .profiles
+                .retain(|profile| !profiles.contains(profile));
+            answer.profiles.splice(..0, profiles.clone());
+            answer.profiles.truncate(MAX_RESULT_COUNT);
+            answer.is_complete |= is_complete;
+            is_awaited = true;
+        }
+        is_awaited && !is_complete
     }
 }
