@@ -1,5 +1,7 @@
 //! Dials the other addresses of a relay's info while the relay cannot be reached.
 
+mod moves;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -44,9 +46,11 @@ impl Engine {
                 .find(is_usable);
             let selected = match (self.find_answering_link(peer), in_use) {
                 // The relay may be answering at another of its addresses.
-                (Some(link), Some(alternative)) => {
-                    let is_link_owner = self.peers[&alternative.address].get_link() == Some(link);
-                    Vec::from_iter(is_link_owner.then_some(alternative))
+                (Some(link), _) => {
+                    let is_link_owner = |RelayAddress { address, .. }: &&RelayAddress| {
+                        self.peers.get(address).and_then(Peer::get_link) == Some(link)
+                    };
+                    Vec::from_iter(alternatives.into_iter().find(is_link_owner))
                 }
                 (None, Some(alternative)) => {
                     replaced.push(address.clone());
@@ -70,7 +74,7 @@ impl Engine {
         let is_retained = self.review_sibling_retention();
         let unneeded = self.peers.iter().filter(|(address, peer)| {
             peer.source == PeerSource::Failover
-                && !needed.contains_key(*address)
+                && needed.get(*address) != peer.record.pinned_key.as_ref()
                 && !(is_retained && self.is_answering(peer))
         });
         for address in Vec::from_iter(unneeded.map(|(address, _)| address.clone())) {
@@ -200,6 +204,7 @@ impl Engine {
             .relay_info
             .iter()
             .flat_map(|relay_info| &relay_info.addresses);
+        let addresses = peer.moved_address.iter().chain(addresses);
         let mut alternatives = Vec::from_iter(addresses.filter(|listed| {
             listed.kind == self.dial_config.address_kind
                 && !(self.app.config.is_relay && is_sibling(listed.key))

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use shardfeed_core::{Instant, PeerKey, SeededRng};
 use shardfeed_sync::LinkId;
 
-use super::relay_info::RelayInfo;
+use super::relay_info::{RelayAddress, RelayInfo};
 use super::{AddressKind, PeerErrorCode, UpgradeSide};
 
 /// When a node dials, and when it tries another relay.
@@ -89,6 +89,8 @@ pub(super) struct Peer {
     pub(super) source: PeerSource,
     /// What the peer, a relay, last said about itself under the pinned key.
     pub(super) relay_info: Option<RelayInfo>,
+    /// The address at which the peer, a relay that has moved, last answered.
+    pub(super) moved_address: Option<RelayAddress>,
     /// The key that the address presented last.
     pub(super) current_key: Option<PeerKey>,
     pub(super) state: DialState,
@@ -111,6 +113,7 @@ impl Peer {
             record,
             source,
             relay_info: None,
+            moved_address: None,
             current_key: None,
             state: DialState::Waiting(now),
             is_failing: false,

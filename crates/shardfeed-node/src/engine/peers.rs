@@ -46,6 +46,10 @@ impl Engine {
             is_saved: stored.is_saved || source == PeerSource::Saved,
         };
         self.outputs.push_back(Output::Event(Event::Peers));
+        let moved_address = match record.pinned_key.filter(|_| source.is_chosen_by_user()) {
+            Some(key) => self.load_moved_address(&address, key)?,
+            None => None,
+        };
         let previous = self.stop_dialling(&address);
         if previous
             .is_some_and(|peer| peer.is_failing && peer.record.pinned_key != record.pinned_key)
@@ -53,6 +57,7 @@ impl Engine {
             self.retain_sibling();
         }
         let mut peer = Peer::new(self.app.now, record, source);
+        peer.moved_address = moved_address;
         if source.is_chosen_by_user() {
             if peer.record != stored {
                 self.app
@@ -79,6 +84,7 @@ impl Engine {
         self.outputs.push_back(Output::Event(Event::Peers));
         if peer.source.is_chosen_by_user() {
             self.app.store.delete_value(NAMESPACE, address.as_bytes())?;
+            self.save_moved_address(address, None)?;
             if let Some(key) = peer
                 .record
                 .pinned_key
@@ -103,6 +109,12 @@ impl Engine {
                 self.add_peer(PeerAddress { key: None, address }, PeerSource::Discovered),
             );
         }
+    }
+
+    /// Whether the last dial of `address` failed or its link stalled, or `None` if it is not dialled.
+    pub fn is_peer_failing(&self, address: &str) -> Option<bool> {
+        let peer = self.peers.get(address)?;
+        Some(peer.is_failing && peer.state != DialState::Redundant)
     }
 
     /// Dials disconnected peers at once and tests the links to the others, because the network changed.
@@ -221,8 +233,12 @@ impl Engine {
     pub(super) fn find_listed_link(&self, peer: &Peer) -> Option<LinkId> {
         let link = self.find_peer_link(peer)?;
         let is_dialler = |other: &Peer| other.get_link() == Some(link);
-        let has_answered =
-            is_dialler(peer) || peer.is_duplicate || peer.source == PeerSource::Discovered;
+        let moved_peer =
+            (peer.moved_address.as_ref()).and_then(|moved| self.peers.get(&moved.address));
+        let has_answered = is_dialler(peer)
+            || moved_peer.is_some_and(is_dialler)
+            || peer.is_duplicate
+            || peer.source == PeerSource::Discovered;
         let mut listed_peers = self
             .peers
             .values()
@@ -255,6 +271,10 @@ impl Engine {
         } else if peer.record.pinned_key.is_none() && peer.source.is_chosen_by_user() {
             self.pin_key(address, key);
         }
+        log_failure(
+            "save the address of a moved relay",
+            self.record_relay_address(address, key),
+        );
     }
 
     pub(super) fn pin_key(&mut self, address: &str, key: PeerKey) {

@@ -125,7 +125,18 @@ impl Engine {
             }
             let link = self.find_listed_link(peer).or(peer.get_link());
             listed_links.extend(link);
-            statuses.push(self.describe_peer(address, Some(peer), link, needs_relay));
+            let mut status = self.describe_peer(address, Some(peer), link, needs_relay);
+            if !status.connected
+                && !status.key_changed
+                && let Some((moved_address, replacement)) = self.find_replacement(peer)
+            {
+                (status.key, status.key_changed) = (replacement.current_key, true);
+                status.last_error_code = Some(PeerErrorCode::KeyMismatch);
+                status.last_error = Some(format!(
+                    "the relay moved to {moved_address}, which presents another key"
+                ));
+            }
+            statuses.push(status);
         }
         let incoming = self
             .connections

@@ -1,6 +1,5 @@
 //! The tasks that move bytes between streams and the driver.
 
-use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::io;
@@ -35,7 +34,7 @@ pub(super) enum StreamEvent {
     Input(LinkId, Input),
     Accepted(BoxedStream, String),
     /// The addresses to dial on the local network.
-    Discovered(BTreeSet<String>),
+    Discovered(super::discovery::DiscoveredPeers),
 }
 
 /// The queue to the driver. It is bounded in bytes instead of items, so that thousands of connections

@@ -4,8 +4,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, RandomState};
 use std::net::SocketAddr;
+use std::time::Duration;
 
-use mdns_sd::{IfKind, Receiver, ResolvedService, ServiceDaemon, ServiceEvent, ServiceInfo};
+use mdns_sd::{IfKind, ResolvedService, ServiceDaemon, ServiceEvent, ServiceInfo};
+use rand::seq::SliceRandom;
+use tokio::time::{Instant, timeout_at};
 
 use super::connection::{InputSender, StreamEvent};
 
@@ -14,10 +17,42 @@ const SERVICE_TYPE: &str = "_shardfeed._tcp.local.";
 const MAX_DIALLED_COUNT: usize = 8;
 const MAX_KNOWN_COUNT: usize = 1024;
 const INTERFACE_CHECK_INTERVAL_S: u32 = 2;
+/// A browse doubles the interval between its queries from 1 s up to an hour. Restarting it after
+/// this time keeps that interval below 30 s.
+const BROWSE_DURATION: Duration = Duration::from_secs(60);
+/// How often spare addresses that fail are replaced.
+const SELECTION_INTERVAL: Duration = Duration::from_secs(2);
+
+/// The addresses of the known services, in an order that is random for each run.
+pub(super) struct DiscoveredPeers(Vec<String>);
+
+impl DiscoveredPeers {
+    /// Selects the first [`MAX_DIALLED_COUNT`] addresses, and a spare one for each that fails,
+    /// because the record of a node that left without notice stays for minutes. `is_failing`
+    /// returns `None` for an address that is not dialled.
+    pub(super) fn select_addresses(
+        self,
+        is_failing: impl Fn(&str) -> Option<bool>,
+    ) -> BTreeSet<String> {
+        let mut preferred = self.0;
+        let mut spare = preferred.split_off(MAX_DIALLED_COUNT.min(preferred.len()));
+        let failed_count = preferred
+            .iter()
+            .filter(|address| is_failing(address) == Some(true))
+            .count();
+        spare.shuffle(&mut rand::rng());
+        spare.sort_by_cached_key(|address| match is_failing(address) {
+            Some(false) => 0,
+            None => 1,
+            Some(true) => 2,
+        });
+        spare.truncate(failed_count);
+        preferred.into_iter().chain(spare).collect()
+    }
+}
 
 pub(super) struct Discovery {
     daemon: ServiceDaemon,
-    events: Receiver<ServiceEvent>,
     own_name: String,
 }
 
@@ -43,7 +78,6 @@ impl Discovery {
         )?
         .enable_addr_auto();
         let discovery = Self {
-            events: daemon.browse(SERVICE_TYPE)?,
             own_name: service.get_fullname().into(),
             daemon,
         };
@@ -51,36 +85,56 @@ impl Discovery {
         Ok(discovery)
     }
 
-    /// Reports the set of addresses to dial whenever it changes.
+    /// Reports the known addresses whenever they change, and periodically while some are spare.
     pub(super) async fn report_peers(&self, inputs: InputSender) {
         let random_order = RandomState::new();
-        let mut known = BTreeMap::new();
-        let mut dialled = BTreeSet::new();
-        while let Ok(event) = self.events.recv_async().await {
-            match event {
-                ServiceEvent::ServiceResolved(service) if service.fullname != self.own_name => {
-                    let rank = random_order.hash_one(&service.fullname);
-                    if let Some(address) = select_address(&service, known.get(&rank)) {
-                        known.insert(rank, address);
+        let (mut known, mut reported) = (BTreeMap::new(), Vec::new());
+        loop {
+            let Ok(events) = self.daemon.browse(SERVICE_TYPE) else {
+                tokio::time::sleep(SELECTION_INTERVAL).await;
+                continue;
+            };
+            // A browse first reports the cached services, so the rest of these are gone.
+            let mut unconfirmed = BTreeSet::from_iter(known.keys().copied());
+            let deadline = Instant::now() + BROWSE_DURATION;
+            let mut selection_time = Instant::now() + SELECTION_INTERVAL;
+            while Instant::now() < deadline {
+                match timeout_at(selection_time, events.recv_async()).await {
+                    Ok(Ok(ServiceEvent::ServiceResolved(service)))
+                        if service.fullname != self.own_name =>
+                    {
+                        let rank = random_order.hash_one(&service.fullname);
+                        unconfirmed.remove(&rank);
+                        if let Some(address) = select_address(&service, known.get(&rank)) {
+                            known.insert(rank, address);
+                        }
+                    }
+                    Ok(Ok(ServiceEvent::ServiceRemoved(_, name))) => {
+                        drop(known.remove(&random_order.hash_one(name)))
+                    }
+                    Ok(Ok(_)) => continue,
+                    // The daemon ends a browse whose channel is full.
+                    Ok(Err(_)) => {
+                        tokio::time::sleep(SELECTION_INTERVAL).await;
+                        break;
+                    }
+                    Err(_) => known.retain(|rank, _| !unconfirmed.contains(rank)),
+                }
+                if known.len() > MAX_KNOWN_COUNT {
+                    known.pop_last();
+                }
+                let is_due = selection_time <= Instant::now();
+                if is_due {
+                    selection_time = Instant::now() + SELECTION_INTERVAL;
+                }
+                if known.values().ne(&reported) || is_due && known.len() > MAX_DIALLED_COUNT {
+                    reported = known.values().cloned().collect();
+                    let event = StreamEvent::Discovered(DiscoveredPeers(reported.clone()));
+                    if inputs.send_input(event).is_err() {
+                        return;
                     }
                 }
-                ServiceEvent::ServiceRemoved(_, name) => {
-                    drop(known.remove(&random_order.hash_one(name)))
-                }
-                _ => continue,
             }
-            if known.len() > MAX_KNOWN_COUNT {
-                known.pop_last();
-            }
-            let selected: BTreeSet<_> = known.values().take(MAX_DIALLED_COUNT).cloned().collect();
-            if selected != dialled
-                && inputs
-                    .send_input(StreamEvent::Discovered(selected.clone()))
-                    .is_err()
-            {
-                return;
-            }
-            dialled = selected;
         }
     }
 }

@@ -131,7 +131,8 @@ impl Driver {
         };
         let is_running = !replies.is_shutting_down();
         self.streams.collect_input(&mut self.engine.get_forwarder());
-        if let Some(addresses) = self.streams.discovered.take() {
+        if let Some(peers) = self.streams.discovered.take() {
+            let addresses = peers.select_addresses(|address| self.engine.is_peer_failing(address));
             self.engine.set_discovered_peers(addresses);
         }
         let idle_duration =

@@ -1,6 +1,6 @@
 //! The open connections of a node, and the queues between them and the engine.
 
-use std::collections::{BTreeSet, BinaryHeap, HashMap};
+use std::collections::{BinaryHeap, HashMap};
 use std::io;
 
 use shardfeed_sync::LinkId;
@@ -22,7 +22,7 @@ pub(super) struct Streams {
     /// The input that ended [`Self::wait_for_input`].
     first_input: Option<StreamEvent>,
     /// The latest addresses from discovery, until the driver takes them.
-    pub(super) discovered: Option<BTreeSet<String>>,
+    pub(super) discovered: Option<super::discovery::DiscoveredPeers>,
     /// The output since [`MAX_UNWRITTEN_BYTES`] was last checked.
     unchecked_output_bytes: usize,
 }

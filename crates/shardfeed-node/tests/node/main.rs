@@ -10,6 +10,7 @@ mod limits;
 mod namespaces;
 mod receipts;
 mod refusals;
+mod relay_moves;
 mod social;
 mod suspension;
 mod uploads;

@@ -177,12 +177,7 @@ fn check_identity(peer: &Peer) -> Option<Finding> {
         .key
         .as_ref()
         .filter(|_| peer.key_changed && (peer.connected || is_refused))?;
-    let create_finding = if is_refused {
-        Finding::error
-    } else {
-        Finding::warning
-    };
-    Some(create_finding(
+    Some(Finding::error(
         "key_changed",
         format!(
             "{address} presents a different key than the pinned one, so it is not trusted as a relay."

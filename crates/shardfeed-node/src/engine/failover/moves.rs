@@ -1,0 +1,90 @@
+//! Remembers where a relay answers after it has left the address that the user added.
+//!
+//! Its info lists only `public_address`, which is already the next address while a move is prepared.
+
+use shardfeed_core::PeerKey;
+
+use crate::Result;
+use crate::engine::Engine;
+use crate::engine::peer::Peer;
+use crate::engine::relay_info::RelayAddress;
+
+/// Maps the address that the user added to the one at which the relay last answered.
+const NAMESPACE: &str = "moved relays/v1";
+
+impl Engine {
+    /// Returns the `moved_address` of the peer at `address`, which is about to pin `key`.
+    pub(in crate::engine) fn load_moved_address(
+        &mut self,
+        address: &str,
+        key: PeerKey,
+    ) -> Result<Option<RelayAddress>> {
+        if let Some((moved_address, _)) = (self.peers.get(address))
+            .and_then(|peer| self.find_replacement(peer))
+            .filter(|(_, replacement)| replacement.current_key == Some(key))
+        {
+            self.save_moved_address(address, Some(&moved_address.clone()))?;
+        }
+        let moved_address = self.app.store.get_value(NAMESPACE, address.as_bytes())?;
+        Ok(moved_address.map(|address| self.create_relay_address(address, key)))
+    }
+
+    pub(in crate::engine) fn save_moved_address(
+        &mut self,
+        address: &str,
+        moved_address: Option<&str>,
+    ) -> Result<()> {
+        let (store, key) = (&mut self.app.store, address.as_bytes());
+        match moved_address {
+            Some(moved_address) => store.put_value(NAMESPACE, key, &moved_address)?,
+            None => drop(store.delete_value(NAMESPACE, key)?),
+        }
+        Ok(())
+    }
+
+    /// Records that the node with `key` answered a dial of `dialled_address`.
+    pub(in crate::engine) fn record_relay_address(
+        &mut self,
+        dialled_address: &str,
+        key: PeerKey,
+    ) -> Result<()> {
+        let is_announced = |peer| {
+            let mut alternatives = self.list_alternatives(peer).into_iter();
+            alternatives.any(|listed| listed.key == key && listed.address == dialled_address)
+        };
+        let peers = self.peers.iter().filter(|(address, peer)| {
+            peer.record.pinned_key == Some(key)
+                && (*address == dialled_address || is_announced(peer))
+        });
+        for address in Vec::from_iter(peers.map(|(address, _)| address.clone())) {
+            let moved_address = (address != dialled_address).then_some(dialled_address);
+            let updated =
+                moved_address.map(|address| self.create_relay_address(address.into(), key));
+            if let Some(peer) = self.peers.get_mut(&address)
+                && peer.moved_address != updated
+            {
+                peer.moved_address = updated;
+                self.save_moved_address(&address, moved_address)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns an address to which the relay `peer` has moved, if it presents another key.
+    pub(in crate::engine) fn find_replacement(&self, peer: &Peer) -> Option<(&String, &Peer)> {
+        let key = peer.record.pinned_key?;
+        (self.list_alternatives(peer).into_iter())
+            .filter(|listed| listed.key == key)
+            .filter_map(|listed| self.peers.get_key_value(&listed.address))
+            .find(|(_, other)| other.current_key.is_some_and(|current| current != key))
+    }
+
+    fn create_relay_address(&self, address: String, key: PeerKey) -> RelayAddress {
+        RelayAddress {
+            key,
+            user_id: None,
+            kind: self.dial_config.address_kind,
+            address,
+        }
+    }
+}
