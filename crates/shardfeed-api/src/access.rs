@@ -3,17 +3,18 @@
 //! The token is the only credential. The server sets no cookie and no CORS header, so a page from
 //! another origin can neither attach the token nor read a response.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use axum::{
-    body::HttpBody,
+    body::{Body, HttpBody},
     extract::{Request, State},
     http::{HeaderMap, HeaderName, HeaderValue, StatusCode, header},
     middleware::Next,
     response::{IntoResponse, Response},
 };
+use futures_util::StreamExt;
 use subtle::ConstantTimeEq;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::{ApiError, MAX_JSON_BODY_BYTES};
 
@@ -38,14 +39,14 @@ const SECURITY_HEADERS: [(&str, &str); 5] = [
 
 pub(super) struct AccessControl {
     token: String,
-    request_permits: Semaphore,
+    request_permits: Arc<Semaphore>,
 }
 
 impl AccessControl {
     pub(super) fn new(token: &str) -> Self {
         Self {
             token: token.to_owned(),
-            request_permits: Semaphore::new(MAX_CONCURRENT_REQUESTS),
+            request_permits: Semaphore::new(MAX_CONCURRENT_REQUESTS).into(),
         }
     }
 
@@ -57,6 +58,44 @@ impl AccessControl {
             scheme.eq_ignore_ascii_case("bearer")
                 && bool::from(token.trim().as_bytes().ct_eq(self.token.as_bytes()))
         })
+    }
+}
+
+/// The share of one request in [`MAX_CONCURRENT_REQUESTS`].
+#[derive(Default)]
+struct RequestPermits {
+    permits: Vec<OwnedSemaphorePermit>,
+    required_count: usize,
+}
+
+impl RequestPermits {
+    /// Acquires the permits that a body of `body_bytes` lacks, and returns whether it has all.
+    fn acquire_permits(&mut self, access: &AccessControl, body_bytes: u64) -> bool {
+        let body_bytes = body_bytes.min(MAX_JSON_BODY_BYTES as u64);
+        self.required_count = 1 + (body_bytes / BODY_BYTES_PER_REQUEST) as usize;
+        if let missing_count @ 1.. = self.count_missing() {
+            let semaphore = access.request_permits.clone();
+            self.permits
+                .extend(semaphore.try_acquire_many_owned(missing_count as u32));
+        }
+        self.count_missing() == 0
+    }
+
+    fn count_missing(&self) -> usize {
+        let held_counts = self.permits.iter().map(OwnedSemaphorePermit::num_permits);
+        self.required_count - held_counts.sum::<usize>()
+    }
+
+    fn create_refusal(&self) -> Response {
+        let message = format!(
+            "the limit of {MAX_CONCURRENT_REQUESTS} concurrent requests is reached; this one counts as {}",
+            self.required_count
+        );
+        (
+            [(header::RETRY_AFTER, "1")],
+            ApiError::new(StatusCode::TOO_MANY_REQUESTS, message),
+        )
+            .into_response()
     }
 }
 
@@ -74,24 +113,36 @@ pub(super) async fn admit_request(
         )
             .into_response();
     }
-    let body_bytes = request
-        .body()
-        .size_hint()
-        .upper()
-        .unwrap_or(u64::MAX)
-        .min(MAX_JSON_BODY_BYTES as u64);
-    let permit_count = 1 + (body_bytes / BODY_BYTES_PER_REQUEST) as u32;
-    let Ok(_permit) = access.request_permits.try_acquire_many(permit_count) else {
-        let message = format!(
-            "the limit of {MAX_CONCURRENT_REQUESTS} concurrent requests is reached; this one counts as {permit_count}"
-        );
-        return (
-            [(header::RETRY_AFTER, "1")],
-            ApiError::new(StatusCode::TOO_MANY_REQUESTS, message),
-        )
-            .into_response();
-    };
-    next.run(request).await
+    let (mut permits, body_bytes) = (
+        RequestPermits::default(),
+        request.body().size_hint().upper(),
+    );
+    if !permits.acquire_permits(&access, body_bytes.unwrap_or(0)) {
+        return permits.create_refusal();
+    }
+    if body_bytes.is_some() {
+        return next.run(request).await;
+    }
+    // A body of unknown length acquires its permits as it arrives.
+    let permits = Arc::new(Mutex::new(permits));
+    let (body_permits, mut body_bytes) = (permits.clone(), 0);
+    let request = request.map(|body| {
+        Body::from_stream(body.into_data_stream().map(move |chunk| {
+            let chunk = chunk?;
+            body_bytes += chunk.len() as u64;
+            let mut permits = body_permits.lock().expect("no holder panics");
+            match permits.acquire_permits(&access, body_bytes) {
+                true => Ok(chunk),
+                false => Err(axum::Error::new("too many concurrent requests")),
+            }
+        }))
+    });
+    let response = next.run(request).await;
+    let permits = permits.lock().expect("no holder panics");
+    match permits.count_missing() {
+        0 => response,
+        _ => permits.create_refusal(),
+    }
 }
 
 pub(super) async fn add_security_headers(mut response: Response) -> Response {

@@ -1,13 +1,14 @@
 //! A blocking client for the HTTP API, used by the subcommands, the demo and the tests.
 
 use std::{
+    collections::BTreeMap,
     io::{self, BufReader, Read},
     path::{Path, PathBuf},
     time::Duration,
 };
 
-use serde::Serialize;
-use serde_json::Value;
+use serde::{Serialize, de::DeserializeOwned};
+use serde_json::{Value, value::RawValue};
 pub use ureq::http::Method;
 use ureq::{Agent, AsSendBody, http::Request};
 
@@ -109,6 +110,12 @@ impl Client {
         read_json(self.send(Method::GET, path, None, ())?)
     }
 
+    /// Like [`Self::get`], but returns the response byte for byte.
+    pub fn get_raw(&self, path: &str) -> Result<Box<RawValue>, ClientError> {
+        let reader = self.send(Method::GET, path, None, ())?;
+        Ok(serde_json::from_reader(BufReader::new(reader))?)
+    }
+
     /// Sends a POST request with a JSON body.
     pub fn post(&self, path: &str, body: &impl Serialize) -> Result<Value, ClientError> {
         self.send_json(Method::POST, path, body)
@@ -126,15 +133,25 @@ impl Client {
 
     /// Follows `next` through every page of a list and returns the items under `key`.
     pub fn list_all(&self, path: &str, key: &str) -> Result<Vec<Value>, ClientError> {
+        self.list_all_as(path, key)
+    }
+
+    /// Like [`Self::list_all`], for items of any type.
+    pub fn list_all_as<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        key: &str,
+    ) -> Result<Vec<T>, ClientError> {
         let mut items = Vec::new();
         let mut after = None;
         loop {
             let limit = Some(MAX_PAGE_SIZE.to_string());
-            let mut page = self.get(&append_query(path, [("limit", limit), ("after", after)]))?;
-            if let Some(Value::Array(page_items)) = page.get_mut(key) {
-                items.append(page_items);
-            }
-            after = page["next"].as_str().map(str::to_owned);
+            let page = self.get_raw(&append_query(path, [("limit", limit), ("after", after)]))?;
+            let members: BTreeMap<&str, &RawValue> = serde_json::from_str(page.get())?;
+            let get_member = |name| members.get(name).map_or("null", |member| member.get());
+            let page_items: Option<Vec<T>> = serde_json::from_str(get_member(key))?;
+            items.extend(page_items.into_iter().flatten());
+            after = serde_json::from_str(get_member("next"))?;
             if after.is_none() {
                 return Ok(items);
             }

@@ -1,12 +1,15 @@
 //! Options and helpers that all subcommands share.
 
-use std::path::PathBuf;
+use std::{collections::BTreeMap, fmt::Display, path::PathBuf};
 
 use anyhow::{Context as _, Result};
 use clap::Args;
-use serde_json::{Value, json};
+use serde_json::{
+    Value,
+    value::{RawValue, to_raw_value},
+};
 
-use super::output::{format_cell, format_table, print_line};
+use super::output::{format_cell, format_table, parse_response, print_line};
 use crate::{Client, append_query};
 
 /// Paging options of list subcommands.
@@ -46,7 +49,7 @@ impl Context {
     }
 
     /// Prints `response` with `--json`, and `text` otherwise.
-    pub(super) fn print_response(&self, response: &Value, text: &str) -> Result<()> {
+    pub(super) fn print_response(&self, response: &impl Display, text: &str) -> Result<()> {
         if self.is_json {
             print_line(response)
         } else {
@@ -57,6 +60,16 @@ impl Context {
     /// Prints `response` with `--json`, and only its field `key` otherwise.
     pub(super) fn print_field(&self, response: &Value, key: &str) -> Result<()> {
         self.print_response(response, &format_cell(&response[key]))
+    }
+
+    /// Fetches the object at `path`, and prints it unchanged with `--json` and otherwise with `format_object`.
+    pub(super) fn print_object(
+        &self,
+        path: &str,
+        format_object: impl FnOnce(&Value) -> String,
+    ) -> Result<()> {
+        let response = self.create_client()?.get_raw(path)?;
+        self.print_response(&response, &format_object(&parse_response(&response)?))
     }
 
     /// Fetches the list at `path` and prints the `columns` of the items under `key`.
@@ -79,15 +92,17 @@ impl Context {
         format_items: impl FnOnce(&[Value]) -> String,
     ) -> Result<()> {
         let client = self.create_client()?;
-        let response = if page.limit.is_none() && page.after.is_none() {
-            json!({key: client.list_all(path, key)?, "next": null})
+        let raw_response = if page.limit.is_none() && page.after.is_none() {
+            let items = client.list_all_as::<Box<RawValue>>(path, key)?;
+            to_raw_value(&BTreeMap::from([(key, Some(items)), ("next", None)]))?
         } else {
             let limit = page.limit.map(|limit| limit.to_string());
-            client.get(&append_query(
+            client.get_raw(&append_query(
                 path,
                 [("limit", limit), ("after", page.after)],
             ))?
         };
+        let response = parse_response(&raw_response)?;
         let mut text = match response[key].as_array() {
             Some(items) if !items.is_empty() => format_items(items),
             _ => format!("No {key}."),
@@ -95,6 +110,6 @@ impl Context {
         if let Some(next) = response["next"].as_str() {
             text += &format!("\nNext page: --after {next}");
         }
-        self.print_response(&response, &text)
+        self.print_response(&raw_response, &text)
     }
 }

@@ -238,8 +238,7 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
             context.print_response(&response, "Deleted the conversation")
         }
         Command::Show { group_id } => {
-            let group = client.get(&format!("/v1/groups/{group_id}"))?;
-            context.print_response(&group, &format_fields(&group))
+            context.print_object(&format!("/v1/groups/{group_id}"), format_fields)
         }
         Command::Members { group_id, page } => {
             let path = format!("/v1/groups/{group_id}/members");

@@ -1,6 +1,7 @@
 //! Formats API responses for a terminal.
 
 use std::{
+    collections::BTreeMap,
     fmt::Display,
     io::{self, IsTerminal, Write},
 };
@@ -8,12 +9,39 @@ use std::{
 use anyhow::Result;
 use jiff::{Timestamp, tz::TimeZone};
 use qrcode::{QrCode, render::unicode::Dense1x2};
-use serde_json::Value;
+use serde_json::{Value, value::RawValue};
 use unicode_width::UnicodeWidthStr;
 
 /// Writes a line to standard output. Unlike `println!`, it does not panic on a closed pipe.
 pub(super) fn print_line(line: impl Display) -> Result<()> {
     Ok(writeln!(io::stdout(), "{line}")?)
+}
+
+/// Parses a response for formatting. Each `content` stays JSON text, because a [`Value`] rounds
+/// numbers and sorts members.
+pub(super) fn parse_response(response: &RawValue) -> serde_json::Result<Value> {
+    let text = response.get();
+    if text.starts_with('[') {
+        let items: Vec<&RawValue> = serde_json::from_str(text)?;
+        items.into_iter().map(parse_response).collect()
+    } else if text.starts_with('{') {
+        let members: BTreeMap<String, &RawValue> = serde_json::from_str(text)?;
+        let members = members
+            .into_iter()
+            .map(|(name, member)| match name.as_str() {
+                "content" => Ok((name, member.get().into())),
+                _ => Ok((name, parse_response(member)?)),
+            });
+        members.collect()
+    } else {
+        text.parse()
+    }
+}
+
+/// Returns the member `text` of a `content` from [`parse_response`].
+fn parse_text(content: &Value) -> Option<String> {
+    let members: BTreeMap<String, &RawValue> = serde_json::from_str(content.as_str()?).ok()?;
+    serde_json::from_str(members.get("text")?.get()).ok()
 }
 
 /// Escapes control characters, so that another user's text cannot control the terminal.
@@ -95,7 +123,7 @@ fn format_entry(entry: &Value) -> String {
     if entry["is_excerpt"] == true {
         lines[0] += "  excerpt";
     }
-    match entry["content"]["text"].as_str() {
+    match parse_text(&entry["content"]) {
         Some(text) => lines.extend(text.lines().map(escape_text)),
         None => lines.push(format_cell(&entry["content"])),
     }
@@ -146,6 +174,7 @@ mod tests {
     #[test]
     fn entry_text_cannot_emit_terminal_escapes() {
         let entry = json!({"timestamp": u64::MAX, "content": {"text": "a\u{1b}[2J\r\nb\u{9b}"}});
+        let entry = parse_response(&serde_json::value::to_raw_value(&entry).unwrap()).unwrap();
         assert!(format_entry(&entry).ends_with("\n    a\\u{1b}[2J\n    b\\u{9b}"));
     }
 }

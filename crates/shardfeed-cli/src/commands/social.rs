@@ -55,9 +55,10 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
             context.print_table("/v1/notifications", page, "notifications", &columns)
         }
         Command::Thread { entry_id } => {
-            let thread = client.get(&format!("/v1/threads/{entry_id}"))?;
-            let entries = ["ancestors", "entry", "replies"].map(|key| list_items(&thread[key]));
-            context.print_response(&thread, &format_entries(&entries.concat()))
+            context.print_object(&format!("/v1/threads/{entry_id}"), |thread| {
+                let entries = ["ancestors", "entry", "replies"].map(|key| list_items(&thread[key]));
+                format_entries(&entries.concat())
+            })
         }
         Command::People { words } => {
             let response =

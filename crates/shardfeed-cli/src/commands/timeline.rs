@@ -72,10 +72,7 @@ pub(super) enum Command {
 
 pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
     let client = context.create_client()?;
-    let print_object = |path: String| {
-        let response = client.get(&path)?;
-        context.print_response(&response, &format_fields(&response))
-    };
+    let print_object = |path: String| context.print_object(&path, format_fields);
     match command {
         Command::Timeline {
             filter,

@@ -2,6 +2,7 @@
 
 use std::{
     fs, io,
+    net::ToSocketAddrs,
     num::NonZeroU32,
     path::{Path, PathBuf},
 };
@@ -139,6 +140,25 @@ impl Config {
         Ok(address
             .context("invalid public_address")?
             .map(|parsed| parsed.address))
+    }
+
+    /// Checks the settings outside [`Self::to_node_config`] that would fail a start, without binding a port.
+    pub(crate) fn check_host_settings(&self) -> Result<()> {
+        if let Some(directives) = &self.log_filter {
+            super::system::parse_log_filter(directives)?;
+        }
+        for (name, address) in [
+            ("listen", &self.listen),
+            ("api", &self.api),
+            ("web_listen", &self.web_listen),
+        ] {
+            if let Some(address) = address {
+                address.to_socket_addrs().map(drop).with_context(|| {
+                    format!("invalid {name} address {address:?}: expected HOST:PORT")
+                })?;
+            }
+        }
+        crate::public_port::PublicPort::check_settings(self)
     }
 
     /// Validates every address and returns the node's part of the settings.

@@ -2,6 +2,8 @@
 
 mod config;
 mod config_file;
+mod log_writer;
+mod server;
 mod system;
 
 use std::{
@@ -137,7 +139,7 @@ async fn serve_api(
         token: load_token(data_directory)?,
         listen: listen_address.to_string(),
     };
-    let (shutdown_sender, mut shutdown) = watch::channel(false);
+    let (shutdown_sender, shutdown) = watch::channel(false);
     let (peer_key, public_address) = (node.get_peer_key(), config.parse_public_address()?);
     let state = ApiState {
         node: node.clone(),
@@ -158,14 +160,8 @@ async fn serve_api(
         tokio::spawn(port.serve_connections());
     }
     let peer_address = (state.peer_address_source)();
-    let listener =
-        axum::serve::ListenerExt::tap_io(listener, |stream| drop(stream.set_nodelay(true)));
-    // Serving a bare `Router` copies every route for each connection.
-    let service = shardfeed_api::create_router(state, &endpoint.token, web_app::create_router())
-        .into_make_service();
-    let server = axum::serve(listener, service)
-        .with_graceful_shutdown(async move { drop(shutdown.changed().await) });
-    let server = tokio::spawn(server.into_future());
+    let router = shardfeed_api::create_router(state, &endpoint.token, web_app::create_router());
+    let server = tokio::spawn(server::serve_connections(listener, router, shutdown));
 
     endpoint
         .write(data_directory)
@@ -178,7 +174,8 @@ async fn serve_api(
     );
     // The link contains the token, so it stays out of log files.
     if io::stdout().is_terminal() {
-        println!("Open the app: {}", endpoint.get_app_link());
+        // A suspended terminal blocks the write.
+        std::thread::spawn(move || println!("Open the app: {}", endpoint.get_app_link()));
     }
     let result = tokio::select! {
         () = termination => Ok(()),

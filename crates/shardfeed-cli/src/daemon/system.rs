@@ -13,6 +13,7 @@ use tokio::sync::oneshot;
 use tracing_subscriber::EnvFilter;
 
 use super::config::{Config, LogFormat};
+use super::log_writer::LogWriter;
 
 /// Installs handlers for SIGINT and SIGTERM and returns a future that completes on either.
 #[cfg(unix)]
@@ -66,20 +67,20 @@ pub(crate) fn create_data_directory(path: &Path) -> Result<()> {
         .with_context(|| format!("cannot create data directory {path:?}"))
 }
 
+pub(super) fn parse_log_filter(directives: &str) -> Result<EnvFilter> {
+    EnvFilter::try_new(directives).with_context(|| format!("invalid log_filter {directives:?}"))
+}
+
 pub(super) fn initialize_logging(config: &Config) -> Result<()> {
     let directives = config
         .log_filter
         .clone()
         .or_else(|| env::var("RUST_LOG").ok());
-    let directives = directives.as_deref().unwrap_or("info");
-    let filter = EnvFilter::try_new(directives)
-        .with_context(|| format!("invalid log_filter {directives:?}"))?;
+    let filter = parse_log_filter(directives.as_deref().unwrap_or("info"))?;
     let subscriber = tracing_subscriber::fmt()
         .with_env_filter(filter)
-        .with_writer(io::stderr)
-        .with_ansi(io::stderr().is_terminal())
-        // Reporting a failed log write panics if standard error is a file on a full disk.
-        .log_internal_errors(false);
+        .with_writer(std::sync::Arc::new(LogWriter::start()))
+        .with_ansi(io::stderr().is_terminal());
     match config.log_format {
         Some(LogFormat::Json) => subscriber.json().flatten_event(true).init(),
         Some(LogFormat::Text) | None => subscriber.init(),

@@ -66,6 +66,17 @@ impl PublicPort {
         Ok(Some(url))
     }
 
+    /// Checks `web_url` and the TLS files.
+    pub(crate) fn check_settings(config: &Config) -> Result<()> {
+        Self::parse_url(config)?;
+        Self::load_certificates(config).map(drop)
+    }
+
+    fn load_certificates(config: &Config) -> Result<Option<Certificates>> {
+        let paths = config.tls_certificate.clone().zip(config.tls_key.clone());
+        paths.map(Certificates::load).transpose()
+    }
+
     /// Returns `None` unless `config` enables the port.
     pub(crate) async fn bind(config: &Config) -> Result<Option<Self>> {
         let url = Self::parse_url(config)?;
@@ -73,8 +84,7 @@ impl PublicPort {
         let Some(address) = config.web_listen.as_deref().or(default_address) else {
             return Ok(None);
         };
-        let paths = config.tls_certificate.clone().zip(config.tls_key.clone());
-        let certificates = paths.map(Certificates::load).transpose()?.map(Arc::new);
+        let certificates = Self::load_certificates(config)?.map(Arc::new);
         let listener = TcpTransport::bind(address)
             .await
             .with_context(|| format!("cannot listen on {address}"))?;

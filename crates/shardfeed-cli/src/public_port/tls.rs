@@ -15,27 +15,45 @@ type ModificationTimes = [Option<SystemTime>; 2];
 pub(super) struct Certificates {
     /// The PEM files of the chain and of the private key.
     paths: [PathBuf; 2],
-    current: Mutex<(ModificationTimes, TlsAcceptor)>,
+    state: Mutex<State>,
+}
+
+struct State {
+    acceptor: TlsAcceptor,
+    /// The times at the last read.
+    times: ModificationTimes,
+    /// Whether that read failed. A change of owner or mode can repair the files and keep their times.
+    has_failed: bool,
 }
 
 impl Certificates {
     pub(super) fn load(paths: (PathBuf, PathBuf)) -> Result<Self> {
         let paths = paths.into();
-        let current = Mutex::new((read_modification_times(&paths), read_acceptor(&paths)?));
-        Ok(Self { paths, current })
+        let state = Mutex::new(State {
+            times: read_modification_times(&paths),
+            acceptor: read_acceptor(&paths)?,
+            has_failed: false,
+        });
+        Ok(Self { paths, state })
     }
 
     /// Keeps the previous certificate while the files are invalid, as in the middle of a renewal.
     pub(super) fn get_acceptor(&self) -> TlsAcceptor {
-        let mut current = self.current.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut state = self.state.lock().unwrap_or_else(PoisonError::into_inner);
         let times = read_modification_times(&self.paths);
-        if std::mem::replace(&mut current.0, times) != times {
+        let has_changed = std::mem::replace(&mut state.times, times) != times;
+        if std::mem::take(&mut state.has_failed) || has_changed {
             match read_acceptor(&self.paths) {
-                Ok(acceptor) => current.1 = acceptor,
-                Err(error) => tracing::warn!("keeping the previous certificate: {error:#}"),
+                Ok(acceptor) => state.acceptor = acceptor,
+                Err(error) => {
+                    state.has_failed = true;
+                    if has_changed {
+                        tracing::warn!("keeping the previous certificate: {error:#}");
+                    }
+                }
             }
         }
-        current.1.clone()
+        state.acceptor.clone()
     }
 }
 

@@ -90,9 +90,10 @@ pub(super) fn run_command(context: &Context) -> Result<()> {
 
 fn collect_findings(data_directory: &Path) -> Result<Vec<Finding>> {
     let mut findings = Vec::new();
-    if let Err(error) =
-        Config::read(data_directory, None).and_then(|config| config.to_node_config(data_directory))
-    {
+    if let Err(error) = Config::read(data_directory, None).and_then(|config| {
+        config.to_node_config(data_directory)?;
+        config.check_host_settings()
+    }) {
         findings.push(Finding::error(
             "invalid_config",
             format_error(&error),

@@ -31,6 +31,7 @@ pub(super) fn set_up_relay(context: &Context, overrides: Config) -> Result<()> {
         ..overrides
     };
     let config = Config::read(&directory, None)?.merge(&overrides)?;
+    config.check_host_settings()?;
     let node_config = config.to_node_config(&directory)?;
     let public_address = get_public_address(&config)?;
     let web_url = PublicPort::parse_url(&config)?;
