@@ -9,8 +9,9 @@ use crate::engine::Engine;
 use crate::engine::peer::Peer;
 use crate::engine::relay_info::RelayAddress;
 
-/// Maps the address that the user added to the one at which the relay last answered.
-const NAMESPACE: &str = "moved relays/v1";
+/// Maps the address that the user added to the one at which the relay last answered. The prefix
+/// `peers` keeps it when the device joins another user.
+const NAMESPACE: &str = "peers/moved/v1";
 
 impl Engine {
     /// Returns the `moved_address` of the peer at `address`, which is about to pin `key`.

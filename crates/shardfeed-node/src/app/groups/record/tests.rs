@@ -15,9 +15,8 @@ fn count_results(app: &mut App) -> Result<usize> {
 fn a_late_key_makes_messages_searchable_behind_ones_that_stay_sealed() {
     let mut network = Network::new(1);
     let node = network.add_device();
-    let counts = network.call(node, |app| {
-        let mut removed_keys = Vec::new();
-        for message_count in [600, 40] {
+    let group_ids = [600, 40].map(|message_count| {
+        let result = network.call(node, |app| {
             let group_id = app.create_group(NewGroup {
                 name: "Tea".into(),
                 ..NewGroup::default()
@@ -28,13 +27,18 @@ fn a_late_key_makes_messages_searchable_behind_ones_that_stay_sealed() {
                     &json!({"text": "oolong"}),
                 ))?;
             }
-            let keys = app.update_record(group_id, |record| std::mem::take(&mut record.keys))?;
-            removed_keys.push((group_id, keys));
-        }
+            Ok(group_id)
+        });
+        result.unwrap()
+    });
+    let counts = network.call(node, |app| {
+        let [_, keys] = group_ids.map(|group_id| {
+            app.update_record(group_id, |record| std::mem::take(&mut record.keys))
+                .unwrap()
+        });
         while !app.update_search_index()? {}
         let sealed_count = count_results(app)?;
-        let (group_id, keys) = removed_keys.pop().unwrap();
-        app.update_record(group_id, |record| record.keys = keys)?;
+        app.update_record(group_ids[1], |record| record.keys = keys)?;
         Ok([sealed_count, count_results(app)?])
     });
     assert_eq!(counts.unwrap(), [0, 40]);
