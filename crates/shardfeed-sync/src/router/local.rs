@@ -65,6 +65,7 @@ impl Router {
             for link in self.sharing_links.clone() {
                 self.set_shared(now, link, channel, false);
             }
+            self.cancel_claim(channel);
         }
         self.handle_membership_change(channel);
     }

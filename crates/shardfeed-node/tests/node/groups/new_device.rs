@@ -159,3 +159,32 @@ fn a_lost_multicast_does_not_wait_for_all_history() {
     let message_logs = logs.iter().filter(|log| log.kind == LogKind::Group);
     assert_eq!(message_logs.map(|log| log.head.sequence).sum::<u64>(), 2);
 }
+
+#[test]
+fn following_a_user_does_not_pause_the_fetch_of_their_posts() {
+    let mut fixture = Fixture::new(1);
+    let author = fixture.add_device(LEFT_RELAY, IdentitySource::NewUser);
+    publish_entries(
+        &mut fixture,
+        author,
+        Audience::Public("posts".into()),
+        2_400,
+    );
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    let user_id = fixture.call(author, |app, _| Ok(app.get_user_id()));
+    let reader = fixture.add_device(LEFT_RELAY, IdentitySource::NewUser);
+    fixture
+        .network
+        .set_conditions(reader, LEFT_RELAY, SLOW_PATH);
+    fixture.call(reader, |app, _| app.fetch_user(user_id));
+    fixture.network.run_for(Duration::from_secs(3));
+    fixture.call(reader, |app, _| app.follow_user(user_id, None));
+    let counts = [(); 4].map(|()| {
+        fixture.network.run_for(Duration::from_secs(3));
+        count_entries(&mut fixture, reader, Topic::User(user_id))
+    });
+    assert!(
+        counts.is_sorted_by(|earlier, later| earlier < later),
+        "{counts:?}"
+    );
+}

@@ -193,6 +193,12 @@ impl Router {
         self.flush_claims();
     }
 
+    /// Ends the claim of an unsubscribed `channel`, which would otherwise keep its part of the window.
+    pub(super) fn cancel_claim(&mut self, channel: ChannelId) {
+        self.end_claim(channel);
+        self.flush_claims();
+    }
+
     /// Answers [`ClaimEvent::Requested`]. `changes` is `None` if they cannot be read.
     pub fn share_changes(
         &mut self,
