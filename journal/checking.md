@@ -363,7 +363,7 @@ until the first audit, notifications have another order, and a group that the us
 | Gap | Check | What it found |
 |---|---|---|
 | A user that was invited again had no secrecy or removal check | The model records admissions. An exclusion that ends every invited admission is checked like a first one. | Nothing, after the fix of [lifting_readmits_excluded_user](bugs/lifting_readmits_excluded_user.md) |
-| A group without a steady member had no roster or delivery check | Any member is the reference. A joining device need not join if that member's user was excluded, because it must refuse a party that it knows to be removed. | In `mirror_gets_a_deleted_group_again`, a restored leaver never repeated a departure that the members had lost. |
+| A group without a steady member had no roster or delivery check | Any member is the reference. A joining device need not join if every member's user was excluded at some time, because it must refuse a party that it knows to be removed. | In `mirror_gets_a_deleted_group_again`, a restored leaver never repeated a departure that the members had lost. In `removed_mirror_copied_a_revocation_of_its_remover`, a successor replaced a convincing notice by its own, which the mirror could not verify. |
 
 The exemption for a device whose exclusion every member lost is gone.
 

@@ -201,7 +201,13 @@ impl Simulation<'_> {
         let Some((anchor, expected)) = (nodes.iter())
             .filter(|node| !self.model.nodes[node].is_relay)
             .filter_map(|node| Some((node, &get_view(node)?.roster)))
-            .min_by_key(|(node, _)| !self.model.is_steady(group, **node))
+            .min_by_key(|(node, _)| {
+                let user = self.model.nodes[node].user;
+                (
+                    !self.model.is_steady(group, **node),
+                    self.model.groups[&group].has_change(user, ChangeKind::Exclusion),
+                )
+            })
         else {
             return Ok(Vec::new());
         };
@@ -230,17 +236,21 @@ impl Simulation<'_> {
                 .filter(|other| self.model.nodes[other].user == user);
             let model = &self.model.groups[&group];
             let has_joined = devices.any(|device| match get_state(device) {
-                // A device must not join through a user whose exclusion it has heard of.
-                Some(GroupState::Joining) => {
-                    self.model.is_securely_member(group, user)
-                        && !model.has_change(self.model.nodes[anchor].user, ChangeKind::Exclusion)
-                }
+                Some(GroupState::Joining) => self.model.is_securely_member(group, user),
                 // The exclusion was lost or is void.
                 Some(GroupState::Excluded) => {
                     expected.contains_key(&user) && !model.is_readmitted(user)
                 }
                 state => state == Some(GroupState::Member),
             });
+            // Only an excluded user holds the group, through which a device must not join.
+            if matches!(
+                get_state(node),
+                Some(GroupState::Invited | GroupState::Joining)
+            ) && model.has_change(self.model.nodes[anchor].user, ChangeKind::Exclusion)
+            {
+                continue;
+            }
             let roster = get_view(node).map(|view| &view.roster);
             require!(
                 self,

@@ -48,6 +48,8 @@ fn may_be_overruled(graph: &OperationGraph, remover_id: UserId, target_id: UserI
             .iter()
             .filter_map(|id| graph.get(id))
             .any(removes_remover),
+        // Any member may copy a revocation, which overrules nothing.
+        Change::RevokeDevice(revocation) if revocation.cut_offs.is_none() => false,
         _ => removes_remover(operation) && operation.source.author.membership.user_id == target_id,
     })
 }
