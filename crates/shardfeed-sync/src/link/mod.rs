@@ -323,8 +323,11 @@ impl Link {
             Frame::AcknowledgementRequest.encode(&mut plaintext);
         }
         if let Some(priority) = lowest_priority {
-            self.lanes
-                .fill_record(priority, MAX_RECORD_PLAINTEXT_BYTES, &mut plaintext);
+            self.lanes.fill_record(
+                priority,
+                MAX_RECORD_PLAINTEXT_BYTES / if self.window.is_reduced(now) { 4 } else { 1 },
+                &mut plaintext,
+            );
         }
         self.window.record_sent(now, plaintext.len() as u64);
         self.liveness
@@ -345,6 +348,9 @@ impl Link {
         }
         self.peer_release = Some(release);
         self.window = SendWindow::new(peer.round_trip_time, &self.config);
+        if peer.kind == crate::LinkKind::Lan {
+            self.window.allow_reduction();
+        }
         self.liveness = Liveness::new(now, peer.round_trip_time, &self.config);
         self.events.push_back(LinkEvent::Established(peer));
         Ok(())

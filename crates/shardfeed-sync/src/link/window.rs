@@ -8,6 +8,11 @@ use shardfeed_core::codec::DecodeError;
 use super::TransportConfig;
 use super::frame::Timestamp;
 
+/// After a longer one-way queueing delay, the minimum window and the records shrink for
+/// [`REDUCTION_DURATION`]. On a slow path they would delay control frames by a second per hop.
+const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(400);
+const REDUCTION_DURATION: Duration = Duration::from_secs(30);
+
 /// The bytes delivered within the last target delay, as an exponentially decaying sum.
 ///
 /// A window of this size grows while the actual delay is below the target and shrinks above it.
@@ -38,6 +43,9 @@ pub(super) struct SendWindow {
     /// The peer's timestamp minus the local send time, on a path without a queue.
     clock_offset_ms: Option<Timestamp>,
     min_window_bytes: u64,
+    /// Until when the window and the records are small, because the path has had a long queue.
+    /// It is `None` on a link with a relay, whose uplink has a window of its own.
+    reduced_until: Option<Instant>,
     delivered: DeliveryEstimator,
     /// The value of `sent_bytes` after the record being timed, and its send time.
     timed_record: Option<(u64, Instant)>,
@@ -51,6 +59,7 @@ impl SendWindow {
             round_trip_time,
             acknowledged_at: (Instant::ZERO, 0),
             clock_offset_ms: None,
+            reduced_until: None,
             min_window_bytes: config.min_link_window_bytes,
             delivered: DeliveryEstimator::default(),
             timed_record: None,
@@ -75,9 +84,11 @@ impl SendWindow {
 
     /// Whether less than `percent` of the window is in flight.
     pub(super) fn is_below(&self, percent: u64, now: Instant, config: &TransportConfig) -> bool {
+        // A smaller part must still reach the peer's threshold for an acknowledgement.
+        let is_halved = percent >= 100 && self.is_reduced(now);
         let required_bytes = (self.sent_bytes - self.acknowledged_bytes) * 100 / percent.max(1);
         required_bytes
-            .checked_sub(self.min_window_bytes)
+            .checked_sub(self.min_window_bytes >> u8::from(is_halved))
             .is_none_or(|excess_bytes| {
                 excess_bytes
                     < self
@@ -85,6 +96,14 @@ impl SendWindow {
                         .get_bytes(now, self.compute_target_delay(config))
                         .min(config.max_window_bytes)
             })
+    }
+
+    pub(super) fn is_reduced(&self, now: Instant) -> bool {
+        Some(now) < self.reduced_until
+    }
+
+    pub(super) fn allow_reduction(&mut self) {
+        self.reduced_until = Some(Instant::ZERO);
     }
 
     /// Whether another record may be sent.
@@ -142,8 +161,9 @@ impl SendWindow {
         if let Some((_, sent_at)) = self
             .timed_record
             .take_if(|(end, _)| *end <= self.acknowledged_bytes)
+            && self.measure_delay(sent_at) > MAX_QUEUEING_DELAY
         {
-            self.measure_delay(sent_at);
+            self.reduced_until = self.reduced_until.map(|_| now + REDUCTION_DURATION);
         }
         self.delivered
             .record_delivered(now, self.compute_target_delay(config), byte_count);

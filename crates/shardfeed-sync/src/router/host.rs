@@ -28,6 +28,7 @@ pub(super) struct ChannelHost<'a> {
     now: Instant,
     config: RepairConfig,
     is_relay: bool,
+    is_public_store: bool,
     is_congested: bool,
     rng: &'a mut SeededRng,
     neighbours: &'a BTreeMap<LinkId, Neighbour>,
@@ -81,6 +82,10 @@ impl Router {
             now: self.now,
             config,
             is_relay: self.config.is_relay,
+            is_public_store: self.config.is_relay
+                && (entry.name.as_subscription()).is_some_and(|subscription| {
+                    !self.refusals.is_refused_locally(&subscription.topic)
+                }),
             is_congested,
             rng: &mut self.rng,
             neighbours: &self.neighbours,
@@ -155,6 +160,8 @@ impl ChannelHost<'_> {
                 };
                 RouterEvent::Update { channel, update }
             }
+            // A subscriber exports a delta at once.
+            ParentMessage::DeltaCancel(_) => return None,
             ParentMessage::InStep(_) => RouterEvent::InStep { channel },
             ParentMessage::Offer(byte_count) => RouterEvent::Offer {
                 channel,
@@ -187,6 +194,10 @@ impl Host for ChannelHost<'_> {
 
     fn is_relay(&self) -> bool {
         self.is_relay
+    }
+
+    fn is_public_store(&self) -> bool {
+        self.is_public_store
     }
 
     fn is_congested(&self) -> bool {

@@ -57,7 +57,7 @@ fn set_forwarding_limit(network: &mut Network, node: NodeIndex, bytes_per_hour: 
 
 #[test]
 fn a_message_from_a_partition_reaches_every_member_of_a_busy_group() {
-    for seed in 0..4 {
+    for seed in 0..6 {
         let mut network = Network::new(seed);
         let relays = [(); 2].map(|()| network.add_relay());
         let members = [(); 8].map(|()| network.add_device());

@@ -1,6 +1,7 @@
 //! Deltas: what one subscriber exports for all ports that share a base.
 
 use std::cmp::Reverse;
+use std::time::Duration;
 
 use rand::RngExt;
 use shardfeed_core::Instant;
@@ -23,6 +24,8 @@ const MAX_FAILURE_COUNT: u8 = 6;
 const PART_OVERHEAD_BYTES: usize = 64;
 /// A delta saves about the bytes of the updates that it replaces, divided by this.
 const MERGED_SAVING_DIVISOR: usize = 6;
+/// A delta that arrives at this rate does not stall for a further `retry_interval`.
+const MIN_BYTES_PER_SECOND: u64 = 4096;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Progress {
@@ -237,6 +240,7 @@ impl Channel {
                 && host.has_passed(delta.active_at + config.answer_timeout)
                 || delta.version < self.log.get_floor() && delta.parent_position.is_none();
             let source = self.find_port(delta.source);
+            let was_arriving = delta.progress == Progress::Arriving;
             if delta.progress == Progress::Arriving
                 && let Some(source) =
                     source.filter(|source| self.ports[*source].kind != PortKind::Backhaul)
@@ -249,8 +253,13 @@ impl Channel {
                     && !host.is_congested();
                 let timeout = config.stall_timeout * (1 + u32::from(is_extended))
                     + 2 * activity.round_trip_time;
+                // Its own progress extends a delta for longer than that of other channels does.
+                let transfer_time =
+                    Duration::from_secs(delta.byte_count as u64 / MIN_BYTES_PER_SECOND);
+                let extension =
+                    config.max_stall_extension + transfer_time.min(config.retry_interval);
                 let deadline = (delta.active_at.max(activity.uploaded_at) + timeout)
-                    .min(delta.requested_at + timeout + config.max_stall_extension);
+                    .min(delta.requested_at + timeout + extension);
                 if host.has_passed(deadline) {
                     delta.progress = Progress::Failed;
                     self.stalls.record_stall(host);
@@ -268,7 +277,7 @@ impl Channel {
                 let is_replaced = |port: &Port| {
                     port.delta_position.is_none() && self.deltas.find_for_port(port).is_some()
                 };
-                // A source cannot be told to stop, so another request would queue behind this one.
+                // Ports that come and go share an arriving delta, instead of each starting another.
                 if delta.progress == Progress::Arriving
                     || delta.parent_position.is_some()
                     || self
@@ -279,6 +288,9 @@ impl Channel {
                     self.deltas.deltas.insert(0, delta);
                 }
                 continue;
+            }
+            if was_arriving {
+                self.cancel_delta(&delta, host);
             }
             failed_requests.extend(delta.parent_position.map(|(id, part_index)| {
                 let is_retryable =
@@ -373,6 +385,32 @@ impl Channel {
             if let Some(source) = self.select_source(base, true, None, host) {
                 self.request_delta(source, base, DeltaFormat::Packed, false, host)
                     .is_merged = true;
+            }
+        }
+    }
+
+    /// Stops the source of `delta`, whose further parts would delay the transfer that replaces it.
+    fn cancel_delta(&self, delta: &Delta, host: &mut impl Host) {
+        if let Some(alias) = self.get_alias(delta.source) {
+            let message = ParentMessage::DeltaCancel(delta.request.id);
+            host.send_to_port(delta.source, alias, Priority::Control, message);
+        }
+    }
+
+    pub(super) fn handle_delta_cancel(&mut self, id: u8, host: &mut impl Host) {
+        let is_cancelled = |delta: &Delta| {
+            delta
+                .parent_position
+                .is_some_and(|(parent_id, _)| parent_id == id)
+        };
+        if let Some(index) = self.deltas.deltas.iter().position(is_cancelled) {
+            let delta = &mut self.deltas.deltas[index];
+            delta.parent_position = None;
+            if delta.progress == Progress::Arriving
+                && !self.ports.iter().any(|port| delta.is_useful_to(port))
+            {
+                let delta = self.deltas.deltas.remove(index);
+                self.cancel_delta(&delta, host);
             }
         }
     }

@@ -167,4 +167,6 @@ pub(in crate::router) enum ParentMessage<'a> {
     /// About this many bytes wait for the child's demand.
     Offer(u32),
     DeltaRequest(DeltaRequest),
+    /// The parent discards the rest of the delta with this id.
+    DeltaCancel(u8),
 }

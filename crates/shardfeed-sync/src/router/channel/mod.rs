@@ -69,6 +69,8 @@ pub(super) trait Host {
     fn get_config(&self) -> &RepairConfig;
     fn get_rng(&mut self) -> &mut SeededRng;
     fn is_relay(&self) -> bool;
+    /// Whether the channel is public, and this node is a relay that does not refuse its topic.
+    fn is_public_store(&self) -> bool;
     /// Whether this node or its relay is congested.
     fn is_congested(&self) -> bool;
     fn get_declaration(&self) -> Declaration;

@@ -224,6 +224,7 @@ impl Channel {
                 self.parent.supply = Supply::Pending;
                 self.forward_offer(byte_count, host);
             }
+            ParentMessage::DeltaCancel(id) => self.handle_delta_cancel(id, host),
             ParentMessage::DeltaRequest(request) => self.handle_delta_request(request, 0, host),
         }
     }

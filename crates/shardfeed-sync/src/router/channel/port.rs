@@ -98,6 +98,8 @@ pub(super) struct Port {
     pub(super) held_bytes: u32,
     /// The circuits in which the port serves another one.
     pub(super) partner_count: u16,
+    /// The open circuits of repairs between the port and this node.
+    pub(super) local_circuit_count: u16,
     /// The channel's last `selection_pass` in which a circuit led to the port.
     pub(super) selected_pass: Option<u16>,
     /// Whether its last receipt circuit found no partner here.
@@ -142,6 +144,7 @@ impl Port {
             held_chunks: Box::default(),
             held_bytes: 0,
             partner_count: 0,
+            local_circuit_count: 0,
             selected_pass: None,
             lacks_receipt_partner: false,
             inserted_at: now,

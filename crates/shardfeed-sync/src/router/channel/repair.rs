@@ -43,6 +43,18 @@ pub(in crate::router) struct Pairing {
 }
 
 impl Pairing {
+    /// Returns the port that this circuit joins to the local one.
+    fn find_local_peer(&self) -> Option<PortId> {
+        match (self.target?, self.partner?) {
+            (PortId::Local, other) | (other, PortId::Local)
+                if self.choice != PartnerChoice::Audit =>
+            {
+                Some(other)
+            }
+            _ => None,
+        }
+    }
+
     /// Returns the link that shows the repair's progress. The local port has none of its own.
     pub(in crate::router) fn find_metered_link(&self) -> Option<LinkId> {
         (self.target?.as_link()).or_else(|| self.partner?.as_link())
@@ -145,6 +157,16 @@ impl Port {
         matches!(&self.standing, Standing::Repairing(repair) if repair.round == 0 || repair.circuit_count > 0)
     }
 
+    /// Whether the port's only subscriber is exchanging a public topic with this relay. A further circuit
+    /// would carry the same entries over the same link.
+    fn is_being_served(&self, host: &impl Host) -> bool {
+        self.local_circuit_count > 0 && !self.is_forwarder() && host.is_public_store() && {
+            let activity = host.get_activity(self.id);
+            activity.is_congested
+                || host.get_time() < activity.active_at + host.get_config().max_stall_extension
+        }
+    }
+
     /// Returns a pseudo-random sort key.
     pub(super) fn shuffle(&self, seed: u64) -> u64 {
         let mixed = (self.id.as_link().map_or(0, |link| link.0 + 1) ^ seed)
@@ -179,7 +201,9 @@ impl Channel {
                 port.count_offset = port.report.update_count.wrapping_sub(port.update_count);
                 port.start_repair(now, "it does not acknowledge");
             }
-            if self.is_round_due(index, host) {
+            if self.ports[index].is_being_served(host) {
+                host.schedule_evaluation(now + config.stall_timeout);
+            } else if self.is_round_due(index, host) {
                 let may_wait = !self.ports[index].is_urgent()
                     && !self.stalls.are_frequent(host)
                     && matches!(&self.ports[index].standing, Standing::Repairing(repair)
@@ -342,6 +366,7 @@ impl Channel {
             port.report.digest != target.report.digest
                 && port.kind != PortKind::Shared
                 && !port.is_silent
+                && !port.is_being_served(host)
                 && (can_forward || port.id == PortId::Local)
         });
         let has_parent = can_forward && matches!(host.get_declaration(), Declaration::Declared(_));
@@ -353,6 +378,7 @@ impl Channel {
         } else if round == 0 {
             let is_free = |port: &&Port| {
                 !avoids_busy_partners
+                    || port.id == PortId::Local && host.is_public_store()
                     || port.is_reliable()
                         && port.version.is_some()
                         && (port.id == PortId::Local || port.partner_count < MAX_PARTNER_COUNT)
@@ -428,7 +454,7 @@ impl Channel {
             let is_urgent =
                 is_urgent || partner_index.is_some_and(|index| self.ports[index].is_urgent());
             self.begin_circuit(partner);
-            host.splice_circuit(Pairing {
+            let pairing = Pairing {
                 target,
                 partner,
                 round,
@@ -438,7 +464,12 @@ impl Channel {
                     PartnerChoice::Any
                 },
                 is_urgent,
-            });
+            };
+            if let Some(index) = pairing.find_local_peer().and_then(|id| self.find_port(id)) {
+                let count = &mut self.ports[index].local_circuit_count;
+                *count = count.saturating_add(1);
+            }
+            host.splice_circuit(pairing);
         }
         if let Standing::Repairing(repair) = &mut self.ports[index].standing
             && !partners.is_empty()
@@ -508,6 +539,10 @@ impl Channel {
     ) {
         if is_finished {
             self.synced_at = Some(now);
+        }
+        if let Some(index) = pairing.find_local_peer().and_then(|id| self.find_port(id)) {
+            let count = &mut self.ports[index].local_circuit_count;
+            *count = count.saturating_sub(1);
         }
         if let Some(index) = pairing.partner.and_then(|id| self.find_port(id)) {
             self.ports[index].partner_count = self.ports[index].partner_count.saturating_sub(1);

@@ -159,7 +159,11 @@ impl ClaimTable {
                 self.entries.insert(token, entry);
                 self.forward_claim(token);
             }
-            (ClaimSignal::Request, _) | (ClaimSignal::Probe(_), None) => {
+            // The sender waits for a request that this phone has lost.
+            (ClaimSignal::Probe(_), _) => {
+                self.handle_signal(source, token, ClaimSignal::Request, expiry)
+            }
+            (ClaimSignal::Request, _) => {
                 self.output
                     .push_back((source, token, ClaimSignal::Reply(None)))
             }

@@ -17,6 +17,7 @@ const TOKEN: Token = [0; 8];
 enum Message {
     Route(Option<LanRoute>),
     Claim(ClaimSignal),
+    Close,
 }
 
 /// A link's id is the index of the phone at its other end.
@@ -40,8 +41,13 @@ impl Village {
         };
         match message {
             Message::Claim(signal) => table.handle_signal(link, TOKEN, signal, now),
-            Message::Route(route) => {
-                tree.set_route(link.unwrap(), route);
+            Message::Route(_) | Message::Close => {
+                if let Message::Route(route) = message {
+                    tree.set_route(link.unwrap(), route);
+                } else {
+                    tree.remove_link(link.unwrap());
+                    table.remove_link(link.unwrap());
+                }
                 for (link, route) in tree.update_routes(now, true) {
                     send_message(link, Message::Route(route));
                 }
@@ -75,30 +81,65 @@ impl Village {
     }
 }
 
+/// Returns whether a claim stays unanswered. With `closes_links`, the waiting phones then probe.
+fn is_stalled(seed: u64, closes_links: bool) -> bool {
+    let (mut village, mut rng) = (Village::default(), SeededRng::seed_from_u64(seed));
+    village.phones = Vec::from_iter(
+        (0..PHONE_COUNT).map(|_| (LanTree::new(rng.random()), ClaimTable::default())),
+    );
+    let (mut links, mut claimants) = (BTreeSet::new(), BTreeSet::new());
+    let mut closed_links = BTreeSet::new();
+    for _ in 0..(2 + 2 * u64::from(closes_links)) * PHONE_COUNT {
+        let [left, right, claimant] = [(); 3].map(|()| rng.random_range(0..PHONE_COUNT));
+        if left != right && links.insert((left.min(right), left.max(right))) {
+            village.handle_message(left, Some(LinkId(right)), Message::Route(None));
+            village.handle_message(right, Some(LinkId(left)), Message::Route(None));
+        }
+        if closes_links
+            && rng.random_bool(0.4)
+            && let Some(&(left, right)) = links.difference(&closed_links).choose(&mut rng)
+        {
+            closed_links.insert((left, right));
+            for (phone, peer) in [(left, right), (right, left)] {
+                village.handle_message(phone, Some(LinkId(peer)), Message::Close);
+            }
+            village.queues.retain(|&(sender, receiver, _), _| {
+                (sender.min(receiver), sender.max(receiver)) != (left, right)
+            });
+        }
+        if rng.random_bool(0.4) && claimants.insert(claimant) {
+            village.waiting.insert(claimant);
+            village.handle_message(claimant, None, Message::Claim(ClaimSignal::Claim));
+        }
+        for _ in 0..rng.random_range(0..2 + seed % 16) {
+            village.deliver_message(&mut rng);
+        }
+    }
+    let mut run_until_quiet = |village: &mut Village| {
+        // Without the rate limit, routes to a lost root can multiply for long.
+        let step_count = if closes_links { 100_000 } else { 10_000 };
+        (0..step_count).any(|_| {
+            closes_links && village.waiting.is_empty()
+                || village.deliver_message(&mut rng).is_none()
+        })
+    };
+    let mut is_quiet = run_until_quiet(&mut village);
+    for round in (0..3).filter(|_| closes_links) {
+        for phone in village.waiting.clone() {
+            let probe = ClaimSignal::Probe((round * PHONE_COUNT + phone) as u32);
+            village.handle_message(phone, None, Message::Claim(probe));
+        }
+        is_quiet &= run_until_quiet(&mut village);
+    }
+    !is_quiet || !village.waiting.is_empty()
+}
+
 #[test]
 fn every_claim_is_answered_while_the_tree_forms() {
-    let is_stalled = |seed: &u64| {
-        let (mut village, mut rng) = (Village::default(), SeededRng::seed_from_u64(*seed));
-        village.phones = Vec::from_iter(
-            (0..PHONE_COUNT).map(|_| (LanTree::new(rng.random()), ClaimTable::default())),
-        );
-        let (mut links, mut claimants) = (BTreeSet::new(), BTreeSet::new());
-        for _ in 0..2 * PHONE_COUNT {
-            let [left, right, claimant] = [(); 3].map(|()| rng.random_range(0..PHONE_COUNT));
-            if left != right && links.insert((left.min(right), left.max(right))) {
-                village.handle_message(left, Some(LinkId(right)), Message::Route(None));
-                village.handle_message(right, Some(LinkId(left)), Message::Route(None));
-            }
-            if rng.random_bool(0.4) && claimants.insert(claimant) {
-                village.waiting.insert(claimant);
-                village.handle_message(claimant, None, Message::Claim(ClaimSignal::Claim));
-            }
-            for _ in 0..rng.random_range(0..2 + seed % 16) {
-                village.deliver_message(&mut rng);
-            }
-        }
-        let is_quiet = (0..10_000).any(|_| village.deliver_message(&mut rng).is_none());
-        !is_quiet || !village.waiting.is_empty()
-    };
-    assert_eq!((0..20_000).find(is_stalled), None);
+    assert_eq!((0..20_000).find(|seed| is_stalled(*seed, false)), None);
+}
+
+#[test]
+fn probes_end_the_cycles_that_closing_links_leave() {
+    assert_eq!((0..10_000).find(|seed| is_stalled(*seed, true)), None);
 }

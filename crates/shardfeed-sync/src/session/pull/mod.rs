@@ -271,6 +271,10 @@ impl Session {
             }
             self.remove_pull(node, shared);
         } else {
+            // The next check must not defer again.
+            if let Some(pull) = self.pulls.queue.get_pull_mut(shared.target) {
+                pull.is_remote_ahead |= local.weight > remote.weight;
+            }
             return Ok(Some((local, remote)));
         }
         Ok(None)
