@@ -10,10 +10,13 @@ use crate::harness::{TestNode, assert_refused, get_string, wait_until};
 fn a_device_joins_after_a_name_a_used_code_and_a_wrong_phrase() {
     let primary = TestNode::start(&[]);
     primary.publish_post("original");
-    let used_code = primary.post("/v1/devices/link-codes", json!({}));
+    // A new code of the same account would keep what the device writes, without `discard`.
+    let other_user = TestNode::start_device(&[&primary]);
+    other_user.publish_post("other account");
+    let used_code = other_user.post("/v1/devices/link-codes", json!({}));
     let tablet =
-        TestNode::start_with_peers(&["--link", &get_string(&used_code, "code")], &[&primary]);
-    tablet.wait_for_texts("purpose=posts", &["original"]);
+        TestNode::start_with_peers(&["--link", &get_string(&used_code, "code")], &[&other_user]);
+    tablet.wait_for_texts("purpose=posts", &["other account"]);
     let wrong_phrase = TestNode::start(&[]).get("/v1/recovery-phrase?chinese=true");
 
     let mut node = TestNode::start_device(&[&primary]);

@@ -11,13 +11,11 @@ fn real_processes_keep_the_promises_under_faults() {
     let directory = tempfile::tempdir().unwrap();
     let executable = directory.path().join("shardfeed");
     std::os::unix::fs::symlink(LAB_EXECUTABLE, &executable).unwrap();
-    // The delivery timeout is doubled to allow for a loaded machine.
     let output = Command::new(LAB_EXECUTABLE)
         .args([
             "check-history",
             "--rounds=1",
             "--round-duration-s=6",
-            "--delivery-timeout-s=120",
             "--executable",
         ])
         .arg(executable)

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use shardfeed_core::codec::{DecodeError, Reader};
 
-use super::{CleanError, Edits, POSITION_WORDS, Source, contains_any};
+use super::{CleanError, Edits, Source, mentions_position};
 
 pub(super) const SIGNATURE: &[u8] = b"\x1a\x45\xdf\xa3";
 // Element ids, without their length marker.
@@ -80,7 +80,7 @@ pub(super) fn list_edits(source: &mut dyn Source) -> Result<Edits, CleanError> {
             BLOCK | SIMPLE_BLOCK
                 if read_integer(&mut reader)
                     .is_ok_and(|(number, _)| subtitle_numbers.contains(&number))
-                    && contains_any(&source.read_range(content_start..end)?, &POSITION_WORDS) =>
+                    && mentions_position(&source.read_range(content_start..end)?) =>
             {
                 return Err(CleanError::Content("subtitles with a position"));
             }
@@ -120,6 +120,7 @@ fn encode_void_header(element_bytes: u64) -> Vec<u8> {
 
 #[cfg(test)]
 mod tests {
+    use super::super::contains_any;
     use super::*;
 
     #[test]
@@ -144,6 +145,6 @@ mod tests {
         let mut file = create_subtitled_file(b"text");
         list_edits(&mut file).unwrap().apply_to(0, &mut file);
         assert!(contains_any(&file, &[b"text"]) && !contains_any(&file, &[b"CAMERA"]));
-        list_edits(&mut create_subtitled_file(b"GPS ")).unwrap_err();
+        list_edits(&mut create_subtitled_file(b"GPS7")).unwrap_err();
     }
 }

@@ -13,7 +13,7 @@ pub(super) use self::photo::{MAX_PHOTO_BYTES, remove_photo_metadata};
 use crate::{Error, Reason};
 
 /// The first bytes of formats that can hold a location and that no function here cleans.
-const UNSUPPORTED_SIGNATURES: [(&[u8], &str); 31] = [
+const UNSUPPORTED_SIGNATURES: [(&[u8], &str); 32] = [
     (b"II*\0", "TIFF or raw"),
     (b"MM\0*", "TIFF or raw"),
     (b"II+\0", "BigTIFF"),
@@ -35,6 +35,7 @@ const UNSUPPORTED_SIGNATURES: [(&[u8], &str); 31] = [
     (b"\x8bJNG\r\n\x1a\n", "JNG"),
     (b"gimp xcf ", "XCF"),
     (b"FLV\x01", "FLV"),
+    (b"nut/multimedia container\0", "NUT"),
     (b".RMF\0", "RealMedia"),
     (b"\x06\x0e\x2b\x34\x02\x05\x01\x01", "MXF"),
     (b"\x1f\x07\0\x3f", "DV"),
@@ -49,7 +50,16 @@ const UNSUPPORTED_SIGNATURES: [(&[u8], &str); 31] = [
 /// An Ogg file starts with the first packet of each stream. These start those of video streams.
 const OGG_VIDEO_SIGNATURES: [&[u8]; 4] = [b"\x80theora", b"OVP80\x01", b"\x01video\0", b"BBCD\0"];
 /// Drones and dashboard cameras write their position into subtitles, with one of these words.
-const POSITION_WORDS: [&[u8]; 4] = [b"GPS", b"atitude", b"RMC,", b"GGA,"];
+const POSITION_WORDS: [&[u8]; 6] = [
+    b"GPS",
+    b"latitude",
+    b"Latitude",
+    b"LATITUDE",
+    b"RMC,",
+    b"GGA,",
+];
+/// A number follows such a word within this many bytes.
+const POSITION_GAP_BYTES_MAX: usize = 16;
 
 /// How a file's metadata is removed.
 #[derive(Clone, Copy)]
@@ -136,6 +146,17 @@ pub fn remove_file_metadata(mut file: Vec<u8>) -> Option<Vec<u8>> {
         }
         Removal::Unsupported(_) => None,
     }
+}
+
+fn mentions_position(text: &[u8]) -> bool {
+    POSITION_WORDS.iter().any(|word| {
+        memchr::memmem::find_iter(text, word).any(|offset| {
+            let mut following = text[offset + word.len()..]
+                .iter()
+                .take(POSITION_GAP_BYTES_MAX);
+            following.any(u8::is_ascii_digit)
+        })
+    })
 }
 
 fn contains_any(bytes: &[u8], patterns: &[&[u8]]) -> bool {

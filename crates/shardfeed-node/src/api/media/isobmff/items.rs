@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use super::super::photo::reduce_exif;
+use super::movie::erase_handler_name;
 use super::{BoxType, CleanError, EDIT_COUNT_MAX, Edits, MediaBox, Result, Source, read_integer};
 
 const EMPTY_XMP: &[u8] = b"<x:xmpmeta xmlns:x='adobe:ns:meta/'/>";
@@ -25,7 +26,8 @@ pub(super) fn clean_items(
     };
     for child in &children {
         match &child.header.box_type {
-            b"hdlr" | b"dinf" | b"pitm" | b"iinf" | b"iloc" | b"iref" | b"idat" | b"grpl" => {}
+            b"hdlr" => erase_handler_name(child, edits)?,
+            b"dinf" | b"pitm" | b"iinf" | b"iloc" | b"iref" | b"idat" | b"grpl" => {}
             b"iprp" => clean_properties(child, edits)?,
             _ => child.header.erase_box(edits)?,
         }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use shardfeed_core::codec::Reader;
 
-use super::super::{POSITION_WORDS, contains_any};
+use super::super::mentions_position;
 use super::{BoxType, CleanError, EDIT_COUNT_MAX, Edits, MediaBox, Result, Source, read_integer};
 
 pub(super) fn clean_movie(
@@ -62,8 +62,7 @@ fn clean_track(parent: &MediaBox<'_>, edits: &mut Edits) -> Result {
                 clean_track(&child, edits)?
             }
             (_, b"tkhd" | b"mdhd") => erase_times(&child, edits)?,
-            // The manufacturer and the name follow the handler's type.
-            (_, b"hdlr") => erase_field(&child, 12..u64::MAX, edits)?,
+            (_, b"hdlr") => erase_handler_name(&child, edits)?,
             (b"trak", b"edts" | b"tref" | b"trgr" | b"tapt") => {}
             (b"trak", _) | (_, b"udta" | b"meta" | b"uuid" | b"free" | b"skip") => {
                 child.header.erase_box(edits)?
@@ -72,6 +71,11 @@ fn clean_track(parent: &MediaBox<'_>, edits: &mut Edits) -> Result {
         }
     }
     Ok(())
+}
+
+/// Erases the manufacturer and the name, which follow the type in a `hdlr` box.
+pub(super) fn erase_handler_name(handler: &MediaBox<'_>, edits: &mut Edits) -> Result {
+    erase_field(handler, 12..u64::MAX, edits)
 }
 
 /// Erases the vendor and the compressor's name in each sample entry of a visual `track`.
@@ -109,7 +113,7 @@ fn contains_position(
     for chunk in chunks {
         *unread_bytes = (unread_bytes.checked_sub(chunk.end - chunk.start))
             .ok_or(CleanError::Content("overlapping samples"))?;
-        if contains_any(&source.read_range(chunk.clone())?, &POSITION_WORDS) {
+        if mentions_position(&source.read_range(chunk.clone())?) {
             return Ok(true);
         }
     }

@@ -178,6 +178,14 @@ fn a_truncated_file_keeps_no_location_and_a_damaged_one_causes_no_panic() {
 }
 
 #[test]
+fn subtitles_without_coordinates_stay() {
+    for text in [&b"With gratitude, 1999"[..], b"My GPS is broken again"] {
+        let file = clean_file(create_video(&[(b"sbtl", text)], &[])).unwrap();
+        assert!(contains_any(&file, &[text]));
+    }
+}
+
+#[test]
 fn handler_and_compressor_names_are_removed() {
     let handler = encode_box(b"hdlr", &[&[0; 8], b"vide", &[0; 12], CAMERA]);
     let entry = encode_box(b"avc1", &[&[0; 43], CAMERA, &[0; 23], PIXELS]);
