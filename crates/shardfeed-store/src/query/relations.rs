@@ -19,6 +19,8 @@ pub enum Relation {
     Sealed,
     /// The entry is the annotation of a deleted reply to the entry with this id.
     DeletedReply(Hash),
+    /// The entry is the annotation of the deleted reply with this id.
+    ReplyAnnotation(Hash),
 }
 
 impl Relation {
@@ -26,6 +28,7 @@ impl Relation {
     fn to_column(self) -> i64 {
         let (kind, Hash([a, b, c, d, e, f, g, h, ..])) = match self {
             Self::Sealed => return 0,
+            Self::ReplyAnnotation(entry_id) => (0, entry_id),
             Self::Reply(entry_id) => (1, entry_id),
             Self::Like(entry_id) => (2, entry_id),
             Self::DeletedReply(entry_id) => (3, entry_id),
@@ -77,6 +80,26 @@ impl Store {
         Ok(reply_ids)
     }
 
+    /// Returns the parent of the deleted reply `reply_id`, if an annotation by its `author` states it.
+    pub fn find_deleted_reply_parent(
+        &self,
+        reply_id: Hash,
+        author: UserId,
+    ) -> Result<Option<Hash>, StoreError> {
+        let filter = EntryFilter {
+            author: Some(author),
+            include_excerpts: true,
+            ..EntryFilter::default()
+        };
+        let relation = Relation::ReplyAnnotation(reply_id);
+        let related = self.list_related_entries(relation, &filter, &mut LogCache::default(), 1)?;
+        let Some(related) = related.first() else {
+            return Ok(None);
+        };
+        let entry = self.get_entry(related.log, related.sequence)?;
+        Ok(entry.and_then(|entry| Some(parse_deleted_reply(&entry)?.0)))
+    }
+
     /// Indexes the new `entry` of `log` if it is the annotation of a deleted reply.
     pub(crate) fn index_deleted_reply(
         &mut self,
@@ -84,7 +107,8 @@ impl Store {
         entry: &EntryRow<impl AsRef<[u8]>>,
     ) -> Result<(), StoreError> {
         match parse_deleted_reply(entry).filter(|_| log.kind == LogKind::Public) {
-            Some((parent_id, _)) => {
+            Some((parent_id, reply_id)) => {
+                self.insert_relation(log.key, entry.sequence, Relation::ReplyAnnotation(reply_id))?;
                 self.insert_relation(log.key, entry.sequence, Relation::DeletedReply(parent_id))
             }
             None => Ok(()),

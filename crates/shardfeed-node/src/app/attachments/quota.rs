@@ -113,7 +113,7 @@ impl App {
     }
 
     /// Returns the space for other users' files: half of the budget, or what this user's files leave.
-    pub(super) fn get_replica_limit(&self) -> u64 {
+    pub(crate) fn get_replica_limit(&self) -> u64 {
         let own_bytes = self.store.get_blobs().get_area_bytes(BlobArea::Own);
         (self.get_area_limit()).min(self.get_budget_target().saturating_sub(own_bytes))
     }

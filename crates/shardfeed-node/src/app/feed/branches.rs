@@ -3,8 +3,8 @@
 use std::ops::ControlFlow;
 
 use serde::Serialize;
-use shardfeed_core::LogId;
 use shardfeed_core::log::{EntryKind, PayloadHeader};
+use shardfeed_core::{BlobId, GroupId, Hash, LogId, Topic};
 use shardfeed_store::{ContentEntry, EntryCursor, EntryRow, LogFilter, LogKind, LogRow};
 
 use super::paging::encode_cursor;
@@ -101,8 +101,72 @@ impl App {
         } else if log.author == self.get_user_id() {
             Ok(u64::MAX)
         } else {
-            Ok(limit.max(self.store.get_branch_limit(log)?))
+            let agreed_sequence = match log.get_group_id() {
+                Some(group_id) if !self.is_purge_requested(group_id)? => {
+                    self.find_agreed_sequence(group_id, log)?
+                }
+                _ => 0,
+            };
+            Ok((limit.max(agreed_sequence)).max(self.store.get_branch_limit(log)?))
         }
+    }
+
+    /// Returns this user's application entry `entry_id` if it is on a branch of a log in `topic`.
+    pub(super) fn find_own_branch_entry(
+        &self,
+        topic: Topic,
+        entry_id: Hash,
+    ) -> Result<Option<ContentEntry>> {
+        let mut logs = self.store.list_author_logs(&topic, &self.get_user_id())?;
+        logs.retain(|log| log.kind == LogKind::Group || log.scope.as_purpose().is_some());
+        self.find_branch_entry(logs, |item| item.entry.hash == entry_id)
+    }
+
+    /// Saves the reference from a message on a branch in `group_id` to `blob_id`, and returns that
+    /// message. The scan for references does not read branches.
+    pub(crate) fn reference_branch_file(
+        &mut self,
+        group_id: GroupId,
+        blob_id: BlobId,
+    ) -> Result<Option<ContentEntry>> {
+        let logs = (self.store).list_logs_of_kind(&Topic::Group(group_id), LogKind::Group)?;
+        let item = self.find_branch_entry(
+            logs,
+            |item| matches!(self.read_attachments(item), Ok(Some(ids)) if ids.contains(&blob_id)),
+        )?;
+        if let Some(item) = &item
+            && let reference = self.load_reference(item, blob_id)?
+            && self.get_reference(&reference.encode_key())?.is_none()
+        {
+            self.save_reference(&reference)?;
+        }
+        Ok(item)
+    }
+
+    /// Returns the first application entry on a branch of `logs` that satisfies `is_match`.
+    fn find_branch_entry(
+        &self,
+        logs: Vec<LogRow>,
+        is_match: impl Fn(&ContentEntry) -> bool,
+    ) -> Result<Option<ContentEntry>> {
+        for log in logs.iter().filter(|log| log.fork_sequence.is_some()) {
+            for branch in self.store.list_branches(log)? {
+                let mut found = None;
+                (self.store).visit_entries(branch.key, 1..=branch.head.sequence, |entry| {
+                    let (log, cursor) = (log.clone(), EntryCursor::default());
+                    let item = ContentEntry { log, entry, cursor };
+                    if !has_kind(&item.entry, EntryKind::Content) || !is_match(&item) {
+                        return ControlFlow::Continue(());
+                    }
+                    found = Some(item);
+                    ControlFlow::Break(())
+                })?;
+                if found.is_some() {
+                    return Ok(found);
+                }
+            }
+        }
+        Ok(None)
     }
 
     fn find_forked_log(&self, log_id: LogId) -> Result<LogRow> {

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use shardfeed_core::log::{EntryKind, PayloadHeader, Tombstone};
 use shardfeed_core::replica::Head;
 use shardfeed_core::tree::Record;
-use shardfeed_core::{DeviceId, Hash, Topic};
+use shardfeed_core::{DeviceId, GroupId, Hash, Topic};
 use shardfeed_store::{EntryFilter, EntryRange, EntryRow, LogKey, LogKind, LogRow, Order};
 
 use super::content::parse_content;
@@ -203,6 +203,33 @@ impl App {
             self.delete_subject(item)?;
         }
         self.discard_late_settings(settings)
+    }
+
+    /// Undoes the undecided late deletions of valid messages in `group_id`. Members apply those once the
+    /// user has left, because nobody can decide then.
+    pub(crate) fn undo_late_deletions(&mut self, group_id: GroupId) -> Result<()> {
+        let topic = Topic::Group(group_id);
+        let mut logs = self.store.list_author_logs(&topic, &self.get_user_id())?;
+        logs.retain(|log| log.kind == LogKind::Group);
+        let mut items = self.list_late_items(&logs)?;
+        if items.is_empty()
+            || self.require_active_device().is_err()
+            || self.require_posting_right(group_id).is_err()
+        {
+            return Ok(());
+        }
+        items.sort_by_key(PublicItem::get_subject);
+        for item in items {
+            let subject = item.get_subject();
+            if let Some(log) = logs.iter().find(|log| log.head.log_id == subject.log_id)
+                && !self.store.is_late(log, subject.sequence)?
+                && self.read_subject(&item)?.is_some()
+            {
+                self.republish_subject(&item)?;
+                self.delete_subject(&item)?;
+            }
+        }
+        Ok(())
     }
 
     fn delete_subject(&mut self, item: &PublicItem) -> Result<()> {

@@ -183,10 +183,16 @@ impl App {
         Ok(())
     }
 
-    /// Deletes a group message of this user that is not shown, for example because an admin hid the user.
+    /// Deletes an entry of this user that is not shown: it is on a branch, or an admin hid the user.
     pub(crate) fn delete_hidden_entry(&mut self, entry_id: Hash) -> Result<()> {
         let mut group_ids = self.list_known_group_ids();
         group_ids.retain(|group_id| self.count_readable_epochs(*group_id) > 0);
+        let topics = group_ids.iter().copied().map(Topic::Group);
+        for topic in topics.chain([Topic::User(self.get_user_id())]) {
+            if let Some(item) = self.find_own_branch_entry(topic, entry_id)? {
+                return self.append_tombstone(&item);
+            }
+        }
         for group_id in group_ids {
             for log in self
                 .store

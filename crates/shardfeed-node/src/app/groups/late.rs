@@ -136,7 +136,7 @@ impl App {
     }
 
     /// Returns the last sequence of the message `log` that every member accepts, which it may lack.
-    pub(super) fn find_agreed_sequence(&mut self, group_id: GroupId, log: &LogRow) -> Result<u64> {
+    pub(crate) fn find_agreed_sequence(&mut self, group_id: GroupId, log: &LogRow) -> Result<u64> {
         let (author, ledger) = (self.get_log_author(log)?, self.load_ledger(group_id)?);
         let prefixes = find_late_prefixes(&self.store, &ledger.roster, &author, log)?;
         Ok(prefixes.map_or(u64::MAX, |prefixes| prefixes.agreed))
@@ -153,6 +153,21 @@ impl App {
             .get_value(ACCEPTED_NAMESPACE, &log.head.log_id.0)?;
         let accepted = stored.unwrap_or_else(|| self.store.get_committed_sequence(log));
         Ok((accepted.max(self.find_agreed_sequence(group_id, log)?)).min(log.head.sequence))
+    }
+
+    /// Returns the last sequence that this device has accepted on a branch of the message `log`, or 0.
+    pub(super) fn find_accepted_branch_sequence(
+        &mut self,
+        group_id: GroupId,
+        log: &LogRow,
+    ) -> Result<u64> {
+        let branches = self.store.list_branches(log)?;
+        let sequence = branches.first().map_or(0, |longest| longest.head.sequence);
+        if self.store.get_late_cut_off(log)?.is_none() {
+            return Ok(sequence);
+        }
+        let agreed_sequence = self.find_agreed_sequence(group_id, log)?;
+        Ok(sequence.min(agreed_sequence.max(self.store.get_branch_limit(log)?)))
     }
 
     pub(super) fn may_witness(&self, group_id: GroupId, roster: &Roster) -> Result<bool> {

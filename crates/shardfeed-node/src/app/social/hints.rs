@@ -114,8 +114,8 @@ impl App {
         for mut ancestor in Vec::from_iter(ancestors.extract_if(.., |other| other.author == author))
         {
             ancestor.lookup_count += 1;
-            match &self.list_ancestors(ancestor.entry_id, None)?[..] {
-                [] if ancestor.lookup_count < MAX_LOOKUP_COUNT => {
+            match &self.list_ancestors(ancestor.entry_id, Some(author))?[..] {
+                [post] if !post.is_stored && ancestor.lookup_count < MAX_LOOKUP_COUNT => {
                     self.social.missing_ancestors.push(ancestor)
                 }
                 [_, .., first] => {

@@ -125,8 +125,8 @@ impl App {
         Ok(chain)
     }
 
-    /// Lists the public post `entry_id` and the posts above it, nearest first. The last may be a
-    /// missing post whose author is known from `author` or from `reply_to_author`.
+    /// Lists the public post `entry_id` and the posts above it, nearest first. It includes a
+    /// deleted or missing post whose author is known from `author` or from `reply_to_author`.
     pub(super) fn list_ancestors(
         &mut self,
         entry_id: Hash,
@@ -146,7 +146,12 @@ impl App {
                 author,
                 is_stored: entry.is_some(),
             }));
-            next = entry.and_then(|entry| read_parent(&entry.parse_content()));
+            next = match (entry, author) {
+                (Some(entry), _) => read_parent(&entry.parse_content()),
+                (None, Some(author)) => (self.store.find_deleted_reply_parent(entry_id, author)?)
+                    .map(|parent_id| (parent_id, None)),
+                (None, None) => None,
+            };
         }
         Ok(chain)
     }

@@ -524,20 +524,22 @@ impl Engine {
         query_count: u32,
     ) -> Result<Option<(GroupId, BlobSeal)>> {
         let mut references = self.app.list_blob_references(source.blob_id)?;
-        references.retain(|reference| {
-            reference.entry.get_group_id().is_some_and(|group_id| {
-                self.app
-                    .list_mirror_ids(group_id)
-                    .is_ok_and(|mirrors| !mirrors.is_empty())
-                    && self.get_group_access(Audience::Mirrors(group_id)).is_ok()
-            })
-        });
-        let Some(reference) = references.iter().cycle().nth(query_count as usize) else {
-            return Ok(None);
+        let mut has_mirror = |group_id| {
+            (self.app.list_mirror_ids(group_id)).is_ok_and(|mirrors| !mirrors.is_empty())
+                && self.get_group_access(Audience::Mirrors(group_id)).is_ok()
         };
-        let item = self.app.get_shown_entry(reference.entry)?;
-        let seal = item.and_then(|item| self.app.derive_blob_seal(&item, source.blob_id));
-        Ok(reference.entry.get_group_id().zip(seal))
+        references.retain(|reference| reference.entry.get_group_id().is_some_and(&mut has_mirror));
+        let source_group_id = source.audience.get_group_id().filter(|id| has_mirror(*id));
+        let mut item = match references.iter().cycle().nth(query_count as usize) {
+            Some(reference) => self.app.get_shown_entry(reference.entry)?,
+            None => None,
+        };
+        if let (None, Some(group_id)) = (&item, source_group_id) {
+            item = self.app.reference_branch_file(group_id, source.blob_id)?;
+        }
+        Ok(item.and_then(|item| {
+            (item.log.get_group_id()).zip(self.app.derive_blob_seal(&item, source.blob_id))
+        }))
     }
 
     /// Fills the window of each link. The job with the fewest pending requests goes first.

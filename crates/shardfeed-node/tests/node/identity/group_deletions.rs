@@ -97,3 +97,27 @@ fn late_deletion_in_a_log_that_arrives_after_the_revocation_erases_nothing() {
     fixture.connect_and_sync(laptop, RELAY);
     assert_eq!(fixture.list_messages(PRIMARY, group_id), [""; 0]);
 }
+
+#[test]
+fn departure_undoes_the_undecided_deletions_of_a_revoked_device() {
+    let mut fixture = Fixture::new(3);
+    let (phone, admin) = (fixture.pair_device(), fixture.network.add_device());
+    fixture.network.connect(admin, RELAY);
+    let group_id = fixture.create_group(admin, &[FOLLOWER, PRIMARY]);
+    let entry_id = fixture.send_message(PRIMARY, group_id, "message");
+    fixture.sync_and_disconnect(&[PRIMARY, admin]);
+    fixture.revoke_device(PRIMARY, phone);
+    let forged_id = fixture.send_message(phone, group_id, "forged");
+    for entry_id in [entry_id, forged_id] {
+        fixture.call(phone, |app| app.delete_entry(entry_id));
+    }
+    fixture.sync_and_disconnect(&[phone]);
+    for node in [PRIMARY, admin] {
+        fixture.connect_and_sync(node, RELAY);
+    }
+    fixture.call(PRIMARY, |app| app.leave_group(group_id));
+    fixture.run_sync();
+    for node in [admin, FOLLOWER] {
+        assert_eq!(fixture.list_messages(node, group_id), ["message"]);
+    }
+}

@@ -84,3 +84,27 @@ fn deletion_reaches_a_contact_that_is_not_subscribed() {
     village.settle();
     assert!(village.call(reader, |app| Ok(app.get_entry(post_id).is_err())));
 }
+
+#[test]
+fn reply_below_a_deleted_reply_reaches_the_thread() {
+    let mut village = Village::new();
+    let (author, post_id, [asker, answerer, replier]) = village.create_post(["Lan", "Bo", "Mei"]);
+    let question_id = village.reply(asker, post_id, "question");
+    village.list_replies(answerer, post_id);
+    village.settle();
+    let asker_id = village.get_user_id(asker);
+    let content = json!({"text": "answer", "reply_to": question_id, "reply_to_author": asker_id});
+    let answer_id = village.publish(answerer, POSTS_PURPOSE, content);
+    village.call(asker, |app| app.delete_entry(question_id));
+    village.settle();
+    village.list_replies(replier, post_id);
+    village.settle();
+    village.reply(replier, answer_id, "follow-up");
+    village.settle();
+    assert_eq!(
+        village.list_replies(author, post_id),
+        ["answer", "follow-up"]
+    );
+    let thread = village.call(replier, |app| app.get_thread(answer_id));
+    assert_eq!(thread.ancestors.len(), 1);
+}

@@ -2,7 +2,7 @@
 //!
 //! They travel in the sealed form that a mirror stores, so either end may be a member or a mirror.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use shardfeed_core::blob::{BLOCK_BYTES, BlobSeal, Block, FANOUT, MAX_BLOB_BYTES};
 use shardfeed_core::log::{EntryKind, PayloadHeader};
@@ -72,6 +72,7 @@ impl SealedFile {
         };
         if file.sequence > log.get_visible_length()
             && file.sequence > app.find_accepted_sequence(group_id, &log)?
+            && file.sequence > app.find_accepted_branch_sequence(group_id, &log)?
             && file.sequence > app.find_agreed_sequence(group_id, &log)?
         {
             return Ok(Err(Receipt::WithoutLateEntries));
@@ -106,6 +107,10 @@ impl SealedFile {
 
     pub(super) fn get_blob_id(&self) -> BlobId {
         self.reference.blob_id
+    }
+
+    pub(super) fn encode_reference_key(&self) -> Vec<u8> {
+        self.reference.encode_key()
     }
 
     /// Returns the size if this node has a durable or a complete copy. A durable copy that does not
@@ -247,6 +252,7 @@ impl App {
                     };
                     for blob_id in self.read_attachments(&item)?.unwrap_or_default() {
                         if (BlobArea::READABLE.iter()).any(|area| blobs.contains((*area, blob_id)))
+                            && !self.is_file_of_other_chat(group_id, blob_id)
                             && let Some(sealed_id) = self.derive_sealed_id(group_id, &item, blob_id)
                         {
                             files.push(OfferedFile {
@@ -261,6 +267,32 @@ impl App {
             }
         }
         Ok(files)
+    }
+
+    /// Whether `blob_id` was uploaded for another chat, so that it never verifies in `group_id`.
+    fn is_file_of_other_chat(&self, group_id: GroupId, blob_id: BlobId) -> bool {
+        let contains_file = |ids: Vec<GroupId>| ids.into_iter().any(|id| blob_id.is_in_group(id));
+        !blob_id.is_in_group(group_id)
+            && !contains_file(self.list_merged_groups(group_id))
+            && contains_file(self.list_known_group_ids())
+    }
+
+    /// Whether the files of all `reference_keys` are kept and fit together. A mirror admits each file
+    /// in place of older ones, which may belong to the same handover.
+    pub(super) fn are_files_kept(&mut self, reference_keys: &BTreeSet<Vec<u8>>) -> Result<bool> {
+        self.review_mirror_quotas()?;
+        let (blobs, mut replica_sizes) = (self.store.get_blobs(), BTreeMap::new());
+        for key in reference_keys {
+            let Some(reference) = self.get_reference(key)? else {
+                return Ok(false);
+            };
+            if blobs.contains((BlobArea::Replica, reference.blob_id)) {
+                replica_sizes.insert(reference.blob_id, reference.kept_bytes);
+            } else if !blobs.contains((BlobArea::Own, reference.blob_id)) {
+                return Ok(false);
+            }
+        }
+        Ok(replica_sizes.values().sum::<u64>() <= self.get_replica_limit())
     }
 
     /// Returns a mirror's id of the attachment that this node stores as `blob_id`.

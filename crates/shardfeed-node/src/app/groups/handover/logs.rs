@@ -229,11 +229,18 @@ impl LogImporter {
         {
             return Ok(Receipt::Incomplete);
         }
-        if let Some(log) = log.filter(|_| self.is_sender_trusted)
-            && let sequence = offered.accepted_sequence.min(log.head.sequence)
+        let accepted = match offered.accepted_branch {
+            Some((log_id, sequence)) => (logs.get(&log_id))
+                .filter(|log| log.kind == LogKind::Group)
+                .map(|log| (log, sequence)),
+            None => log.map(|log| (log, offered.accepted_sequence.min(log.head.sequence))),
+        };
+        if let Some((log, sequence)) = accepted.filter(|_| self.is_sender_trusted)
             && sequence > app.find_agreed_sequence(session.group_id, log)?
-            && let Some(entry) = app.store.get_entry(log.key, sequence)?
+            && let Some(entry) = app.store.list_entries_at(log, sequence)?.first()
         {
+            // A branch follows its log in the offers, and extends the prefix.
+            (self.unwitnessed_prefixes).retain(|prefix| prefix.log_id != log.head.log_id);
             if self.unwitnessed_prefixes.len() == MAX_CUT_OFFS {
                 return Ok(Receipt::Incomplete);
             }

@@ -61,6 +61,9 @@ pub(in crate::app::groups) struct OfferedLog {
     pub(super) head: BlindedHead,
     /// The last sequence that the sender had accepted. It is 0 exactly for a marker.
     pub(super) accepted_sequence: u64,
+    /// For the longest branch of a log: that log, and the last sequence that the sender had accepted
+    /// on any of its branches.
+    pub(super) accepted_branch: Option<(BlindedId, u64)>,
 }
 
 /// An attachment of the entry at `sequence` of `log_id`.

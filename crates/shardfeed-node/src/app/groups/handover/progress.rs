@@ -66,7 +66,7 @@ impl App {
     }
 
     /// Whether the group's messages are deleted after the handover. An excluded user keeps them.
-    pub(in crate::app::groups) fn is_purge_requested(&self, group_id: GroupId) -> Result<bool> {
+    pub(in crate::app) fn is_purge_requested(&self, group_id: GroupId) -> Result<bool> {
         let record = self.get_record(group_id)?;
         Ok(match record.state {
             GroupState::Member => false,

@@ -2,6 +2,8 @@
 //!
 //! The receipt is the worst result of checking each offered item against the store.
 
+use std::collections::BTreeSet;
+
 use shardfeed_core::Topic;
 use shardfeed_core::group::{Author, Role, Standing};
 
@@ -34,6 +36,8 @@ pub(in crate::app::groups) struct Receiver {
     downloads: Vec<Download>,
     /// The result for the items of the earlier offers.
     receipt: Receipt,
+    /// The keys of the references whose files `receipt` covers.
+    reference_keys: BTreeSet<Vec<u8>>,
     has_requested_keys: bool,
 }
 
@@ -68,6 +72,7 @@ impl App {
             importer: LogImporter::new(self, session, peer)?,
             downloads: Vec::new(),
             receipt: Receipt::Complete,
+            reference_keys: BTreeSet::new(),
             has_requested_keys: false,
         }));
         Ok(Some(HandoverMessage::Ready))
@@ -164,6 +169,9 @@ impl Receiver {
         epoch_ids: &[BlindedId],
     ) -> Result<HandoverMessage> {
         self.finish_downloads(app, session, false)?;
+        if !app.are_files_kept(&self.reference_keys)? {
+            self.receipt = Receipt::Incomplete;
+        }
         if !has_keys(app, session, peer, epoch_ids)? {
             if app.is_file_mirror(session.group_id)
                 && app.accepts_handover_packages(session, peer)?
@@ -212,7 +220,7 @@ impl Receiver {
     }
 
     fn start_file_download(
-        &self,
+        &mut self,
         app: &mut App,
         session: &ControlSession,
         offered: &OfferedFile,
@@ -222,6 +230,7 @@ impl Receiver {
             Err(receipt) => return Ok((None, Download::Checked(receipt))),
         };
         if file.reference_durable_copy(app)? {
+            self.reference_keys.insert(file.encode_reference_key());
             return Ok((None, Download::Checked(Receipt::Complete)));
         }
         if !file.has_capacity(app)? {
@@ -248,7 +257,13 @@ impl Receiver {
                 Download::Log(offered, import) => {
                     (self.importer).check_log(app, session, &logs, (&offered, import))?
                 }
-                Download::File(mut file) => file.persist_copy(app)?,
+                Download::File(mut file) => {
+                    let receipt = file.persist_copy(app)?;
+                    if receipt == Receipt::Complete {
+                        self.reference_keys.insert(file.encode_reference_key());
+                    }
+                    receipt
+                }
                 Download::Checked(receipt) => receipt,
             });
         }

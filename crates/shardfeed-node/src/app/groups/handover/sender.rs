@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use shardfeed_core::group::{Author, Role};
 use shardfeed_core::replica::{Export, LogRequest, Replica};
-use shardfeed_core::{DeviceId, GroupId, Instant, Topic};
+use shardfeed_core::{DeviceId, GroupId, Instant, LogId, Topic};
 use shardfeed_store::{LogKind, LogRow, Scope};
 
 use super::Handover;
@@ -59,6 +59,8 @@ pub(in crate::app::groups) struct Sender {
     topic_position: u64,
     /// Each with its accepted sequence.
     unoffered_logs: Vec<(LogRow, u64)>,
+    /// Maps the longest branch of each forked log to that log and its accepted branch sequence.
+    accepted_branches: BTreeMap<LogId, (LogId, u64)>,
     unoffered_files: Vec<OfferedFile>,
     offered: Vec<Source>,
     gaps: VecDeque<Gap>,
@@ -148,6 +150,12 @@ impl Sender {
         let topic = Topic::Group(group_id);
         self.topic_position = app.store.read_topic_position(&topic)?;
         for log in app.store.list_topic_logs(&topic)? {
+            if log.kind == LogKind::Group
+                && let Some(longest) = app.store.list_branches(&log)?.first()
+            {
+                let sequence = app.find_accepted_branch_sequence(group_id, &log)?;
+                (self.accepted_branches).insert(longest.head.log_id, (log.head.log_id, sequence));
+            }
             let accepted_sequence = match log.kind {
                 LogKind::Group => app.find_accepted_sequence(group_id, &log)?,
                 _ => 0,
@@ -179,6 +187,8 @@ impl Sender {
             items.push(Item::Log(OfferedLog {
                 head: BlindedHead::new(&session.handshake_hash, &log.head),
                 accepted_sequence,
+                accepted_branch: (self.accepted_branches.get(&log.head.log_id))
+                    .map(|(id, sequence)| (blind_id(&session.handshake_hash, &id.0), *sequence)),
             }));
             self.offered.push(Source::Log(log));
         }

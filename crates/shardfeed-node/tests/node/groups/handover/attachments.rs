@@ -3,7 +3,7 @@
 use serde_json::json;
 use shardfeed_core::blob::{BLOCK_BYTES, BlobHasher, FANOUT};
 use shardfeed_node::app::feed::{Audience, NewEntry};
-use shardfeed_node::app::groups::GroupState;
+use shardfeed_node::app::groups::{GroupState, NewGroup};
 use shardfeed_node::{App, BlobLocation};
 use shardfeed_store::BlobArea;
 
@@ -140,4 +140,45 @@ fn failed_call_during_an_upload_changes_nothing() {
         fixture.get_view(author).unwrap().state,
         GroupState::Excluded
     );
+}
+
+#[test]
+fn mirror_gives_no_receipt_for_files_that_evict_each_other() {
+    let mut fixture = Fixture::new(7);
+    let config = fixture.network.get_config_mut(LEFT_RELAY);
+    config.app.mirrors.quota_bytes = 3 * PHOTO_BYTES as u64;
+    let store = fixture.network.stop_node(LEFT_RELAY);
+    fixture.network.start_node(LEFT_RELAY, store).unwrap();
+    let leaver = fixture.add_member(RIGHT_RELAY);
+    fixture.add_left_mirror();
+    fixture.disconnect_founder();
+    fixture.start_partition();
+    let files = [0, 1, 2, 3]
+        .map(|index| fixture.attach_file(leaver, Visibility::Group, PHOTO_BYTES + index));
+    fixture.call(leaver, App::leave_group);
+    fixture.end_partition();
+    fixture.assert_handing_over(leaver);
+    fixture.network.connect(FOUNDER, LEFT_RELAY);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.wait_until_files_deleted(&[leaver]);
+    for file in files {
+        fixture.assert_readable(FOUNDER, &file);
+    }
+}
+
+#[test]
+fn attachment_of_another_group_does_not_block_a_handover() {
+    let mut fixture = Fixture::new(8);
+    let leaver = fixture.add_member(LEFT_RELAY);
+    let other_group_id = fixture.call(leaver, |app, _| {
+        app.create_group(NewGroup {
+            name: "Notes".into(),
+            ..NewGroup::default()
+        })
+    });
+    let upload = (fixture.network).upload_file(leaver, Some(other_group_id), b"content");
+    fixture.publish_reference(leaver, Visibility::Group, upload.unwrap());
+    fixture.call(leaver, App::leave_group);
+    fixture.wait_until_purged(leaver);
+    fixture.wait_for_texts(FOUNDER, &["photo"]);
 }
