@@ -8,4 +8,4 @@
 
 **Fix.** The node sends the snapshot through the API, and the command writes it with its own rights. A start deletes the directories that release 0.3.0 left.
 
-**Test.** `start_deletes_only_the_staging_directory_of_an_interrupted_backup` in the upgrade tests, and `tests/reproductions/fixed/interrupted_staged_backup_stays.py`.
+**Test.** `start_deletes_only_the_staging_directory_of_an_interrupted_backup` in the upgrade tests, and `tests/reproductions/fixed/interrupted_staged_backup_stays.py`. An independent check at 5997283 replaced that script by a stricter one. The first waited for a staging directory, so after the fix it interrupted nothing. The second requires that SIGINT arrives during the copy, and checks for a second copy and for the deleted post both before and after the restart.

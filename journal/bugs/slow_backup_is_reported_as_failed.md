@@ -8,4 +8,4 @@
 
 **Fix.** `backup` and `storage check` wait without one. In one run with an fsync delayed by 630 s, the command succeeded.
 
-**Test.** `tests/reproductions/fixed/slow_backup_is_reported_as_failed.py` checks the timeout of the command's socket, because waiting for it takes over ten minutes.
+**Test.** `tests/reproductions/fixed/slow_backup_is_reported_as_failed.py` checks the timeout of the command's socket. `backup_outlasts_response_timeout.py` beside it delays an fsync by 630 s, for which `TIMEOUT_S` of `run.py` rose from 600 to 900.

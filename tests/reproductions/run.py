@@ -20,7 +20,7 @@ from pathlib import Path
 from driver import FINAL_CHECK_FAILURE_STATUS
 
 ROOT = Path(__file__).resolve().parent
-TIMEOUT_S = 600
+TIMEOUT_S = 900
 running_process_ids: set[int] = set()
 
 

@@ -8,7 +8,7 @@ use rusqlite::{Connection, ErrorCode, Params, Row};
 
 use crate::StoreError;
 use crate::recovery::DAMAGED_DIRECTORY_NAME;
-use crate::wal::{compute_wal_length, truncate_wal_file};
+use crate::wal::{compute_wal_length, discard_wal_commits};
 
 /// The largest integer that SQLite stores.
 pub(crate) const INTEGER_MAX: u64 = i64::MAX as u64;
@@ -110,7 +110,7 @@ impl Database {
     fn discard_failed_commit(&self) {
         if let Some(directory) = &self.directory {
             self.rollback()
-                .and_then(|()| truncate_wal_file(directory, self.read_wal_length()?))
+                .and_then(|()| discard_wal_commits(directory, self.read_wal_length()?))
                 .expect("the frames of a failed commit can be removed from the WAL");
         } else if self.rollback().is_ok() {
             // This write fails only beyond its frame, or if the failed commit wrote no whole frame.

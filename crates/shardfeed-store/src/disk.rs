@@ -6,7 +6,7 @@ use std::io;
 use std::path::Path;
 use std::sync::atomic::Ordering;
 
-use crate::directory::{open_private_file, remove_file};
+use crate::directory::{WAL_FILE_NAME, open_private_file, remove_file};
 use crate::{Store, StoreError};
 
 const RESERVE_FILE_NAME: &str = "store.reserve";
@@ -72,10 +72,29 @@ impl Store {
         self.full_disk_free_bytes = self.lacks_disk_space().then_some(least_bytes);
         if previous.is_none()
             && available_bytes < FREED_BYTES_MIN
-            && let Err(error) = self.shrink_upgrade_backups()
+            && let Err(error) = self.free_unbudgeted_space()
         {
-            tracing::warn!(%error, "cannot free the space of an upgrade backup");
+            tracing::warn!(%error, "cannot free space on the full disk");
         }
+    }
+
+    /// Frees what no budget counts: files that only a snapshot needs, an oversized WAL, or else
+    /// upgrade backups.
+    fn free_unbudgeted_space(&mut self) -> Result<(), StoreError> {
+        if self.measure_snapshot_files() >= FREED_BYTES_MIN {
+            self.cancel_snapshot("the files that were deleted since its start fill the disk");
+            return Ok(());
+        }
+        let wal_metadata = self
+            .get_directory()
+            .and_then(|directory| directory.join(WAL_FILE_NAME).metadata().ok());
+        if wal_metadata.is_some_and(|metadata| metadata.len() > self.compute_reserve_size()) {
+            self.request_checkpoint();
+        }
+        if self.get_directory().map(read_available_bytes) < Some(FREED_BYTES_MIN) {
+            self.shrink_upgrade_backups()?;
+        }
+        Ok(())
     }
 
     /// Frees the reserved space, so that data can be deleted from a full disk.
@@ -83,11 +102,22 @@ impl Store {
         if let Some(directory) = self.get_directory() {
             remove_disk_reserve(directory)?;
         }
+        self.request_checkpoint();
+        Ok(())
+    }
+
+    /// Runs a checkpoint, after the next commit if there are uncommitted writes.
+    fn request_checkpoint(&mut self) {
         self.needs_checkpoint = true;
         if !self.has_uncommitted_writes() {
             self.run_pending_checkpoint();
         }
-        Ok(())
+    }
+
+    /// Returns the size in bytes of a new reserve.
+    pub(crate) fn compute_reserve_size(&self) -> u64 {
+        let wal_bytes = self.checkpoint_page_count * self.page_bytes;
+        (wal_bytes + DELETION_BYTES).min(self.get_disk_size().unwrap_or(u64::MAX) / 4)
     }
 
     /// Creates the reserve if space is low, and the reserve takes at most half of it.
@@ -97,9 +127,9 @@ impl Store {
         else {
             return;
         };
-        let wal_bytes = self.checkpoint_page_count * self.page_bytes;
-        let reserve_bytes = (wal_bytes + DELETION_BYTES).min(space.total_bytes / 4);
-        if (2 * reserve_bytes..LOW_SPACE_BYTES).contains(&space.available_bytes)
+        if space.available_bytes < LOW_SPACE_BYTES
+            && let reserve_bytes = self.compute_reserve_size()
+            && space.available_bytes >= 2 * reserve_bytes
             && let path = directory.join(RESERVE_FILE_NAME)
             && !path.exists()
             && let Err(error) = write_zeros(&path, reserve_bytes)

@@ -47,7 +47,7 @@ pub(crate) struct Wal {
 }
 
 impl Wal {
-    /// Reads the WAL in `directory`. No connection to the database may be open.
+    /// Reads the WAL in `directory`. No connection may write to it meanwhile.
     pub(crate) fn read_file(directory: &Path) -> io::Result<Self> {
         match File::open(directory.join(WAL_FILE_NAME)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Self::default()),
@@ -141,6 +141,11 @@ impl Wal {
         self.frames.last().map(|(_, frame)| frame.page_count)
     }
 
+    /// Returns the length in bytes up to the last commit.
+    fn compute_length(&self) -> u64 {
+        compute_wal_length(self.frames.len() as u64, self.page_bytes as u64)
+    }
+
     /// Returns the file offset of the last version of each page.
     pub(crate) fn list_page_offsets(&self) -> BTreeMap<u32, u64> {
         let offsets = self.frames.iter().map(|(index, frame)| {
@@ -169,8 +174,7 @@ pub(crate) fn check_wal(directory: &Path) -> Result<(), StoreError> {
         WalState::InvalidLastCommit => {
             tracing::warn!("the last commit in {WAL_FILE_NAME} is incomplete or damaged");
             change_file_identity(directory)?;
-            let byte_count = compute_wal_length(wal.frames.len() as u64, wal.page_bytes as u64);
-            truncate_wal_file(directory, byte_count)?;
+            truncate_wal_file(directory, wal.compute_length())?;
         }
     }
     // A commit that was never synced must be durable before it is read and sent.
@@ -185,8 +189,17 @@ pub(crate) fn compute_wal_length(frame_count: u64, page_bytes: u64) -> u64 {
     HEADER_BYTES as u64 + frame_count * (FRAME_HEADER_BYTES as u64 + page_bytes)
 }
 
+/// Ensures that the WAL in `directory` has no commit beyond `byte_count` bytes. On a read-only disk
+/// it succeeds if none was written.
+pub(crate) fn discard_wal_commits(directory: &Path, byte_count: u64) -> Result<(), StoreError> {
+    truncate_wal_file(directory, byte_count).or_else(|error| match Wal::read_file(directory) {
+        Ok(wal) if wal.compute_length() <= byte_count => Ok(()),
+        _ => Err(error),
+    })
+}
+
 /// Shortens the WAL in `directory` to at most `byte_count` bytes.
-pub(crate) fn truncate_wal_file(directory: &Path, byte_count: u64) -> Result<(), StoreError> {
+fn truncate_wal_file(directory: &Path, byte_count: u64) -> Result<(), StoreError> {
     let path = directory.join(WAL_FILE_NAME);
     let file = open_private_file(&path)?;
     (file.metadata())

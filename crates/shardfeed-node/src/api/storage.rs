@@ -13,6 +13,8 @@ use crate::{App, Error, Node, Result};
 
 /// The pause before another attempt to take a snapshot.
 const SNAPSHOT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
+/// A backup that reads nothing for this long is cancelled if another one waits.
+const SNAPSHOT_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const CHUNK_BYTES: u64 = 1 << 20;
 
 /// A backup that the caller writes with [`shardfeed_store::extract_backup`].
@@ -109,7 +111,7 @@ impl Node {
     }
 
     /// Like [`create_backup_with_files`](Self::create_backup_with_files), for a destination that this
-    /// process cannot write. It waits for an earlier backup to end.
+    /// process cannot write. It waits for an earlier backup to end, and cancels a stalled one.
     pub async fn start_backup(
         &self,
         host_files: &[(&'static str, PathBuf)],
@@ -120,12 +122,26 @@ impl Node {
                 "this device has no data directory; export a bundle instead".into(),
             )),
         };
+        let (mut last_progress, mut idle_duration) = (None, Duration::ZERO);
         loop {
             if let Some(mut snapshot) = self.call(create_snapshot).await? {
                 snapshot.add_host_files(host_files)?;
                 return Ok(BackupStream(snapshot));
             }
+            let cancel_if_stalled = move |app: &mut App| {
+                let progress = app.store.get_snapshot_progress();
+                if progress == last_progress && idle_duration >= SNAPSHOT_IDLE_TIMEOUT {
+                    app.store
+                        .cancel_snapshot("it is stalled, and another backup waits");
+                }
+                Ok(progress)
+            };
+            let progress = self.call(cancel_if_stalled).await?;
+            if progress != last_progress {
+                (last_progress, idle_duration) = (progress, Duration::ZERO);
+            }
             sleep(SNAPSHOT_RETRY_INTERVAL).await;
+            idle_duration += SNAPSHOT_RETRY_INTERVAL;
         }
     }
 }

@@ -1,5 +1,6 @@
 //! Whole nodes on a simulated network.
 
+mod backups;
 mod budget;
 mod failover;
 mod feed;

@@ -1,9 +1,10 @@
 //! Checkpoints and online backup.
 //!
-//! In WAL mode only a checkpoint writes to the database file. A snapshot suspends checkpoints, so
-//! another thread can copy that file while the store keeps committing.
+//! In WAL mode only a checkpoint writes to the database file. A snapshot suspends automatic
+//! checkpoints, so another thread can copy that file while the store keeps committing.
 
 mod output;
+mod pages;
 mod retained;
 mod snapshot;
 #[cfg(not(target_family = "wasm"))]
@@ -13,9 +14,12 @@ use rusqlite::config::DbConfig;
 
 pub(crate) use self::output::INCOMPLETE_MARKER_NAME;
 pub use self::output::extract_backup;
+pub use self::retained::list_damaged_stores;
 pub use self::snapshot::Snapshot;
 pub(crate) use self::snapshot::SnapshotState;
-use crate::{Store, StoreError};
+use crate::disk::{read_available_bytes, remove_disk_reserve};
+use crate::wal::Wal;
+use crate::{DATABASE_FILE_NAME, Store, StoreError};
 
 const WAL_BYTES_MIN: u64 = 4 << 20;
 /// A checkpoint blocks the store for a time proportional to the WAL's size.
@@ -26,12 +30,82 @@ impl Store {
     /// it is durable even if this fails.
     pub(crate) fn run_pending_checkpoint(&mut self) {
         if self.needs_checkpoint
-            && !self.has_snapshot()
-            && let Err(error) = self
-                .suspend_checkpoints(false)
-                .and_then(|()| self.truncate_wal())
+            && let Err(error) = self.run_checkpoint()
         {
             tracing::warn!(%error, "cannot checkpoint the WAL");
+        }
+    }
+
+    fn run_checkpoint(&mut self) -> Result<(), StoreError> {
+        if self.has_snapshot() {
+            if self.database.read_wal_length()? < self.checkpoint_page_count * self.page_bytes
+                || self.checkpoint_during_snapshot()?
+                || self.measure_wal_excess()?
+                    <= self.get_directory().map_or(u64::MAX, read_available_bytes)
+            {
+                return Ok(());
+            }
+            self.cancel_snapshot("the changes since its start would fill the disk");
+        }
+        self.suspend_checkpoints(false)?;
+        self.truncate_wal_with_reserve()
+    }
+
+    /// Returns `false` if the snapshot allows no checkpoint. After that or an error, it allows none.
+    fn checkpoint_during_snapshot(&self) -> Result<bool, StoreError> {
+        let Some(directory) = &self.directory else {
+            return Ok(false);
+        };
+        let mut state = directory.lock_snapshot_state();
+        if !std::mem::take(&mut state.can_save_pages) {
+            return Ok(false);
+        }
+        // A rebuild resets `database_file`, and the snapshot keeps reading the replaced file.
+        if state.database_file.is_some()
+            && let Some(pages) = &mut state.pages
+            && !Wal::read_file(&directory.path)
+                .and_then(|wal| pages.save_pages(&wal))
+                .map_err(StoreError::from_io(&directory.path))?
+        {
+            return Ok(false);
+        }
+        self.truncate_wal()?;
+        state.can_save_pages = true;
+        Ok(true)
+    }
+
+    /// Returns the number of bytes that a checkpoint frees, or 0 if the disk reserve is larger.
+    pub(crate) fn measure_wal_excess(&self) -> Result<u64, StoreError> {
+        let Some(path) = self
+            .get_directory()
+            .map(|directory| directory.join(DATABASE_FILE_NAME))
+        else {
+            return Ok(0);
+        };
+        let file_bytes = path.metadata().map_err(StoreError::from_io(&path))?.len();
+        let page_count: u64 = self
+            .database
+            .query_value("PRAGMA page_count", [])?
+            .unwrap_or(0);
+        let excess_bytes = (file_bytes + self.database.read_wal_length()?)
+            .saturating_sub(page_count * self.page_bytes);
+        Ok(if excess_bytes < self.compute_reserve_size() {
+            0
+        } else {
+            excess_bytes
+        })
+    }
+
+    /// On a full disk, it spends the reserve if the checkpoint frees enough for a new one.
+    fn truncate_wal_with_reserve(&self) -> Result<(), StoreError> {
+        match (self.truncate_wal(), self.get_directory()) {
+            (Err(StoreError::DiskFull), Some(directory))
+                if self.measure_wal_excess()? > 0
+                    && remove_disk_reserve(directory).unwrap_or(false) =>
+            {
+                self.truncate_wal()
+            }
+            (result, _) => result,
         }
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::io::{self, BufReader, Read};
-use std::path::{Component, Path};
+use std::path::{Component, Path, PathBuf};
 
 use crate::blobs::DirectoryStorage;
 use crate::directory::{
@@ -29,10 +29,15 @@ pub fn extract_backup(snapshot: impl Read, output_directory: &Path) -> Result<u6
     }
     open_private_file(&marker_path)?;
     sync_directory(output_directory)?;
-    let byte_count = write_files(
-        BufReader::with_capacity(BUFFER_BYTES, snapshot),
-        output_directory,
-    )?;
+    let mut created_paths = Vec::new();
+    let reader = BufReader::with_capacity(BUFFER_BYTES, snapshot);
+    let byte_count =
+        write_files(reader, output_directory, &mut created_paths).inspect_err(|_| {
+            // The output may share its disk with the node. The next backup removes what remains.
+            for path in &created_paths {
+                remove_file(path).ok();
+            }
+        })?;
     let database_path = output_directory.join(DATABASE_FILE_NAME);
     fs::rename(output_directory.join(PARTIAL_DATABASE_NAME), &database_path)
         .map_err(StoreError::from_io(database_path))?;
@@ -62,10 +67,16 @@ fn remove_incomplete_backup(directory: &Path) -> Result<(), StoreError> {
             storage.remove_file((area, blob_id))?;
         }
     }
+    remove_file(&directory.join(PARTIAL_DATABASE_NAME))?;
     remove_file(&directory.join(WAL_FILE_NAME))
 }
 
-fn write_files(mut snapshot: impl Read, directory: &Path) -> Result<u64, StoreError> {
+/// Adds each file that did not exist to `created_paths`.
+fn write_files(
+    mut snapshot: impl Read,
+    directory: &Path,
+    created_paths: &mut Vec<PathBuf>,
+) -> Result<u64, StoreError> {
     let (mut total_bytes, mut directories) = (0, BTreeSet::new());
     while let Some((name, byte_count)) =
         read_header(&mut snapshot).map_err(StoreError::from_io(directory))?
@@ -83,6 +94,9 @@ fn write_files(mut snapshot: impl Read, directory: &Path) -> Result<u64, StoreEr
             if directories.insert(parent.clone()) {
                 fs::create_dir_all(&parent).map_err(StoreError::from_io(parent))?;
             }
+        }
+        if !path.exists() {
+            created_paths.push(path.clone());
         }
         let mut file = open_private_file(&path)?;
         let mut copy_content = || {

@@ -70,6 +70,16 @@ impl Store {
         results.collect()
     }
 
+    /// Returns the size in bytes of the disk without the `damaged-N` directories, if it is known.
+    pub fn measure_usable_disk_size(&self) -> Option<u64> {
+        let damaged_stores = list_damaged_stores(self.get_directory()?).unwrap_or_default();
+        let damaged_bytes = damaged_stores
+            .iter()
+            .map(|(_, byte_count)| byte_count)
+            .sum();
+        Some(self.get_disk_size()?.saturating_sub(damaged_bytes))
+    }
+
     /// Deletes the retained databases with their files.
     pub fn delete_retained_stores(&self) -> Result<(), StoreError> {
         (self.list_retained_directories()?.into_iter())
@@ -80,10 +90,7 @@ impl Store {
     /// store has evicted since. If it has none and fills the disk together with the store, it is deleted.
     pub(crate) fn shrink_upgrade_backups(&self) -> Result<(), StoreError> {
         for directory in self.list_retained_directories()? {
-            if !directory
-                .file_name()
-                .is_some_and(|name| name.to_string_lossy().starts_with(UPGRADE_BACKUP_PREFIX))
-            {
+            if !is_upgrade_backup(&directory) {
                 continue;
             }
             let storage = DirectoryStorage::new(&directory);
@@ -110,23 +117,45 @@ impl Store {
         Ok(())
     }
 
-    /// A directory in which a node has run has a lock file, and belongs to that node.
     fn list_retained_directories(&self) -> Result<Vec<PathBuf>, StoreError> {
-        let Some(directory) = self.get_directory() else {
-            return Ok(Vec::new());
-        };
-        let mut paths: Vec<_> = fs::read_dir(directory)
-            .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect())
-            .map_err(StoreError::from_io(directory))?;
-        paths.retain(|path| {
-            let name = path.file_name().unwrap_or_default().to_string_lossy();
-            let number = (name.strip_prefix(UPGRADE_BACKUP_PREFIX))
-                .or_else(|| name.strip_prefix(DAMAGED_DIRECTORY_NAME)?.strip_prefix('-'));
-            number.is_some_and(|text| text.parse::<u32>().is_ok())
-                && !path.join(LOCK_FILE_NAME).exists()
-        });
-        Ok(paths)
+        self.get_directory()
+            .map_or(Ok(Vec::new()), list_retained_directories)
     }
+}
+
+/// Lists each `damaged-N` in `data_directory` with the size of its database in bytes.
+pub fn list_damaged_stores(data_directory: &Path) -> Result<Vec<(PathBuf, u64)>, StoreError> {
+    let directories = list_retained_directories(data_directory)?.into_iter();
+    let stores = directories
+        .filter(|directory| !is_upgrade_backup(directory))
+        .map(|directory| {
+            let sizes = [DATABASE_FILE_NAME, WAL_FILE_NAME].map(|name| {
+                fs::metadata(directory.join(name)).map_or(0, |metadata| metadata.len())
+            });
+            (directory, sizes.iter().sum())
+        });
+    Ok(stores.collect())
+}
+
+fn is_upgrade_backup(directory: &Path) -> bool {
+    directory
+        .file_name()
+        .is_some_and(|name| name.to_string_lossy().starts_with(UPGRADE_BACKUP_PREFIX))
+}
+
+/// A directory in which a node has run has a lock file, and belongs to that node.
+fn list_retained_directories(directory: &Path) -> Result<Vec<PathBuf>, StoreError> {
+    let mut paths: Vec<_> = fs::read_dir(directory)
+        .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect())
+        .map_err(StoreError::from_io(directory))?;
+    paths.retain(|path| {
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        let number = (name.strip_prefix(UPGRADE_BACKUP_PREFIX))
+            .or_else(|| name.strip_prefix(DAMAGED_DIRECTORY_NAME)?.strip_prefix('-'));
+        number.is_some_and(|text| text.parse::<u32>().is_ok())
+            && !path.join(LOCK_FILE_NAME).exists()
+    });
+    Ok(paths)
 }
 
 /// Replaces the encoded optional `field` by `None` in the identity of the database in `directory`.

@@ -5,13 +5,14 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::fs::File;
-use std::io::{self, Cursor, Read, Seek, Take};
+use std::io::{self, Cursor, Read, Take};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, MutexGuard};
 
 use shardfeed_core::BlobId;
 
 use super::extract_backup;
+use super::pages::SnapshotPages;
 use crate::blobs::DirectoryStorage;
 use crate::directory::{LockedDirectory, WAL_FILE_NAME};
 use crate::recovery::KEY_COPY_FILE_NAME;
@@ -23,13 +24,59 @@ pub(crate) struct SnapshotState {
     /// The descriptor from which snapshots read the database. Closing it would release SQLite's
     /// POSIX lock, so it stays open while a connection exists.
     pub(crate) database_file: Option<Arc<File>>,
+    /// The number of snapshots that were dropped or cancelled.
+    generation: u64,
     has_snapshot: bool,
+    /// The number of reads from the snapshot.
+    read_count: u64,
+    pub(super) pages: Option<SnapshotPages>,
+    /// Whether a checkpoint may run after [`SnapshotPages::save_pages`].
+    pub(super) can_save_pages: bool,
     /// Whether the snapshot has yet to read the database, which a checkpoint would change.
     pub(super) needs_database: bool,
     /// The files of the snapshot. Deleting one only renames it.
     pub(crate) blob_ids: BTreeSet<BlobId>,
     /// Those of `blob_ids` that were renamed.
     pub(crate) deleted_blob_ids: Vec<BlobId>,
+}
+
+impl SnapshotState {
+    /// Ends the snapshot of the store in `directory`, and deletes the files that only it needed.
+    fn release_snapshot(&mut self, directory: &Path) {
+        let storage = DirectoryStorage::new(directory);
+        for blob_id in &self.deleted_blob_ids {
+            // If this fails, the next start deletes the file.
+            std::fs::remove_file(storage.get_deleted_path(*blob_id)).ok();
+        }
+        *self = Self {
+            database_file: self.database_file.take(),
+            generation: self.generation + 1,
+            ..Self::default()
+        };
+    }
+}
+
+/// One snapshot's access to the [`SnapshotState`]. Reading it yields the database file.
+#[derive(Clone)]
+struct SnapshotHandle {
+    directory: Arc<LockedDirectory>,
+    generation: u64,
+}
+
+impl SnapshotHandle {
+    fn lock_state(&self) -> io::Result<MutexGuard<'_, SnapshotState>> {
+        Some(self.directory.lock_snapshot_state())
+            .filter(|state| state.generation == self.generation)
+            .ok_or_else(|| {
+                io::Error::other("the node cancelled the backup; its log has the reason")
+            })
+    }
+}
+
+impl Read for SnapshotHandle {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        (self.lock_state()?.pages.as_mut()).map_or(Ok(0), |pages| pages.read(buffer))
+    }
 }
 
 struct BackupFile {
@@ -46,10 +93,8 @@ impl BackupFile {
         }
     }
 
-    fn from_file(name: &str, file: impl Into<Arc<File>>) -> io::Result<Self> {
-        let mut file = file.into();
+    fn from_file(name: &str, file: File) -> io::Result<Self> {
         let byte_count = file.metadata()?.len();
-        file.rewind()?;
         Ok(Self::new(name, file, byte_count))
     }
 
@@ -62,7 +107,7 @@ impl BackupFile {
 }
 
 /// The committed state of a store at one instant. Reading it yields the input of [`extract_backup`].
-/// The WAL grows until the database has been read.
+/// Reads fail after [`Store::cancel_snapshot`].
 pub struct Snapshot {
     /// The unread part of the header of `current`.
     header: VecDeque<u8>,
@@ -70,7 +115,7 @@ pub struct Snapshot {
     /// The files that precede `blob_paths`.
     files: VecDeque<BackupFile>,
     blob_paths: Vec<BlobPath>,
-    directory: Arc<LockedDirectory>,
+    handle: SnapshotHandle,
 }
 
 impl Store {
@@ -84,8 +129,9 @@ impl Store {
         if directory.lock_snapshot_state().has_snapshot || self.has_uncommitted_writes() {
             return Ok(None);
         }
+        self.blobs.require_complete_index()?;
         let mut files = VecDeque::new();
-        match self.truncate_wal() {
+        match self.truncate_wal_with_reserve() {
             Err(StoreError::DiskFull) => {
                 let path = directory.path.join(WAL_FILE_NAME);
                 let file = File::open(&path).map_err(StoreError::from_io(path))?;
@@ -97,35 +143,72 @@ impl Store {
             }
             result => result?,
         }
+        let includes_wal = !files.is_empty();
         files.extend(self.encode_key_copy()?.map(|content| {
             let byte_count = content.len() as u64;
             BackupFile::new(KEY_COPY_FILE_NAME, Cursor::new(content), byte_count)
         }));
-        let database = open_database(&directory).map_err(StoreError::from_io(&directory.path))?;
+        let pages = open_database(&directory).map_err(StoreError::from_io(&directory.path))?;
+        let database_bytes = pages.unread_range.end;
         self.suspend_checkpoints(true)?;
         let blob_paths = self.blobs.list_durable_files();
         let mut state = directory.lock_snapshot_state();
         (state.has_snapshot, state.needs_database) = (true, true);
         state.blob_ids = blob_paths.iter().map(|(_, blob_id)| *blob_id).collect();
-        drop(state);
+        (state.pages, state.can_save_pages) = (Some(pages), !includes_wal);
+        let handle = SnapshotHandle {
+            directory: directory.clone(),
+            generation: state.generation,
+        };
+        let database = BackupFile::new(DATABASE_FILE_NAME, handle.clone(), database_bytes);
         Ok(Some(Snapshot {
             header: database.encode_header(),
             current: database,
             files,
             blob_paths,
-            directory,
+            handle,
         }))
+    }
+
+    /// Returns a value that changes whenever the snapshot is read or replaced, or `None` without one.
+    pub fn get_snapshot_progress(&self) -> Option<(u64, u64)> {
+        let state = self.directory.as_ref()?.lock_snapshot_state();
+        state
+            .has_snapshot
+            .then_some((state.generation, state.read_count))
+    }
+
+    /// Frees what the snapshot retains, if there is one, and logs `reason`.
+    pub fn cancel_snapshot(&self, reason: &str) {
+        if let Some(directory) = &self.directory
+            && let mut state = directory.lock_snapshot_state()
+            && state.has_snapshot
+        {
+            tracing::warn!(reason, "cancelled a backup");
+            state.release_snapshot(&directory.path);
+        }
+    }
+
+    /// Returns the size in bytes of the deleted files that the snapshot retains.
+    pub(crate) fn measure_snapshot_files(&self) -> u64 {
+        self.directory.as_ref().map_or(0, |directory| {
+            let storage = DirectoryStorage::new(&directory.path);
+            (directory.lock_snapshot_state().deleted_blob_ids.iter())
+                .filter_map(|blob_id| storage.get_deleted_path(*blob_id).metadata().ok())
+                .map(|metadata| metadata.len())
+                .sum()
+        })
     }
 }
 
-fn open_database(directory: &LockedDirectory) -> io::Result<BackupFile> {
+fn open_database(directory: &LockedDirectory) -> io::Result<SnapshotPages> {
     let file = match &mut directory.lock_snapshot_state().database_file {
         Some(file) => file.clone(),
         empty => empty
             .insert(File::open(directory.path.join(DATABASE_FILE_NAME))?.into())
             .clone(),
     };
-    BackupFile::from_file(DATABASE_FILE_NAME, file)
+    SnapshotPages::new(file)
 }
 
 impl Snapshot {
@@ -155,9 +238,9 @@ impl Snapshot {
             return Ok(file);
         }
         // The lock keeps a file from being renamed while it is looked for.
-        let mut state = self.directory.lock_snapshot_state();
+        let mut state = self.handle.lock_state()?;
         state.needs_database = false;
-        let storage = DirectoryStorage::new(&self.directory.path);
+        let storage = DirectoryStorage::new(&self.handle.directory.path);
         while let Some(path) = self.blob_paths.pop() {
             if let Some(file) = storage.open_snapshot_file(path)? {
                 return BackupFile::from_file(&DirectoryStorage::format_relative_path(path), file);
@@ -176,24 +259,19 @@ impl Read for Snapshot {
             self.current = self.open_next_file()?;
             self.header = self.current.encode_header();
         }
-        (&mut self.header)
+        let byte_count = (&mut self.header)
             .chain(&mut self.current.content)
-            .read(buffer)
+            .read(buffer)?;
+        self.handle.lock_state()?.read_count += 1;
+        Ok(byte_count)
     }
 }
 
 impl Drop for Snapshot {
     fn drop(&mut self) {
-        let mut state = self.directory.lock_snapshot_state();
-        let storage = DirectoryStorage::new(&self.directory.path);
-        for blob_id in &state.deleted_blob_ids {
-            // If this fails, the next start deletes the file.
-            std::fs::remove_file(storage.get_deleted_path(*blob_id)).ok();
+        if let Ok(mut state) = self.handle.lock_state() {
+            state.release_snapshot(&self.handle.directory.path);
         }
-        *state = SnapshotState {
-            database_file: state.database_file.take(),
-            ..SnapshotState::default()
-        };
     }
 }
 

@@ -96,3 +96,67 @@ fn interrupted_backup_does_not_open_and_can_be_repeated() {
         );
     }
 }
+
+#[test]
+fn checkpoints_during_a_backup_bound_the_wal_and_preserve_the_snapshot() {
+    let directory = tempdir().unwrap();
+    let mut store = Store::open(directory.path(), &mut create_rng(1)).unwrap();
+    let read_file_size = |name| directory.path().join(name).metadata().unwrap().len();
+    let write_values = |store: &mut Store, byte: u8| {
+        for key in 0..10 {
+            store
+                .put_value("volatile/test", &[key], &vec![byte; 1 << 20])
+                .unwrap();
+            store.commit().unwrap();
+        }
+    };
+    write_values(&mut store, 1);
+    let (mut expected_bytes, mut bytes) = (Vec::new(), Vec::new());
+    store
+        .create_snapshot()
+        .unwrap()
+        .unwrap()
+        .read_to_end(&mut expected_bytes)
+        .unwrap();
+
+    let mut snapshot = store.create_snapshot().unwrap().unwrap();
+    for byte in 2..5 {
+        // Each read ends within a page.
+        snapshot
+            .by_ref()
+            .take(1_000_003)
+            .read_to_end(&mut bytes)
+            .unwrap();
+        write_values(&mut store, byte);
+        assert!(read_file_size("store.sqlite-wal") < 8 << 20);
+    }
+    for key in 0..10 {
+        store.delete_value("volatile/test", &[key]).unwrap();
+    }
+    while store.needs_maintenance() {
+        store.run_maintenance().unwrap();
+    }
+    store.commit().unwrap();
+    for byte in 0..6_u8 {
+        store
+            .put_value("volatile/test", &[], &vec![byte; 1 << 20])
+            .unwrap();
+        store.commit().unwrap();
+    }
+    assert!(read_file_size("store.sqlite") < 4 << 20);
+    snapshot.read_to_end(&mut bytes).unwrap();
+    assert!(bytes == expected_bytes);
+}
+
+#[test]
+fn cancelled_snapshot_fails_and_does_not_affect_the_next_one() {
+    let (directory, output_directory) = (tempdir().unwrap(), tempdir().unwrap());
+    let mut store = Store::open(directory.path(), &mut create_rng(1)).unwrap();
+    let blob_id = upload_file(&store, b"kept");
+    let cancelled_snapshot = store.create_snapshot().unwrap().unwrap();
+    store.cancel_snapshot("test");
+    let snapshot = store.create_snapshot().unwrap().unwrap();
+    extract_backup(cancelled_snapshot, output_directory.path()).unwrap_err();
+    extract_backup(snapshot, output_directory.path()).unwrap();
+    assert!(has_file(output_directory.path(), blob_id));
+}

@@ -248,7 +248,7 @@ impl App {
     }
 
     pub(super) fn load_storage_policy(&mut self) -> Result<()> {
-        let default = match (self.config.is_relay, self.store.get_disk_size()) {
+        let default = match (self.config.is_relay, self.store.measure_usable_disk_size()) {
             (false, _) => StoragePolicy::DEVICE,
             (true, None) => StoragePolicy::RELAY,
             // The rest is for the system, the WAL and the 10% by which admitted users may exceed it.
