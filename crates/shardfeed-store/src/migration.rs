@@ -8,6 +8,8 @@
 
 mod ranges;
 
+use shardfeed_core::UserId;
+
 use crate::open::{CHECKED_ON_OPEN_BYTES_MAX, SCHEMA_VERSION};
 use crate::{Store, StoreError, UserList};
 
@@ -21,6 +23,9 @@ const ADD_COLUMNS: &str = "
     ALTER TABLE timeline RENAME TO timeline_v1;
     UPDATE metadata SET timeline_position = 0, search_position = 0;
 ";
+
+/// Its only value is the result of [`Store::take_migrated_blocks`].
+const MIGRATED_BLOCKS_NAMESPACE: &str = "volatile/migrated blocks";
 
 const ADDITIONS: &str = include_str!("additions.sql");
 
@@ -139,7 +144,21 @@ impl Store {
                 self.set_listed(list, &user_id, true)?;
             }
         }
+        let blocked_ids = self.list_users(UserList::Blocked)?;
+        if !blocked_ids.is_empty() {
+            self.put_value(MIGRATED_BLOCKS_NAMESPACE, &[], &blocked_ids)?;
+        }
         Ok(())
+    }
+
+    /// Returns, once, the users who were blocked before version 4. Each needs a call of
+    /// [`Store::record_block_position`].
+    pub fn take_migrated_blocks(&mut self) -> Result<Vec<UserId>, StoreError> {
+        let Some(user_ids) = self.get_value(MIGRATED_BLOCKS_NAMESPACE, &[])? else {
+            return Ok(Vec::new());
+        };
+        self.delete_value(MIGRATED_BLOCKS_NAMESPACE, &[])?;
+        Ok(user_ids)
     }
 
     fn replace_version_1_indexes(&mut self) -> Result<(), StoreError> {

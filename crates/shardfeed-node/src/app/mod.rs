@@ -112,6 +112,7 @@ impl App {
 
     fn start_modules(&mut self) -> Result<()> {
         let is_rebuilt = self.store.has_rebuild_mark()?;
+        self.record_arrival_reset(is_rebuilt)?;
         self.sign_salvaged_entries()?;
         self.start_identity()?;
         self.start_social()?;
@@ -122,6 +123,7 @@ impl App {
             self.review_rebuilt_groups()?;
         }
         self.migrate_known_removals()?;
+        self.migrate_blocks()?;
         self.start_attachments()
     }
 

@@ -7,6 +7,7 @@
 use std::ops::ControlFlow;
 
 use shardfeed_core::codec::{decode_value, encode_value};
+use shardfeed_core::log::PayloadHeader;
 use shardfeed_core::{Hash, UserId};
 
 use super::{
@@ -109,6 +110,21 @@ impl Store {
             .transpose()
     }
 
+    /// Returns the signed timestamp of the entry with `entry_id`. A deleted entry has that of the
+    /// previous application entry of its log, if there is one.
+    pub fn find_entry_timestamp(&self, entry_id: &Hash) -> Result<Option<u64>, StoreError> {
+        let sql = "SELECT (SELECT payload FROM entries AS previous WHERE previous.log = entries.log
+                       AND previous.sequence < entries.sequence AND previous.order_ms IS NOT NULL
+                       ORDER BY previous.sequence DESC)
+                   FROM entries WHERE is_erased AND substr(hash, 1, 8) = substr(?1, 1, 8) AND +hash = ?1";
+        let payload = match self.find_stored_entry(entry_id)? {
+            Some(item) => Some(item.entry.payload),
+            None => self.database.query_value(sql, [entry_id.0])?,
+        };
+        Ok(payload
+            .and_then(|payload| Some(PayloadHeader::split_payload(&payload).ok()?.0.timestamp_ms)))
+    }
+
     /// Records that an admin hid the entry with `entry_id`, which may not be stored yet, or that this no longer holds.
     pub fn set_entry_hidden(&mut self, entry_id: &Hash, is_hidden: bool) -> Result<(), StoreError> {
         if is_hidden {
@@ -154,7 +170,7 @@ impl Store {
         {
             Ok(())
         } else if length < previous_length {
-            self.record_shown_length(log.key, length, previous_length)
+            self.record_shown_length(log.key, length, previous_length, self.committed_position)
         } else {
             self.delay_entries(log.key, previous_length, length)
         }
@@ -166,28 +182,43 @@ impl Store {
         author: &UserId,
         is_blocked: bool,
     ) -> Result<(), StoreError> {
-        let logs = self.select_logs("author = ?", [self.find_author_key(author)?])?;
-        for log in logs.iter().filter(|log| log.has_application_entries()) {
-            match is_blocked {
-                true => self.record_shown_length(log.key, 0, log.get_visible_length())?,
-                false => self.delay_entries(log.key, 0, log.get_visible_length())?,
-            }
+        if is_blocked {
+            return self.record_block_position(author, self.committed_position);
         }
-        Ok(())
+        (self.list_application_logs(author)?.iter())
+            .try_for_each(|log| self.delay_entries(log.key, 0, log.get_visible_length()))
     }
 
-    /// Records the last entry beyond `length`, up to `previous_length`, that a client may have read.
+    /// Records that clients may have read the entries of the blocked `author` up to `position`.
+    pub fn record_block_position(
+        &mut self,
+        author: &UserId,
+        position: u64,
+    ) -> Result<(), StoreError> {
+        (self.list_application_logs(author)?.iter()).try_for_each(|log| {
+            self.record_shown_length(log.key, 0, log.get_visible_length(), position)
+        })
+    }
+
+    fn list_application_logs(&self, author: &UserId) -> Result<Vec<LogRow>, StoreError> {
+        let mut logs = self.select_logs("author = ?", [self.find_author_key(author)?])?;
+        logs.retain(LogRow::has_application_entries);
+        Ok(logs)
+    }
+
+    /// Records the last entry beyond `length`, up to `previous_length`, that was visible at `position`.
     fn record_shown_length(
         &mut self,
         log: LogKey,
         length: u64,
         previous_length: u64,
+        position: u64,
     ) -> Result<(), StoreError> {
         let sequence: Option<u64> = self.database.query_value(
             "SELECT sequence FROM entries LEFT JOIN delayed_entries USING (log, sequence)
              WHERE log = ? AND sequence > ? AND sequence <= ?
                  AND ifnull(delayed_entries.position, entries.position) <= ? ORDER BY sequence DESC",
-            (log.0, length.max(self.read_shown_length(log)?), previous_length, self.committed_position),
+            (log.0, length.max(self.read_shown_length(log)?), previous_length, position),
         )?;
         sequence.map_or(Ok(()), |sequence| {
             self.put_record(

@@ -3,7 +3,6 @@
 use shardfeed_store::{EntryCursor, EntryFilter, StartRecord};
 
 use super::paging::encode_cursor;
-use super::timeline::create_missing_error;
 use super::{EntryList, PageRequest};
 use crate::{App, Result};
 
@@ -20,6 +19,7 @@ impl App {
         let page = self
             .store
             .list_entries_by_visibility(filter, position, page.get_limit()?)?;
+        self.record_page_boundaries(&page.items)?;
         let last_cursor = page.next.or(page.items.last().map(|item| item.cursor));
         let cursor = EntryCursor {
             position: last_cursor.map_or(position, |cursor| cursor.position),
@@ -36,8 +36,7 @@ impl App {
     /// Returns the position up to which the client that sent `page` has read.
     fn resolve_arrival_position(&self, page: &PageRequest) -> Result<u64> {
         if let Some(entry_id) = page.after.as_deref().and_then(|after| after.parse().ok()) {
-            return (self.store.find_visible_position(&entry_id)?)
-                .ok_or_else(|| create_missing_error(entry_id));
+            return self.resolve_entry_cursor(entry_id);
         }
         let (cursor, start) = match page.decode_cursor::<ArrivalCursor>() {
             Ok(cursor) => cursor.unwrap_or_default(),

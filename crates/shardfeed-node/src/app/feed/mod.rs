@@ -1,6 +1,7 @@
 //! Publishing, follows and queries.
 
 mod append;
+mod arrival_resets;
 mod arrivals;
 mod branches;
 mod budget;
@@ -80,6 +81,8 @@ pub(crate) struct Feed {
     notification_scan_position: u64,
     /// Whether a timeline was served while the term index was incomplete.
     has_served_stale_counts: bool,
+    /// The entry ids that [`App::record_page_boundaries`] had no disk space for.
+    unsaved_page_boundaries: std::collections::BTreeSet<shardfeed_core::Hash>,
 }
 
 impl App {

@@ -33,6 +33,7 @@ mod ledger;
 mod limit_tests;
 mod links;
 mod lost_removals;
+mod migrated_blocks;
 mod mirrors;
 mod names;
 mod record;

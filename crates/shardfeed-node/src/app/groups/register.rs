@@ -117,11 +117,18 @@ pub(crate) struct Settings(pub(super) Vec<Register>);
 impl Settings {
     /// Decodes an entry of the own-devices group or the keyring. An unknown format has no registers.
     pub(crate) fn decode(bytes: &[u8]) -> Self {
-        let Ok((1..=SHARED_STATE_VERSION, registers)) = decode_value(bytes) else {
+        Self::try_decode(bytes).unwrap_or_else(|| {
             tracing::warn!("skipping another device's settings in an unknown format");
-            return Self::default();
+            Self::default()
+        })
+    }
+
+    /// Returns `None` if `bytes` has another format, such as that of read marks.
+    pub(super) fn try_decode(bytes: &[u8]) -> Option<Self> {
+        let Ok((1..=SHARED_STATE_VERSION, registers)) = decode_value(bytes) else {
+            return None;
         };
-        Self(registers)
+        Some(Self(registers))
     }
 
     /// Iterates over the keys of the registers.

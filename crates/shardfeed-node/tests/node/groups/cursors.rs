@@ -189,3 +189,47 @@ fn later_pages_of_replies_omit_a_new_reply() {
         reply_ids[1..]
     );
 }
+
+#[test]
+fn entry_id_cursor_skips_nothing_and_advances_after_a_restore() {
+    for (read_count, page_limit) in [(3, 1), (4, 3), (5, 100)] {
+        let (mut fixture, Reader { node, .. }) = create_fixture();
+        let authors = [FOUNDER, fixture.add_member(LEFT_RELAY)];
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        let mut backup = fixture.network.get_store(node).copy_to_memory().unwrap();
+        backup
+            .renew_incarnation(&mut rand::SeedableRng::seed_from_u64(2))
+            .unwrap();
+        let expected_texts = Vec::from_iter((0..8).map(|index| format!("message {index}")));
+        for (text, author) in expected_texts.iter().zip(authors.iter().cycle()) {
+            fixture.send_message(*author, text);
+            fixture.network.run_for(DELIVERY_TIMEOUT);
+        }
+        let mut entry_id = fixture.list_entries(node)[read_count - 1].entry_id;
+        fixture.network.stop_node(node);
+        fixture.network.start_node(node, backup).unwrap();
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+
+        let query = EntryQuery {
+            order: EntryOrder::Arrival,
+            group_id: Some(fixture.group_id),
+            ..EntryQuery::default()
+        };
+        let mut texts = Vec::new();
+        for _ in 0..=expected_texts.len() {
+            let page = PageRequest {
+                limit: Some(page_limit),
+                after: Some(entry_id.to_string()),
+            };
+            let entries = fixture
+                .call(node, |app, _| app.list_entries(&query, &page))
+                .entries;
+            texts.extend(entries.iter().map(read_text));
+            entry_id = entries.last().map_or(entry_id, |entry| entry.entry_id);
+            let store = fixture.network.stop_node(node);
+            fixture.network.start_node(node, store).unwrap();
+        }
+        texts.sort();
+        assert_eq!(texts, expected_texts);
+    }
+}

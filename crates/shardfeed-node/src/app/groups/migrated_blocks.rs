@@ -1,0 +1,66 @@
+//! The arrival position of each block from before store version 4, so that an unblock delivers only
+//! the messages that arrived after it.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+
+use shardfeed_core::log::{EntryKind, PayloadHeader};
+use shardfeed_core::{Topic, UserId};
+
+use super::register::{Setting, Settings};
+use crate::{App, Result};
+
+impl App {
+    pub(in crate::app) fn migrate_blocks(&mut self) -> Result<()> {
+        let user_ids = self.store.take_migrated_blocks()?;
+        if user_ids.is_empty() {
+            return Ok(());
+        }
+        let positions = self.find_block_positions()?;
+        for user_id in user_ids {
+            let position = positions
+                .get(&user_id)
+                .copied()
+                .unwrap_or(self.store.get_last_position());
+            self.store.record_block_position(&user_id, position)?;
+        }
+        Ok(())
+    }
+
+    /// Returns, by blocked user, the position of the first own-devices entry with the current block.
+    fn find_block_positions(&self) -> Result<BTreeMap<UserId, u64>> {
+        let (mut positions, mut blocks) = (BTreeMap::new(), Vec::new());
+        let Some(group_id) = self.get_own_devices_group_id() else {
+            return Ok(positions);
+        };
+        let keys = &self.get_record(group_id)?.keys;
+        for log in self.store.list_topic_logs(&Topic::Group(group_id))? {
+            self.store
+                .visit_entries(log.key, 1..=log.head.sequence, |entry| {
+                    if let Ok((header, body)) = PayloadHeader::split_payload(&entry.payload)
+                        && header.kind == EntryKind::Content
+                        && let Some(content) = keys.open_content(&log.author, body)
+                        && let Some(settings) = Settings::try_decode(&content)
+                    {
+                        for register in settings.0 {
+                            if let Setting::Block(user_id, true) = register.setting {
+                                blocks.push((user_id, register, entry.hash));
+                            }
+                        }
+                    }
+                    ControlFlow::Continue(())
+                })?;
+        }
+        for (user_id, register, entry_id) in blocks {
+            if self
+                .read_register(&register.setting)?
+                .is_some_and(|stored| stored.version == register.version)
+                && let Some(position) = self.store.find_visible_position(&entry_id)?
+            {
+                let first_position = positions.entry(user_id).or_insert(position);
+                *first_position = position.min(*first_position);
+            }
+        }
+        Ok(positions)
+    }
+}
