@@ -82,10 +82,13 @@ impl Exporter<'_> {
         log: &LogRow,
         remote_sequence: u64,
     ) -> Result<bool, StoreError> {
+        let last_sequence =
+            self.store
+                .find_last_proof_sequence(self.export, log, remote_sequence)?;
         let payloads = self.store.database.query_rows(
             "SELECT payload FROM entries
-             WHERE log = ? AND sequence > ? AND order_ms IS NULL AND NOT is_erased",
-            (log.key.0, remote_sequence.min(log.head.sequence)),
+             WHERE log = ? AND sequence > ? AND sequence <= ? AND order_ms IS NULL AND NOT is_erased",
+            (log.key.0, remote_sequence.min(last_sequence), last_sequence),
             |row| Ok(row.get::<_, Vec<u8>>(0)?),
         )?;
         for tombstone in payloads.iter().filter_map(|payload| parse_payload(payload)) {

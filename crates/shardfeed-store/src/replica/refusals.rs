@@ -1,6 +1,7 @@
 //! Keeps data that a storage policy refuses off the wire.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::ControlFlow;
 
 use shardfeed_core::log::{Run, Tombstone};
 use shardfeed_core::replica::{Export, RefusalReason};
@@ -9,8 +10,11 @@ use shardfeed_core::{Topic, UserId};
 
 use super::export_plan::Stage;
 use super::markers::Marker;
-use super::tombstones::parse_proof;
-use crate::{LogKind, Refusal, Scope, Store, StoreError};
+use super::tombstones::{parse_proof, parse_tombstone};
+use crate::{LogKind, LogRow, Refusal, Scope, Store, StoreError};
+
+/// An entry of this purpose is followed by the tombstones of those that it replaces.
+const PROFILE_PURPOSE: &str = "profile";
 
 impl From<Refusal> for RefusalReason {
     fn from(refusal: Refusal) -> Self {
@@ -47,6 +51,53 @@ impl Store {
             }
             _ => self.check_admission(author, adds_log),
         }
+    }
+
+    /// Returns the last sequence of `log` whose tombstone is exported as a proof. Those that follow a
+    /// refused profile are withheld while the author has a current one that the receiver refuses.
+    pub(super) fn find_last_proof_sequence(
+        &self,
+        export: &Export,
+        log: &LogRow,
+        remote_sequence: u64,
+    ) -> Result<u64, StoreError> {
+        if log.scope.as_purpose() == Some(PROFILE_PURPOSE)
+            && let Some(sequence) = self.find_next_content(log, remote_sequence, true)?
+        {
+            for (log_id, remote_sequence) in &export.refused_logs {
+                if let Some(other) = self.get_log(&log.topic, log_id)?
+                    && other.scope == log.scope
+                    && self
+                        .find_next_content(&other, *remote_sequence, false)?
+                        .is_some()
+                {
+                    return Ok(sequence);
+                }
+            }
+        }
+        Ok(log.head.sequence)
+    }
+
+    /// Returns the first sequence of `log` above `sequence` whose entry is not a tombstone.
+    fn find_next_content(
+        &self,
+        log: &LogRow,
+        sequence: u64,
+        include_erased: bool,
+    ) -> Result<Option<u64>, StoreError> {
+        let mut next_sequence = None;
+        self.visit_entries(
+            log.key,
+            sequence.saturating_add(1)..=log.head.sequence,
+            |entry| {
+                if parse_tombstone(&entry).is_some() || entry.is_erased && !include_erased {
+                    return ControlFlow::Continue(());
+                }
+                next_sequence = Some(entry.sequence);
+                ControlFlow::Break(())
+            },
+        )?;
+        Ok(next_sequence)
     }
 
     pub(super) fn omit_refused_requests(

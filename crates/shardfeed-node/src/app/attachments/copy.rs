@@ -25,6 +25,7 @@ pub(crate) struct LocalCopy {
     transfer: Option<BlobTransfer>,
     /// The first write to `Partial` that failed.
     write_error: Option<StoreError>,
+    damaged_block: Option<Block>,
 }
 
 impl LocalCopy {
@@ -38,6 +39,7 @@ impl LocalCopy {
             is_sealed: false,
             transfer: None,
             write_error: None,
+            damaged_block: None,
         }
     }
 
@@ -68,6 +70,17 @@ impl LocalCopy {
         if let Some(transfer) = &self.transfer {
             transfer.reserve_space(area, size);
         }
+    }
+
+    /// Sets the block that a download fetches before it reads the rest of this copy.
+    pub(crate) fn set_damaged_block(&mut self, block: Option<Block>) {
+        self.damaged_block = block;
+    }
+
+    /// Returns the damaged block or its highest invalid ancestor, unless some area has a valid one.
+    pub(crate) fn find_unrepaired_block(&mut self) -> Option<Block> {
+        self.get_size()?;
+        self.read_block(self.damaged_block?).err()
     }
 
     pub(crate) fn get_blob_id(&self) -> BlobId {

@@ -86,6 +86,12 @@ impl App {
         kept.try_for_each(|reference| self.request_replacement(reference))
     }
 
+    /// Returns the invalid block that was last found in the durable copy of `blob_id`.
+    pub(crate) fn get_damaged_block(&self, blob_id: BlobId) -> Result<Option<Block>> {
+        let record: Option<(BlobId, Block)> = self.store.get_value(NAMESPACE, &blob_id.0)?;
+        Ok(record.map(|(_, block)| block))
+    }
+
     /// Returns the group of this device to which the private file `blob_id` belongs.
     pub(crate) fn find_known_group(&self, blob_id: BlobId) -> Option<GroupId> {
         (self.list_known_group_ids().into_iter()).find(|group_id| blob_id.is_in_group(*group_id))

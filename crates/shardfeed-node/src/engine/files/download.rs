@@ -88,6 +88,7 @@ impl Download {
     pub(super) fn new(mut copy: LocalCopy, source: Source, range: Range<u64>) -> Self {
         Self {
             is_available: copy.has_last_block(),
+            missing_block: copy.find_unrepaired_block(),
             copy,
             source,
             holder: Holder::Unneeded,
@@ -95,7 +96,6 @@ impl Download {
             mirror_failure_count: 0,
             range,
             buffer: Vec::new(),
-            missing_block: None,
             failed_at: None,
             is_route_lost: false,
             response_timeout: RESPONSE_TIMEOUT_MIN,

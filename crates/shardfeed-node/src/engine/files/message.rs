@@ -40,7 +40,11 @@ pub(super) enum Query {
     Inventory(Keeper),
     /// Asks for a device of the scope's user whose public logs take at most this. One empty request
     /// follows, and its response has their size.
-    TopicSize { byte_count_max: u64 },
+    TopicSize {
+        byte_count_max: u64,
+        /// Whether the attachments that a keeper would take count too.
+        include_files: bool,
+    },
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]

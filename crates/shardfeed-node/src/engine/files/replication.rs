@@ -22,7 +22,8 @@ use crate::{Error, Result};
 const ACTIVE_TASK_COUNT_MAX: usize = 4;
 /// The delay of a first attempt, in which the entry reaches its keeper. It doubles with each failure.
 const RETRY_DELAY_MIN: Duration = Duration::from_millis(250);
-/// The longest delay is this, or [`RETRY_DELAY_PER_TASK`] for each task, which bounds idle traffic.
+/// The longest delay is this, or [`RETRY_DELAY_PER_TASK`] for each task of the queue or for each
+/// queue, which bounds idle traffic.
 const RETRY_DELAY_MAX: Duration = Duration::from_secs(20);
 const RETRY_DELAY_PER_TASK: Duration = Duration::from_secs(5);
 /// The wait for an offer. It doubles with each failure up to the maximum.
@@ -34,8 +35,21 @@ const PREFERRED_ATTEMPT_COUNT: u32 = 3;
 const ATTEMPTS_PER_TURN: u32 = 3;
 /// A suspension does not wait for a file that nobody took in this many attempts.
 const AWAITED_ATTEMPT_COUNT: u32 = 7;
+/// On a new link it still waits for this many attempts.
+const AWAITED_LINK_ATTEMPT_COUNT: u32 = 2;
 
 type TaskKey = Vec<u8>;
+/// The `topic` and `is_fetch` of tasks that tend to fail together.
+type QueueKey = (Topic, bool);
+
+/// What the tasks of one queue have used of the attempts.
+#[derive(Default)]
+struct QueueUsage {
+    active_count: usize,
+    /// The tasks that have failed a whole turn.
+    failed_task_count: u32,
+    failed_turn_count: u32,
+}
 
 /// A reference that may need a transfer.
 struct Task {
@@ -53,6 +67,16 @@ struct Task {
     due_at: Instant,
     /// The name and the seal of the file on the group's mirrors, once one was asked.
     alias: Option<(BlobId, BlobSeal)>,
+}
+
+impl Task {
+    fn get_queue_key(&self) -> QueueKey {
+        (self.topic, self.is_fetch)
+    }
+
+    fn count_failed_turns(&self) -> u32 {
+        self.total_failure_count / ATTEMPTS_PER_TURN
+    }
 }
 
 enum Attempt {
@@ -181,10 +205,15 @@ impl Replication {
     /// Schedules the next attempt of a task. A success after failures suggests that a keeper or a
     /// holder has returned, so the topic's other tasks follow at once.
     fn finish_attempt(&mut self, now: Instant, key: &TaskKey, is_success: bool) {
-        let delay_max = RETRY_DELAY_MAX.max(RETRY_DELAY_PER_TASK * self.tasks.len() as u32);
+        let mut task_counts = BTreeMap::<QueueKey, usize>::new();
+        for task in self.tasks.values() {
+            *task_counts.entry(task.get_queue_key()).or_default() += 1;
+        }
         let Some(task) = self.tasks.get_mut(key) else {
             return;
         };
+        let delay_factor = task_counts[&task.get_queue_key()].max(task_counts.len());
+        let delay_max = RETRY_DELAY_MAX.max(RETRY_DELAY_PER_TASK * delay_factor as u32);
         let (topic, has_recovered) = (task.topic, is_success && task.failure_count > 0);
         (task.failure_count, task.due_at) = if is_success {
             (0, now)
@@ -221,9 +250,24 @@ impl Replication {
             })
         };
         let due_tasks = idle_tasks().filter(|(_, task)| task.due_at <= now);
+        let mut usages = BTreeMap::<QueueKey, QueueUsage>::new();
+        for (key, task) in &self.tasks {
+            let usage = usages.entry(task.get_queue_key()).or_default();
+            usage.active_count += usize::from(self.attempts.contains_key(key));
+            usage.failed_task_count += task.count_failed_turns().min(1);
+            usage.failed_turn_count += task.count_failed_turns();
+        }
         let selected = due_tasks.min_by_key(|(_, task)| {
+            let (usage, turn_count) = (&usages[&task.get_queue_key()], task.count_failed_turns());
+            // A task that keeps failing counts only once against the first turn of another.
+            let queue_turn_count = match turn_count {
+                0 => usage.failed_task_count,
+                _ => usage.failed_turn_count,
+            };
             (
-                task.total_failure_count / ATTEMPTS_PER_TURN,
+                usage.active_count,
+                queue_turn_count,
+                turn_count,
                 Reverse(task.position),
             )
         });
@@ -301,7 +345,9 @@ impl Engine {
                 );
                 task.lacks_keeper
                     && !task.is_fetch
-                    && (is_accepted || task.failure_count < AWAITED_ATTEMPT_COUNT)
+                    && (is_accepted
+                        || task.total_failure_count < AWAITED_ATTEMPT_COUNT
+                        || task.failure_count < AWAITED_LINK_ATTEMPT_COUNT)
             })
     }
 
@@ -445,6 +491,7 @@ impl Engine {
                 blob_id,
                 author: Some(author),
             };
+            copy.set_damaged_block(self.app.get_damaged_block(blob_id)?);
             (self.files.downloads).retain_file(copy, source, reference.entry, BlobArea::Own, None);
             return Ok(Some(Attempt::Fetch(blob_id)));
         };

@@ -178,12 +178,16 @@ impl Engine {
                     return None;
                 }
             }
-            Some((_, Query::TopicSize { byte_count_max }))
-                if scope == Scope::Author(self.app.get_user_id()) =>
-            {
+            Some((
+                _,
+                Query::TopicSize {
+                    byte_count_max,
+                    include_files,
+                },
+            )) if scope == Scope::Author(self.app.get_user_id()) => {
                 log_failure(
                     "measure the public logs",
-                    self.offer_topic_size(route, byte_count_max),
+                    self.offer_topic_size(route, byte_count_max, include_files),
                 );
                 return None;
             }

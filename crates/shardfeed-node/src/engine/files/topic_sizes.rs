@@ -2,14 +2,16 @@
 //!
 //! A node holds nothing of an evicted topic, so it sees none of its deletions.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use shardfeed_core::{Instant, UserId};
+use shardfeed_store::BlobArea;
 use shardfeed_sync::files::{RouteEvent, RouteId, Scope};
 
 use super::message::{Audience, Codec, Query};
 use crate::Result;
+use crate::app::attachments::MAX_REPLICA_BYTES;
 use crate::engine::Engine;
 
 /// A node asks about this many users at each interval, in turn.
@@ -28,7 +30,7 @@ pub(super) struct TopicSizes {
     pauses: BTreeMap<UserId, (Instant, Duration)>,
     /// The routes on which this device has offered, with its answer.
     offers: BTreeMap<RouteId, u64>,
-    own_measurement: Option<(Instant, u64)>,
+    own_measurement: Option<(Instant, (u64, u64))>,
 }
 
 impl TopicSizes {
@@ -64,7 +66,10 @@ impl Engine {
         for (user_id, byte_count_max) in users {
             let pause = self.files.topic_sizes.pauses.get(&user_id);
             if pause.is_none_or(|(started_at, duration)| *started_at + *duration <= now) {
-                let query = Query::TopicSize { byte_count_max };
+                let query = Query::TopicSize {
+                    byte_count_max,
+                    include_files: self.app.has_evicted_files(user_id)?,
+                };
                 let (route, _) = self.start_query(
                     Audience::Public,
                     Scope::Author(user_id),
@@ -77,24 +82,39 @@ impl Engine {
         Ok(())
     }
 
-    /// Offers on `route` if this user's public logs take at most `byte_count_max`.
-    pub(super) fn offer_topic_size(&mut self, route: RouteId, byte_count_max: u64) -> Result<()> {
-        let (now, sizes) = (self.app.now, &mut self.files.topic_sizes);
-        let byte_count = match sizes.own_measurement {
-            Some((measured_at, byte_count)) if now < measured_at + MEASUREMENT_LIFETIME => {
-                byte_count
-            }
+    /// Returns the size of this user's public logs, and that of their files that a keeper would take.
+    fn measure_own_topic(&self) -> Result<(u64, u64)> {
+        let store = &self.app.store;
+        let [(topic, log_bytes), _] = store.measure_public_topics(self.app.get_user_id())?;
+        let references = self.app.list_topic_references(true, Some(topic))?;
+        let file_sizes = BTreeSet::from_iter(references.iter().map(|reference| reference.blob_id))
+            .into_iter()
+            .filter_map(|blob_id| store.get_blobs().get_file_bytes((BlobArea::Own, blob_id)))
+            .filter(|byte_count| *byte_count <= MAX_REPLICA_BYTES);
+        Ok((log_bytes, file_sizes.sum()))
+    }
+
+    /// Offers on `route` if this user's public logs, with their files if `include_files`, take at most
+    /// `byte_count_max`.
+    pub(super) fn offer_topic_size(
+        &mut self,
+        route: RouteId,
+        byte_count_max: u64,
+        include_files: bool,
+    ) -> Result<()> {
+        let now = self.app.now;
+        let (log_bytes, file_bytes) = match self.files.topic_sizes.own_measurement {
+            Some((measured_at, sizes)) if now < measured_at + MEASUREMENT_LIFETIME => sizes,
             _ => {
-                let [(_, byte_count), _] = self
-                    .app
-                    .store
-                    .measure_public_topics(self.app.get_user_id())?;
-                sizes.own_measurement.insert((now, byte_count)).1
+                let sizes = self.measure_own_topic()?;
+                self.files.topic_sizes.own_measurement = Some((now, sizes));
+                sizes
             }
         };
+        let byte_count = log_bytes + if include_files { file_bytes } else { 0 };
         if byte_count <= byte_count_max {
             self.files.routes.router.accept_query(now, route);
-            sizes.offers.insert(route, byte_count);
+            self.files.topic_sizes.offers.insert(route, byte_count);
         }
         Ok(())
     }

@@ -1,9 +1,10 @@
 //! What a relay still takes from an author whose data it refuses.
 
 use shardfeed_node::App;
-use shardfeed_node::app::feed::{EntryQuery, PageRequest, StorageLimits};
+use shardfeed_node::app::feed::{Audience, EntryQuery, NewEntry, PageRequest, StorageLimits};
 use shardfeed_node::testing::NodeIndex;
 
+use super::files::Visibility;
 use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY, RIGHT_RELAY};
 use super::mirrors::swap_online_device;
 use crate::refusals::{count_author_bytes, publish_posts, set_limits};
@@ -112,4 +113,90 @@ fn evicted_author_is_stored_again_after_deleting_its_posts() {
     fixture.wait_for_value([1; 3], |fixture| {
         nodes.map(|node| list_post_ids(fixture, node).len())
     });
+}
+
+#[test]
+fn deletion_applies_if_it_is_the_first_refused_write() {
+    let fixture = &mut Fixture::new(4);
+    let relays = [LEFT_RELAY, RIGHT_RELAY];
+    publish_posts(&mut fixture.network, FOUNDER, 2, 100);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    for relay in relays {
+        set_limits(&mut fixture.network, relay, |limits| {
+            limits.author_bytes_max = Some(1)
+        });
+    }
+    let post_id = list_post_ids(fixture, FOUNDER)[0];
+    fixture.call(FOUNDER, |app, _| app.delete_entry(post_id));
+    fixture.network.run_for(std::time::Duration::from_secs(5));
+    assert_eq!(
+        relays.map(|node| list_post_ids(fixture, node).len()),
+        [1; 2]
+    );
+}
+
+#[test]
+fn profile_stays_while_its_replacement_is_refused_and_not_deleted() {
+    let fixture = &mut Fixture::new(5);
+    let user_id = fixture.get_user_id(FOUNDER);
+    let publish_profile = |fixture: &mut Fixture, name: &str| {
+        let entry = NewEntry::new(
+            Audience::Public("profile".into()),
+            &serde_json::json!({"name": name}),
+        );
+        fixture
+            .call(FOUNDER, |app, _| app.publish_entry(&entry))
+            .entry_id
+    };
+    let sync_relay_name = |fixture: &mut Fixture| {
+        super::file_damage::restart_node(fixture, FOUNDER);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        fixture
+            .call(LEFT_RELAY, |app, _| app.get_profile(user_id))
+            .name
+    };
+    publish_profile(fixture, "first");
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    set_limits(&mut fixture.network, LEFT_RELAY, |limits| {
+        limits.author_bytes_max = Some(1)
+    });
+    let [_, entry_id] = ["second", "third"].map(|name| {
+        let entry_id = publish_profile(fixture, name);
+        assert_eq!(sync_relay_name(fixture).as_deref(), Some("first"));
+        entry_id
+    });
+    fixture.call(FOUNDER, |app, _| app.delete_entry(entry_id));
+    assert_eq!(sync_relay_name(fixture), None);
+}
+
+#[test]
+fn author_that_was_evicted_with_files_is_restored_only_after_their_deletion() {
+    let fixture = &mut Fixture::new(6);
+    fixture.start_partition();
+    for _ in 0..5 {
+        let writer = fixture.add_device(LEFT_RELAY, Default::default());
+        publish_posts(&mut fixture.network, writer, 14, 100_000);
+    }
+    publish_posts(&mut fixture.network, FOUNDER, 1, 100);
+    let file = fixture.attach_file(FOUNDER, Visibility::Public, 4 << 20);
+    fixture.wait_until_stored(FOUNDER, &file);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    let count_sent_bytes =
+        |fixture: &Fixture| fixture.network.get_engine(FOUNDER).get_traffic().bytes_sent;
+    let initial_bytes = count_sent_bytes(fixture);
+    super::file_budgets::set_budget(fixture, LEFT_RELAY, 10 << 20);
+    fixture.network.run_for(5 * DELIVERY_TIMEOUT);
+    let sent_bytes = count_sent_bytes(fixture) - initial_bytes;
+    assert!(sent_bytes < 100_000, "sent_bytes is {sent_bytes}");
+    let topic = shardfeed_core::Topic::User(fixture.get_user_id(FOUNDER));
+    let is_evicted = |fixture: &mut Fixture| {
+        fixture
+            .network
+            .get_store(LEFT_RELAY)
+            .is_evicted(&topic)
+            .unwrap()
+    };
+    assert!(is_evicted(fixture));
+    fixture.call(FOUNDER, |app, _| app.delete_entry(file.entry_id));
+    fixture.wait_for_value(false, is_evicted);
 }

@@ -200,3 +200,21 @@ fn mirror_that_declines_a_large_file_gets_earlier_small_ones() {
     fixture.add_left_mirror();
     fixture.wait_for_value(10, |fixture| list_sealed_ids(fixture, LEFT_RELAY).len());
 }
+
+#[test]
+fn full_mirror_takes_a_file_that_was_sent_offline_with_an_earlier_clock() {
+    let fixture = &mut Fixture::new(10);
+    set_mirror_quota(fixture, 8 * PHOTO_BYTES);
+    let member = fixture.add_member(LEFT_RELAY);
+    fixture.add_left_mirror();
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.network.disconnect(member, LEFT_RELAY);
+    let files = attach_photos(fixture, member, Visibility::Group, 0..1);
+    attach_photos(fixture, FOUNDER, Visibility::Group, 1..10);
+    for (offline, online) in [(FOUNDER, member), (member, FOUNDER)] {
+        fixture.network.disconnect(offline, LEFT_RELAY);
+        fixture.network.connect(online, LEFT_RELAY);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+    }
+    fixture.assert_readable(FOUNDER, &files[0]);
+}

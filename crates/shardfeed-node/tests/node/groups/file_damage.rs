@@ -132,3 +132,18 @@ fn any_member_replaces_an_old_file_that_a_mirror_lacks_at_its_start() {
     restart_node(fixture, LEFT_RELAY);
     fixture.wait_for_value(10, |fixture| list_sealed_ids(fixture, LEFT_RELAY).len());
 }
+
+#[test]
+fn damaged_file_is_not_copied_while_no_node_has_the_damaged_block() {
+    let fixture = &mut Fixture::new(7);
+    fixture.network.disconnect(FOUNDER, LEFT_RELAY);
+    let file = fixture.attach_file(FOUNDER, Visibility::Public, PHOTO_BYTES);
+    flip_bit(fixture, FOUNDER, BlobArea::Own, file.blob_id);
+    assert!(fixture.download_file(FOUNDER, &file).is_err());
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    let blobs = fixture.network.get_store(FOUNDER).get_blobs();
+    let range = BlobHasher::DATA_OFFSET..BlobHasher::DATA_OFFSET + BLOCK_BYTES as u64;
+    let [own_block, partial_block] = [BlobArea::Own, BlobArea::Partial]
+        .map(|area| blobs.read_range((area, file.blob_id), range.clone()));
+    assert!(own_block.is_some() && own_block != partial_block);
+}

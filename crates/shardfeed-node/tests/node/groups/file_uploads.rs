@@ -107,3 +107,41 @@ fn file_that_a_device_fetched_has_no_keeper() {
     fixture.network.disconnect(member, LEFT_RELAY);
     fixture.assert_readable(FOUNDER, &file);
 }
+
+#[test]
+fn files_without_a_keeper_delay_no_retry_in_another_topic() {
+    let fixture = &mut Fixture::new(6);
+    let member = fixture.add_member(LEFT_RELAY);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.network.disconnect(member, LEFT_RELAY);
+    crate::refusals::set_limits(&mut fixture.network, LEFT_RELAY, |limits| {
+        limits.author_bytes_max = Some(1)
+    });
+    for size in 1..=150 {
+        fixture.attach_file(FOUNDER, Visibility::Public, size);
+    }
+    let file = fixture.attach_file(FOUNDER, Visibility::Group, PHOTO_BYTES);
+    fixture.network.run_for(Duration::from_secs(25));
+    fixture.network.connect(member, LEFT_RELAY);
+    fixture.network.run_for(Duration::from_secs(45));
+    assert_eq!(fixture.read_stored_elsewhere(FOUNDER, &file), Some(true));
+}
+
+#[test]
+fn suspension_waits_only_briefly_for_a_file_that_had_no_keeper_on_an_earlier_link() {
+    let fixture = &mut Fixture::new(7);
+    let size = shardfeed_node::engine::MAX_REPLICA_BYTES as usize + 1;
+    fixture.attach_file(FOUNDER, Visibility::Public, size);
+    fixture.network.run_for(Duration::from_secs(120));
+    fixture
+        .network
+        .connect(FOUNDER, super::fixture::RIGHT_RELAY);
+    fixture.network.run_for(Duration::from_secs(1));
+    let suspend = |engine: &mut shardfeed_node::engine::Engine| {
+        engine.suspend(DELIVERY_TIMEOUT);
+        Ok(())
+    };
+    fixture.network.call_engine(FOUNDER, suspend).unwrap();
+    fixture.network.run_for(Duration::from_secs(5));
+    assert!(!fixture.network.get_engine(FOUNDER).is_flushing());
+}

@@ -434,11 +434,15 @@ impl Session {
                 node.live_topics.insert(topic);
             }
             is_unlinked = outcome.unlinked_count > 0;
-            if outcome.refused_count > 0 {
-                node.refusals
-                    .refresh_topic(replica, topic, outcome.refused_author)?;
-            }
-            if outcome.refused_count > 0 && !self.pulls.contains_target(shared.target) {
+            // The batch may delete a stored entry. A pull that names the refusal gets the proof.
+            if outcome.refused_count > 0
+                && (node
+                    .refusals
+                    .refresh_topic(replica, topic, outcome.refused_author)?
+                    .is_empty()
+                    || node.refusals.is_disk_full)
+                && !self.pulls.contains_target(shared.target)
+            {
                 let local = self.read_state(replica, &shared.subscription)?;
                 self.pulls
                     .declined

@@ -13,6 +13,8 @@ use crate::{App, Result};
 
 /// A commit runs one more slice for each this many arrivals in it, so that imports cannot outrun eviction.
 const POSITIONS_PER_SLICE: u64 = 64;
+/// The ids of the evicted users whose recorded size includes files.
+const EVICTED_FILES_NAMESPACE: &str = "volatile/files/evicted users";
 
 /// The progress of eviction. Losing it costs only a new plan.
 #[derive(Default)]
@@ -113,10 +115,14 @@ impl Budget {
                         byte_count,
                         "evicted a topic to stay within store_bytes_max"
                     );
-                    self.released_file_bytes +=
-                        app.measure_kept_files(Some(topic))?.values().sum::<u64>();
+                    let file_bytes = app.measure_kept_files(Some(topic))?.values().sum::<u64>();
+                    self.released_file_bytes += file_bytes;
                     if let Topic::User(user_id) = topic {
                         app.report_unfollow(user_id)?;
+                        if file_bytes > 0 {
+                            app.store
+                                .put_value(EVICTED_FILES_NAMESPACE, &user_id.0, &true)?;
+                        }
                     }
                     app.store.evict_topic(EvictedTopic { topic, byte_count })?;
                     app.release_removed_entries()?;
@@ -173,9 +179,13 @@ impl Budget {
         let topics = select_restorations(evicted, &displaceable_users, free_bytes);
         app.store.restore_topics(&topics)?;
         if !topics.is_empty() {
-            topics
-                .into_iter()
-                .for_each(|topic| update_subscription(app, topic));
+            for topic in topics {
+                if let Topic::User(user_id) = topic {
+                    app.store
+                        .delete_value(EVICTED_FILES_NAMESPACE, &user_id.0)?;
+                }
+                update_subscription(app, topic);
+            }
             app.push_action(Action::RetryRefused);
         }
         Ok(())
@@ -202,6 +212,11 @@ impl App {
         Ok(users
             .map(|(user_id, byte_count)| (user_id, byte_count.min(free_bytes) / 4 * 3))
             .collect())
+    }
+
+    /// Whether this node kept files of `user_id` when it evicted that user's logs.
+    pub(crate) fn has_evicted_files(&self, user_id: UserId) -> Result<bool> {
+        Ok(self.store.get_value(EVICTED_FILES_NAMESPACE, &user_id.0)? == Some(true))
     }
 
     /// Records that the evicted logs of `user_id` take only `byte_count`, and stores them if they fit.

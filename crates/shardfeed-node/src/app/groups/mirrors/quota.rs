@@ -20,6 +20,8 @@ const EVICTION_DIVISOR: u64 = 32;
 const SPARE_DIVISOR: u64 = 8;
 /// Messages are never evicted, so those of all unadmitted sponsors get this fraction of the budget.
 const UNADMITTED_DIVISOR: u64 = 10;
+/// Maps a group id to the arrival position at which its history is taken to be complete.
+const HISTORY_END_NAMESPACE: &str = "volatile/mirror history ends";
 
 /// The groups of one sponsor.
 #[derive(Default)]
@@ -173,6 +175,8 @@ impl App {
             quotas.accounts.remove(&sponsor_id);
         }
         self.store.remove_mirrored_group(group_id)?;
+        self.store
+            .delete_value(HISTORY_END_NAMESPACE, &group_id.0)?;
         self.forget_mirror_damage(group_id)?;
         self.update_capacity(sponsor_id)
     }
@@ -218,7 +222,12 @@ impl App {
             let quotas = &mut self.groups.mirrors.quotas;
             if let Some(sponsor_id) = quotas.get_sponsor_id(group_id) {
                 let account = quotas.accounts.entry(sponsor_id).or_default();
+                let has_new_file = (account.sizes.get(&group_id))
+                    .is_some_and(|previous| previous.file_bytes < size.file_bytes);
                 account.set_size(group_id, Some(size));
+                if has_new_file && account.get_used_bytes() > self.config.mirrors.quota_bytes / 2 {
+                    self.record_history_end(group_id)?;
+                }
                 sponsor_ids.insert(sponsor_id);
             }
         }
@@ -226,6 +235,23 @@ impl App {
             self.evict_oldest_files(sponsor_id)?;
             self.update_capacity(sponsor_id)
         })
+    }
+
+    /// Records the position of the group's last reference, unless one is recorded.
+    fn record_history_end(&mut self, group_id: GroupId) -> Result<()> {
+        if self.get_history_end(group_id)?.is_none() {
+            let mut position = 0;
+            for reference in self.list_topic_references(false, Some(Topic::Group(group_id)))? {
+                position = self.find_reference_position(&reference)?.max(position);
+            }
+            self.store
+                .put_value(HISTORY_END_NAMESPACE, &group_id.0, &position)?;
+        }
+        Ok(())
+    }
+
+    fn get_history_end(&self, group_id: GroupId) -> Result<Option<u64>> {
+        Ok(self.store.get_value(HISTORY_END_NAMESPACE, &group_id.0)?)
     }
 
     /// Called when the store's limits or admission list change, or its budget starts or stops refusing data.
@@ -285,8 +311,9 @@ impl App {
     /// Lists the ids and sizes of the account's files and of `candidate`, oldest first. A file is as
     /// old as the newest message that names it.
     ///
-    /// A history arrives in any order, so logical clocks order the files of one group. Its members
-    /// choose those clocks, so arrival positions interleave the groups.
+    /// A history arrives in any order, so logical clocks order its files. Later messages follow in the
+    /// order of their arrival, because one that was written offline can have any clock. Arrival
+    /// positions also interleave the groups.
     fn list_kept_files(
         &self,
         account: &Account,
@@ -305,11 +332,13 @@ impl App {
                     .filter(|candidate| candidate.entry.topic == topic)
                     .cloned(),
             );
+            let history_end = self.get_history_end(*group_id)?.unwrap_or(u64::MAX);
             let mut files = Vec::new();
             for reference in references {
                 let clock = self.read_reference_clock(&reference)?;
                 let position = self.find_reference_position(&reference)?;
-                files.push((clock, position, (reference.blob_id, reference.kept_bytes)));
+                let rank = (position.max(history_end), clock);
+                files.push((rank, position, (reference.blob_id, reference.kept_bytes)));
             }
             files.sort_unstable_by(|left, right| right.cmp(left));
             let mut listed_ids = BTreeSet::new();
