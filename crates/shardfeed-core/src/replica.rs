@@ -372,6 +372,16 @@ pub trait Replica {
         Ok(())
     }
 
+    /// Follows [`Self::omit_refused`], and removes the deletion proofs that the receiver holds. It has
+    /// a marker for each, and `has_marker` tells whether it has the given one.
+    fn omit_known_proofs(
+        &mut self,
+        _export: &mut Export,
+        _has_marker: &mut dyn FnMut(&Head) -> bool,
+    ) -> Result<(), ReplicaError> {
+        Ok(())
+    }
+
     /// Whether `topic` is a group whose [packed](Export::is_packed) batches this replica can import.
     fn has_read_key(&self, _topic: &Topic) -> bool {
         false

@@ -11,6 +11,14 @@ use super::deletion_proofs::list_required_tombstones;
 use super::export::{Exporter, Progress};
 use crate::{LogRow, Store, StoreError};
 
+/// Identifies the proof of `tombstone` among the records that a receiver holds.
+pub(super) fn compute_proof_key(log: &LogRow, tombstone: &Tombstone) -> shardfeed_core::Hash {
+    compute_hash(
+        "shardfeed v1 exported deletion",
+        &[&log.author.0, &tombstone.to_bytes()],
+    )
+}
+
 impl Exporter<'_> {
     /// Writes the run of `log`, or of its `branch`, that follows `remote_sequence`.
     pub(super) fn export_run(
@@ -103,10 +111,7 @@ impl Exporter<'_> {
         log: &LogRow,
         tombstone: &Tombstone,
     ) -> Result<bool, StoreError> {
-        let key = compute_hash(
-            "shardfeed v1 exported deletion",
-            &[&log.author.0, &tombstone.to_bytes()],
-        );
+        let key = compute_proof_key(log, tombstone);
         if self.export.known_certificates.contains(&key) {
             return Ok(true);
         }

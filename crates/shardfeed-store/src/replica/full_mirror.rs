@@ -82,16 +82,10 @@ impl Exporter<'_> {
         log: &LogRow,
         remote_sequence: u64,
     ) -> Result<bool, StoreError> {
-        let last_sequence =
-            self.store
-                .find_last_proof_sequence(self.export, log, remote_sequence)?;
-        let payloads = self.store.database.query_rows(
-            "SELECT payload FROM entries
-             WHERE log = ? AND sequence > ? AND sequence <= ? AND order_ms IS NULL AND NOT is_erased",
-            (log.key.0, remote_sequence.min(last_sequence), last_sequence),
-            |row| Ok(row.get::<_, Vec<u8>>(0)?),
-        )?;
-        for tombstone in payloads.iter().filter_map(|payload| parse_payload(payload)) {
+        for tombstone in self
+            .store
+            .list_exported_tombstones(self.export, log, remote_sequence)?
+        {
             if may_hold_target(self.export, &tombstone)
                 && !self.export_deletion_proof(log, &tombstone)?
             {

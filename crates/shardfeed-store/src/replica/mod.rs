@@ -267,6 +267,14 @@ impl Replica for Store {
         Ok(self.omit_refused_requests(export, refusals)?)
     }
 
+    fn omit_known_proofs(
+        &mut self,
+        export: &mut Export,
+        has_marker: &mut dyn FnMut(&Head) -> bool,
+    ) -> Result<(), ReplicaError> {
+        Ok(self.mark_known_proofs(export, has_marker)?)
+    }
+
     fn has_read_key(&self, topic: &Topic) -> bool {
         self.get_epoch_key(topic).is_some_and(EpochKey::can_read)
     }

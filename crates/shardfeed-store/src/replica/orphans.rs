@@ -7,7 +7,7 @@ use std::ops::ControlFlow;
 
 use shardfeed_core::LogId;
 use shardfeed_core::crypto::compute_hash;
-use shardfeed_core::log::{Run, RunEntry};
+use shardfeed_core::log::{Run, RunEntry, Tombstone};
 use shardfeed_core::replica::Origin;
 use shardfeed_core::tree::Record;
 
@@ -23,6 +23,13 @@ fn build_name_prefix(log: &LogRow) -> Vec<u8> {
     [&[PENDING_PREFIX][..], &hash.0].concat()
 }
 
+/// Computes the id of the marker for an orphan of `log` that starts with `tombstone`.
+pub(super) fn compute_orphan_id(log: &LogRow, tombstone: &Tombstone) -> LogId {
+    let purpose = log.scope.as_purpose().unwrap_or_default();
+    let inputs = [&log.author.0[..], &tombstone.to_bytes(), purpose.as_bytes()];
+    LogId(compute_hash("shardfeed v1 orphan id", &inputs).0)
+}
+
 impl Store {
     /// Adds a marker for the verified `proof` of `log` if it is an orphan, unless its target has one.
     pub(super) fn mark_orphan(
@@ -34,9 +41,7 @@ impl Store {
         let Some(tombstone) = parse_proof(proof) else {
             return Ok(());
         };
-        let purpose = log.scope.as_purpose().unwrap_or_default();
-        let inputs = [&log.author.0[..], &tombstone.to_bytes(), purpose.as_bytes()];
-        let marker_id = LogId(compute_hash("shardfeed v1 orphan id", &inputs).0);
+        let marker_id = compute_orphan_id(log, &tombstone);
         if self.has_tombstone_entry(log, proof)? || self.get_log(&log.topic, &marker_id)?.is_some()
         {
             return Ok(());

@@ -3,14 +3,17 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::ControlFlow;
 
-use shardfeed_core::log::{Run, Tombstone};
-use shardfeed_core::replica::{Export, RefusalReason};
+use shardfeed_core::log::{MAX_SEQUENCE, Run, Tombstone};
+use shardfeed_core::replica::{Export, Head, RefusalReason};
 use shardfeed_core::tree::Record;
 use shardfeed_core::{Topic, UserId};
 
+use super::build_empty_head;
 use super::export_plan::Stage;
+use super::export_runs::compute_proof_key;
 use super::markers::Marker;
-use super::tombstones::{parse_proof, parse_tombstone};
+use super::orphans::compute_orphan_id;
+use super::tombstones::{parse_payload, parse_proof, parse_tombstone};
 use crate::{LogKind, LogRow, Refusal, Scope, Store, StoreError};
 
 /// An entry of this purpose is followed by the tombstones of those that it replaces.
@@ -53,9 +56,54 @@ impl Store {
         }
     }
 
+    /// Lists the tombstones of `log` above `remote_sequence` that `export` may carry as proofs.
+    pub(super) fn list_exported_tombstones(
+        &self,
+        export: &Export,
+        log: &LogRow,
+        remote_sequence: u64,
+    ) -> Result<Vec<Tombstone>, StoreError> {
+        let remote_sequence = remote_sequence.min(log.head.sequence);
+        let last_sequence = self.find_last_proof_sequence(export, log, remote_sequence)?;
+        let payloads = self.database.query_rows(
+            "SELECT payload FROM entries
+             WHERE log = ? AND sequence > ? AND sequence <= ? AND order_ms IS NULL AND NOT is_erased",
+            (log.key.0, remote_sequence, last_sequence),
+            |row| Ok(row.get::<_, Vec<u8>>(0)?),
+        )?;
+        Ok(payloads
+            .iter()
+            .filter_map(|payload| parse_payload(payload))
+            .collect())
+    }
+
+    /// Records in `export` that its receiver holds the proof of each orphan for which `has_marker` holds.
+    pub(super) fn mark_known_proofs(
+        &self,
+        export: &mut Export,
+        has_marker: &mut dyn FnMut(&Head) -> bool,
+    ) -> Result<(), StoreError> {
+        for request in &export.pending {
+            if (export.is_for_full_mirror || export.refused_logs.contains_key(&request.log_id))
+                && let Some(log) = self.get_log(&export.subscription.topic, &request.log_id)?
+                && matches!(log.kind, LogKind::Public | LogKind::Group)
+            {
+                let remote_sequence = request.remote_sequence.unwrap_or(0);
+                for tombstone in self.list_exported_tombstones(export, &log, remote_sequence)? {
+                    if has_marker(&build_empty_head(compute_orphan_id(&log, &tombstone))) {
+                        export
+                            .known_certificates
+                            .insert(compute_proof_key(&log, &tombstone));
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Returns the last sequence of `log` whose tombstone is exported as a proof. Those that follow a
     /// refused profile are withheld while the author has a current one that the receiver refuses.
-    pub(super) fn find_last_proof_sequence(
+    fn find_last_proof_sequence(
         &self,
         export: &Export,
         log: &LogRow,
@@ -75,7 +123,7 @@ impl Store {
                 }
             }
         }
-        Ok(log.head.sequence)
+        Ok(MAX_SEQUENCE)
     }
 
     /// Returns the first sequence of `log` above `sequence` whose entry is not a tombstone.
@@ -88,7 +136,7 @@ impl Store {
         let mut next_sequence = None;
         self.visit_entries(
             log.key,
-            sequence.saturating_add(1)..=log.head.sequence,
+            sequence.min(log.head.sequence) + 1..=log.head.sequence,
             |entry| {
                 if parse_tombstone(&entry).is_some() || entry.is_erased && !include_erased {
                     return ControlFlow::Continue(());

@@ -1,6 +1,6 @@
 //! The side of reconciliation that finds what the requester lacks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use shardfeed_core::replica::{Head, LogRequest};
 use shardfeed_core::{Hash, LogId};
@@ -59,6 +59,7 @@ impl Responder {
             precision,
             missing: Vec::new(),
             is_requester_ahead: false,
+            unknown_keys: BTreeSet::new(),
         };
         for (key, head) in local
             .into_iter()
@@ -75,7 +76,7 @@ impl Responder {
                 ));
             }
         }
-        difference.is_requester_ahead |= !remote_only.is_empty();
+        difference.unknown_keys = remote_only.into_values().collect();
         Some(difference)
     }
 
@@ -125,12 +126,20 @@ pub struct Difference {
     /// The logs of which the requester lacks a part, with its head if that is shorter.
     missing: Vec<(LogId, Option<HeadKey>)>,
     is_requester_ahead: bool,
+    /// The heads of the logs that only the requester has.
+    unknown_keys: BTreeSet<HeadKey>,
 }
 
 impl Difference {
     /// Whether the requester holds a head that the responder lacks.
     pub fn is_requester_ahead(&self) -> bool {
-        self.is_requester_ahead
+        self.is_requester_ahead || !self.unknown_keys.is_empty()
+    }
+
+    /// Returns whether only the requester has `head`, which then does not count as being ahead.
+    pub fn take_unknown_head(&mut self, head: &Head) -> bool {
+        self.unknown_keys
+            .remove(&HeadKey::new(head, &self.salt, self.precision))
     }
 
     /// Lists what to send. At [`Precision::Exact`], `get_head_hash(log_id, sequence)` reveals a

@@ -200,3 +200,37 @@ fn author_that_was_evicted_with_files_is_restored_only_after_their_deletion() {
     fixture.call(FOUNDER, |app, _| app.delete_entry(file.entry_id));
     fixture.wait_for_value(false, is_evicted);
 }
+
+#[test]
+fn refused_write_repeats_no_deletion_proof() {
+    let fixture = &mut Fixture::new(7);
+    fixture.start_partition();
+    let posts = vec![
+        NewEntry::new(
+            Audience::Public("posts".into()),
+            &serde_json::json!({"text": "post"})
+        );
+        200
+    ];
+    let published = fixture.call(FOUNDER, |app, _| app.publish_entries(&posts));
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    set_limits(&mut fixture.network, LEFT_RELAY, |limits| {
+        limits.author_bytes_max = Some(1)
+    });
+    for post in &published[2..] {
+        fixture.call(FOUNDER, |app, _| app.delete_entry(post.entry_id));
+    }
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    let count_link_bytes = |fixture: &Fixture| {
+        let traffic = fixture.network.get_engine(FOUNDER).get_traffic();
+        traffic.bytes_sent + traffic.bytes_received
+    };
+    let initial_bytes = count_link_bytes(fixture);
+    publish_posts(&mut fixture.network, FOUNDER, 1, 100);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.call(FOUNDER, |app, _| app.delete_entry(published[1].entry_id));
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    assert_eq!(list_post_ids(fixture, LEFT_RELAY), [published[0].entry_id]);
+    let link_bytes = count_link_bytes(fixture) - initial_bytes;
+    assert!(link_bytes < 15_000, "link_bytes is {link_bytes}");
+}

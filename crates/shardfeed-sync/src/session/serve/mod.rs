@@ -21,7 +21,7 @@ use super::response_cache::ResponseKey;
 use super::state::{Session, SessionKind, SharedTopic};
 use super::{Result, SessionError};
 use crate::Scheduler;
-use crate::reconcile::{Precision, Responder, Summary};
+use crate::reconcile::{Difference, Precision, Responder, Summary};
 
 const QUANTUM_BYTES: u32 = 4 * 1024;
 /// What a rejected cursor pull is charged, in heads; the replica does not report its real cost.
@@ -251,21 +251,27 @@ impl Session {
         }
 
         let initial_row_count = replica.get_read_row_count();
-        let Some((requests, is_requester_ahead)) =
+        let Some((requests, mut difference)) =
             self.plan_response(node, replica, shared, responder, basis)?
         else {
             self.outbox
                 .queue_topic_frame(shared.target, TopicFrame::Retry);
             return Ok(());
         };
-        transfer.is_requester_ahead = is_requester_ahead;
         let mut export = replica.start_export(&shared.subscription, requests, is_exact)?;
         export.is_packed = has_read_key;
         if has_refusals {
             self.request_budget
                 .charge_request(node.now, export.pending.len());
             replica.omit_refused(&mut export, &transfer.options.refusals)?;
+            if let Some(difference) = &mut difference {
+                replica.omit_known_proofs(&mut export, &mut |head| {
+                    difference.take_unknown_head(head)
+                })?;
+            }
         }
+        transfer.is_requester_ahead =
+            difference.is_some_and(|difference| difference.is_requester_ahead());
         if include_excerpts {
             let mode = match transfer.options.recency {
                 Some(_) => ExcerptMode::WithoutPrefix,
@@ -323,7 +329,7 @@ impl Session {
             && (export.pending.iter()).all(|request| request.remote_sequence.is_none())
     }
 
-    /// Returns what to send and whether the requester is ahead, or `None` if `basis` is not sufficient.
+    /// Returns what to send and the difference that a summary shows, or `None` if `basis` is not sufficient.
     fn plan_response(
         &mut self,
         node: &NodeState,
@@ -331,12 +337,12 @@ impl Session {
         shared: &SharedTopic,
         responder: Responder,
         basis: PullBasis,
-    ) -> Result<Option<(Vec<LogRequest>, bool)>> {
+    ) -> Result<Option<(Vec<LogRequest>, Option<Difference>)>> {
         let mut head_count = CURSOR_PULL_COST;
         let plan = match basis {
             PullBasis::Cursor { weight_difference } => self
                 .plan_from_cursor(replica, shared, weight_difference)?
-                .map(|requests| (requests, false)),
+                .map(|requests| (requests, None)),
             PullBasis::Summary(summary) => {
                 let heads = replica.list_heads(&shared.subscription)?;
                 head_count = heads.len();
@@ -373,7 +379,7 @@ impl Session {
             .then(|| changes.iter().map(LogRequest::from).collect()))
     }
 
-    /// Returns what to send and whether the requester is ahead, or `None` if more symbols are needed.
+    /// Returns what to send and the difference that a summary shows, or `None` if more symbols are needed.
     fn plan_from_summary(
         &mut self,
         replica: &mut dyn Replica,
@@ -381,7 +387,7 @@ impl Session {
         heads: &[Head],
         mut responder: Responder,
         summary: Summary,
-    ) -> Result<Option<(Vec<LogRequest>, bool)>> {
+    ) -> Result<Option<(Vec<LogRequest>, Option<Difference>)>> {
         let Some(difference) = responder.handle_summary(summary, heads, &self.salt) else {
             self.responses.undecoded.insert(topic, responder);
             let symbol_count = self.responses.count_symbols();
@@ -394,7 +400,7 @@ impl Session {
         };
         let requests = difference
             .list_requests(|log_id, sequence| replica.get_head_hash(&topic, log_id, sequence))?;
-        Ok(Some((requests, difference.is_requester_ahead())))
+        Ok(Some((requests, Some(difference))))
     }
 
     /// Encodes the next batches of the open transfers, or only of the urgent ones, as one message.
