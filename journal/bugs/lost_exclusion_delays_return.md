@@ -10,4 +10,4 @@
 
 **Fix.** The restored device gets its list of removed parties back from the keyring, and asks those whose removal it lacks to check at once. The first four checks are also 30 s apart, which covers only a rollback within two minutes. Checking every 30 s for ever was rejected as idle traffic.
 
-**Test.** `device_learns_at_once_that_a_restore_lost_its_old_exclusion` in `crates/shardfeed-node/tests/node/groups/disputed_exclusions.rs`. The simulation script of the same name as this file.
+**Test.** `device_learns_at_once_that_a_restore_lost_its_old_exclusion` in `crates/shardfeed-node/tests/node/groups/disputed_exclusions.rs`. The simulation script of the same name as this file. `device_learns_without_a_relay_that_a_restore_lost_its_old_exclusion` in `disputed_exclusions.rs` is expected to fail.

@@ -1,11 +1,11 @@
-# Deleting an ended chat on a stale device leaves the resumed one
-
-**Status:** open. No fix was attempted. The deletion would have to wait for the user's settings, and yield to an announced head that the device lacks.
+# Deleting an ended chat on a stale device left the resumed one
 
 **Found by** an independent check of the core and the clients at fc745e9, by a model that wrote none of the code.
 
 **Symptom.** One device had invited the partner again. After the deletion on another, both left the chat.
 
-**Cause.** `delete_chat` checks only the local state, and shares a departure.
+**Cause.** `delete_chat` checked only the local state, and shared a departure.
 
-**Test.** `tests/reproductions/open/stale_deletion_leaves_resumed_chat.py` is expected to fail.
+**Fix.** The device leaves alone, and shares the departure after its next sync of the settings. If those announce an operation that it lacked, it joins again. The wait has no timeout, because no other user depends on it. A resumption that has not reached the peer of that sync is still missed.
+
+**Test.** `deletion_on_a_stale_device_yields_to_a_resumed_chat` in `crates/shardfeed-node/tests/node/groups/stale_departures.rs`.

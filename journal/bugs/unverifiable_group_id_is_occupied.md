@@ -10,4 +10,4 @@
 
 **Fix.** None; both options were analysed and not built. Accepting an own-devices group only from its founder does nothing, because the attacker names itself as the founder. Keeping two groups under one id needs a second key for topics in the store and in sync, since signed announcements and claims name the id. A new id would be a new group. No data is exposed, and the members can choose another mirror.
 
-**Test.** None.
+**Test.** `stranger_cannot_occupy_the_id_of_an_own_devices_group` in `crates/shardfeed-node/src/app/groups/mirrors/tests.rs` is expected to fail.

@@ -53,6 +53,8 @@ pub(super) struct Replay {
     active_admins: BTreeSet<Membership>,
     /// The users that a resigning admin named as not joined.
     pub(super) pending_invitees: BTreeSet<Membership>,
+    /// Maps a member to the signer of its last appointment. Only that signer can name it as not joined.
+    appointers: BTreeMap<Membership, Membership>,
     /// Whether an operation of version 1 demoted the founder, whom another one can then exclude.
     pub(super) has_legacy_founder_demotion: bool,
 }
@@ -91,9 +93,7 @@ impl Replay {
             };
             replay.is_valid.push(is_valid);
             if is_valid {
-                if replay.get_role(&operation.source.author.membership) == Some(Role::Admin) {
-                    replay.pending_invitees.extend(&operation.pending_invitees);
-                }
+                replay.update_pending_invitees(operation);
                 replay.has_legacy_founder_demotion |= operation.is_legacy
                     && matches!(operation.change, Change::Administer(AdminAction::Demote(admin)) if admin == descriptor.founder.into());
                 replay.apply_change(&operation.change, rank);
@@ -103,6 +103,23 @@ impl Replay {
             }
         }
         replay
+    }
+
+    /// An appointment outweighs the resignation of any other admin, which may predate the join.
+    fn update_pending_invitees(&mut self, operation: &VerifiedOperation) {
+        let author = operation.source.author.membership;
+        if let Change::Appoint(membership) = operation.change {
+            self.pending_invitees.remove(&membership);
+            self.appointers
+                .insert(membership, operation.get_signer().membership);
+        } else if self.get_role(&author) == Some(Role::Admin) {
+            let invitees = operation.pending_invitees.iter();
+            self.pending_invitees.extend(invitees.filter(|invitee| {
+                self.appointers
+                    .get(invitee)
+                    .is_none_or(|appointer| *appointer == author)
+            }));
+        }
     }
 
     fn has_authority(

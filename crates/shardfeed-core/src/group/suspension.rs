@@ -2,8 +2,8 @@
 //!
 //! A cut-off is only what the remover held, so the operations beyond it may be honest. Those that
 //! grant rights stay void until an admin repeats them. Those that take rights away (exclusions,
-//! demotions, hiding, link resets and restrictions of posting) stay in force until an admin lifts
-//! them. Such an exclusion is a suspension.
+//! demotions, hiding and link resets) stay in force until an admin lifts them. Such an exclusion
+//! is a suspension.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -88,7 +88,7 @@ fn collect_lifted_removals(
     lists.flatten().copied()
 }
 
-/// Whether the operation takes rights from another user, or is a renaming, which grants none.
+/// Whether the operation takes rights from another user.
 fn is_restriction(operation: &VerifiedOperation) -> bool {
     match operation.change {
         Change::Remove { .. } => !operation.is_departure(),
@@ -97,12 +97,9 @@ fn is_restriction(operation: &VerifiedOperation) -> bool {
             | AdminAction::SetHidden(_, true)
             | AdminAction::AllowPosting(_, false),
         ) => true,
-        Change::Administer(
-            AdminAction::RestrictPosting(true)
-            | AdminAction::ResetLinks
-            | AdminAction::CloseRequests(_)
-            | AdminAction::Rename(_),
-        ) => !operation.is_legacy,
+        Change::Administer(AdminAction::ResetLinks | AdminAction::CloseRequests(_)) => {
+            !operation.is_legacy
+        }
         _ => false,
     }
 }
@@ -184,15 +181,6 @@ impl History<'_> {
                         || removal.change.get_removed_user() == target
                         || replay_own_past(*index).past_admins.contains_key(&remover))
             };
-            // A renaming outlasts only the cut-offs that another device of its own user named.
-            let user_id = operation.source.author.membership.user_id;
-            if matches!(operation.change, Change::Administer(AdminAction::Rename(_)))
-                && (removals.iter()).any(|removal| {
-                    self.operations[*removal].source.author.membership.user_id != user_id
-                })
-            {
-                return false;
-            }
             // A removal that is void although nothing cuts it would void its own authority.
             !(removals.iter().any(is_remover) || removals.is_empty() && void.contains(index))
         });

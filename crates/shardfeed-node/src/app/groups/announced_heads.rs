@@ -112,7 +112,7 @@ impl App {
         Ok(ids.filter(|id| ledger.graph.get(id).is_none()).collect())
     }
 
-    fn list_announced_heads(
+    pub(super) fn list_announced_heads(
         &self,
         group_id: GroupId,
         membership: Membership,

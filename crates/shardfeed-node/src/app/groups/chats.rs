@@ -141,7 +141,7 @@ impl App {
     }
 
     /// Deletes a conversation that has ended from this device's list, and its messages from all of
-    /// this user's devices. A new invitation lists it again.
+    /// this user's devices. A new invitation lists it again, and so does a resumption that this device missed.
     pub fn delete_chat(&mut self, group_id: GroupId) -> Result<()> {
         if self.cancel_join_request(group_id)? && self.get_listed_record(group_id).is_err() {
             return Ok(());
@@ -156,8 +156,12 @@ impl App {
             }
         }
         for group_id in group_ids {
-            if self.get_record(group_id)?.state != GroupState::Left {
-                self.leave_single_group(group_id)?;
+            match self.get_record(group_id)?.state {
+                GroupState::Left => {}
+                GroupState::Member if self.has_other_live_device() => {
+                    self.start_conditional_departure(group_id)?
+                }
+                _ => self.leave_single_group(group_id)?,
             }
             self.update_details(group_id, |details| details.is_deleted = true)?;
         }

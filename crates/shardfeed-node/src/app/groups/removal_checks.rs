@@ -140,6 +140,17 @@ impl App {
             && !self.is_departure_shared(group_id, record.membership)?)
     }
 
+    /// Makes this device join again with the membership that it has left.
+    pub(super) fn cancel_departure(&mut self, group_id: GroupId) -> Result<()> {
+        // Leaving may have deleted this device's message log, which a new entry would fork.
+        self.start_generation()?;
+        self.update_record(group_id, |record| {
+            (record.state, record.remover) = (GroupState::Joining, None);
+            (record.is_checking_removal, record.has_synced) = (false, false);
+        })?;
+        self.review_group(group_id)
+    }
+
     /// Handles a verdict on a former member. A peer that accepts it may just be behind, so the
     /// membership resumes only if the roster shows a new one, that the exclusion or the departure
     /// is void, or that the addition outlasted a removal of its inviter. It also resumes if the removal
@@ -155,13 +166,7 @@ impl App {
             None => (false, false),
         };
         if is_accepted && self.is_departure_void(group_id, &ledger, is_lost)? {
-            // Leaving may have deleted this device's message log, which a new entry would fork.
-            self.start_generation()?;
-            self.update_record(group_id, |record| {
-                (record.state, record.remover) = (GroupState::Joining, None);
-                (record.is_checking_removal, record.has_synced) = (false, false);
-            })?;
-            return self.review_group(group_id);
+            return self.cancel_departure(group_id);
         }
         let record = self.get_record(group_id)?;
         if is_lost && record.state == GroupState::Joining {

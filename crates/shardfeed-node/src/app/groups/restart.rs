@@ -190,8 +190,13 @@ impl App {
 
     /// Names the revoked devices' cut-offs before the first message or invitation in a restarted
     /// group. Until then, a member whose addition never reached the keyring can bring the history.
+    /// In a direct conversation that can be the partner, so the cut-offs wait for the first sync.
     pub(super) fn confirm_restart(&mut self, group_id: GroupId) -> Result<()> {
-        if !self.get_record(group_id)?.has_synced && self.is_group_restarted(group_id)? {
+        let record = self.get_record(group_id)?;
+        if !record.has_synced
+            && record.get_partner().is_none()
+            && self.is_group_restarted(group_id)?
+        {
             self.mark_group_synced(group_id)?;
         }
         Ok(())

@@ -6,10 +6,10 @@
 
 use std::ops::ControlFlow;
 
-use shardfeed_core::DeviceId;
 use shardfeed_core::log::PayloadHeader;
 use shardfeed_core::replica::Head;
-use shardfeed_store::LogRow;
+use shardfeed_core::{DeviceId, Topic};
+use shardfeed_store::{LogKind, LogRow};
 
 use super::DeviceState;
 use super::revocation::MAX_INLINE_CUTOFFS;
@@ -31,8 +31,27 @@ impl App {
     }
 
     pub(super) fn save_deferred_cutoff(&mut self, device_id: DeviceId) -> Result<()> {
-        let value = (device_id, self.wall_clock_ms);
+        // The revoked device's clock may be ahead of this one's.
+        let latest_ms = self.read_latest_timestamp(device_id)?;
+        let value = (
+            device_id,
+            self.wall_clock_ms.max(latest_ms.saturating_add(1)),
+        );
         Ok(self.store.put_value(NAMESPACE, &device_id.0, &value)?)
+    }
+
+    /// Returns the greatest timestamp among the last valid entries of the public logs of `device_id`.
+    fn read_latest_timestamp(&self, device_id: DeviceId) -> Result<u64> {
+        let (topic, mut latest_ms) = (Topic::User(self.get_user_id()), 0);
+        for log in self.store.list_logs_of_kind(&topic, LogKind::Public)? {
+            if let Some(entry) = self.store.get_entry(log.key, log.get_visible_length())?
+                && let Ok((header, _)) = PayloadHeader::split_payload(&entry.payload)
+                && self.store.describe_leaf(&log)?.shard.device_id == device_id
+            {
+                latest_ms = header.timestamp_ms.max(latest_ms);
+            }
+        }
+        Ok(latest_ms)
     }
 
     /// Returns the number of entries of the keyring `log` that apply on this device.

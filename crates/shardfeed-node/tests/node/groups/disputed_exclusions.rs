@@ -96,3 +96,24 @@ fn device_learns_at_once_that_a_restore_lost_its_old_exclusion() {
     replace_store(&mut fixture, FOUNDER, backup);
     fixture.assert_agreement(&[FOUNDER, excluded]);
 }
+
+#[test]
+#[should_panic(expected = "the listed user's device is still excluded")]
+fn device_learns_without_a_relay_that_a_restore_lost_its_old_exclusion() {
+    let mut fixture = Fixture::new(5);
+    let excluded = fixture.add_member(LEFT_RELAY);
+    fixture.disconnect_nodes(&[FOUNDER, excluded]);
+    fixture.network.connect(excluded, FOUNDER);
+    let backup = copy_store(&mut fixture, FOUNDER);
+    fixture.call_with_user(FOUNDER, App::exclude_member, excluded);
+    fixture.wait_for_state(excluded, GroupState::Excluded);
+    fixture.network.run_for(DELIVERY_TIMEOUT * 80);
+    replace_store(&mut fixture, FOUNDER, backup);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    assert_eq!(fixture.list_user_ids(FOUNDER).len(), 2);
+    assert_eq!(
+        fixture.get_view(excluded).unwrap().state,
+        GroupState::Member,
+        "the listed user's device is still excluded"
+    );
+}

@@ -8,6 +8,7 @@ use shardfeed_node::app::identity::IdentitySource;
 use shardfeed_node::testing::NodeIndex;
 
 use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY, RIGHT_RELAY};
+use super::mirror_refills::{copy_store, replace_store};
 
 #[track_caller]
 fn wait_for_role(fixture: &mut Fixture, node: NodeIndex, role: MemberRole) {
@@ -204,4 +205,80 @@ fn decline_on_a_stale_device_yields_to_an_acceptance() {
             fixture.wait_for_state(phone, GroupState::Left);
         }
     }
+}
+
+#[test]
+fn deletion_on_a_stale_device_yields_to_a_resumed_chat() {
+    for (is_resumed, is_online) in [(true, false), (false, false), (false, true)] {
+        let mut fixture = Fixture::new(11);
+        let laptop = fixture.link_device(FOUNDER, LEFT_RELAY);
+        let partner = fixture.add_device(LEFT_RELAY, IdentitySource::NewUser);
+        let partner_id = fixture.get_user_id(partner);
+        let open_chat = |app: &mut App, _| app.create_direct_group(partner_id, None);
+        fixture.group_id = fixture.call(FOUNDER, open_chat);
+        fixture.accept_invitation(partner);
+        fixture.wait_for_state(laptop, GroupState::Member);
+        fixture.send_message(laptop, "earlier");
+        fixture.call(partner, App::leave_group);
+        fixture.disconnect_nodes(&[laptop][usize::from(is_online)..]);
+        if is_resumed {
+            fixture.call(FOUNDER, open_chat);
+            fixture.send_message(FOUNDER, "resumed");
+        }
+        fixture.call(laptop, App::delete_chat);
+        assert_eq!(fixture.get_view(laptop), None);
+        fixture.reconnect_nodes(&[laptop][usize::from(is_online)..]);
+        if is_resumed {
+            fixture.accept_invitation(partner);
+            fixture.assert_agreement(&[FOUNDER, laptop, partner]);
+            fixture.send_message(laptop, "later");
+            for node in [FOUNDER, laptop, partner] {
+                fixture.wait_for_texts(node, &["earlier", "resumed", "later"]);
+            }
+        } else {
+            fixture.wait_for_state(FOUNDER, GroupState::Left);
+            assert_eq!(fixture.get_view(laptop), None);
+        }
+    }
+}
+
+#[test]
+fn stale_member_does_not_succeed_an_appointed_admin() {
+    let mut fixture = Fixture::new(12);
+    let admin = fixture.add_admin(LEFT_RELAY);
+    let stale = fixture.add_member(LEFT_RELAY);
+    fixture.send_message(stale, "first");
+    fixture.disconnect_nodes(&[stale]);
+    let successor = fixture.add_device(LEFT_RELAY, IdentitySource::NewUser);
+    fixture.call_with_user(FOUNDER, App::invite_member, successor);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.call(admin, App::leave_group);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.accept_invitation(successor);
+    fixture.send_message(successor, "second");
+    fixture.wait_for_texts(FOUNDER, &["first", "second"]);
+    fixture.call_with_user(FOUNDER, App::appoint_admin, successor);
+    fixture.call_with_user(FOUNDER, App::demote_admin, FOUNDER);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.reconnect_nodes(&[stale]);
+    wait_for_role(&mut fixture, stale, MemberRole::Member);
+}
+
+#[test]
+#[should_panic(expected = "a message that follows the departure is listed")]
+fn leaver_cannot_post_with_a_copy_of_its_store() {
+    let mut fixture = Fixture::new(13);
+    let leaver = fixture.add_member(LEFT_RELAY);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    let store = copy_store(&mut fixture, leaver);
+    fixture.call(leaver, App::leave_group);
+    fixture.assert_agreement(&[FOUNDER]);
+    fixture.disconnect_nodes(&[leaver]);
+    replace_store(&mut fixture, leaver, store);
+    fixture.send_message(leaver, "after the departure");
+    fixture.reconnect_nodes(&[leaver]);
+    assert!(
+        fixture.list_texts(FOUNDER).is_empty(),
+        "a message that follows the departure is listed"
+    );
 }

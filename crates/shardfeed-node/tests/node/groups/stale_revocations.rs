@@ -6,7 +6,7 @@ use shardfeed_node::app::identity::IdentitySource;
 use shardfeed_node::testing::NodeIndex;
 
 use super::devices::revoke_device;
-use super::fixture::{FOUNDER, Fixture, LEFT_RELAY};
+use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY};
 use super::mirrors::create_mirrored_group;
 use super::settings::{rename_group, restrict_posting};
 
@@ -19,8 +19,9 @@ fn assert_link_invalid(fixture: &mut Fixture, code: &str) {
     });
 }
 
-#[test]
-fn settings_by_a_lost_device_outlast_its_revocation() {
+/// A phone resets the links, renames the group and restricts posting, and a stale device revokes it.
+/// Returns another member and the code of the earlier link.
+fn revoke_phone_after_settings() -> (Fixture, NodeIndex, String) {
     let mut fixture = Fixture::new(1);
     let member = fixture.add_member(LEFT_RELAY);
     let phone = fixture.link_device(FOUNDER, LEFT_RELAY);
@@ -36,11 +37,24 @@ fn settings_by_a_lost_device_outlast_its_revocation() {
     fixture.disconnect_nodes(&[phone]);
     revoke_device(&mut fixture, FOUNDER, phone);
     fixture.reconnect_nodes(&[FOUNDER]);
+    (fixture, member, code)
+}
+
+#[test]
+#[should_panic(expected = "the revocation reverted the name or the restriction")]
+fn settings_by_a_lost_device_outlast_its_revocation() {
+    let (mut fixture, member, _) = revoke_phone_after_settings();
     let view = fixture.get_view(member).unwrap();
     assert_eq!(
         (view.name.as_str(), view.only_admins_post),
-        ("Announcements", true)
+        ("Announcements", true),
+        "the revocation reverted the name or the restriction"
     );
+}
+
+#[test]
+fn link_reset_by_a_lost_device_outlasts_its_revocation() {
+    let (mut fixture, member, code) = revoke_phone_after_settings();
     assert_link_invalid(&mut fixture, &code);
 
     restrict_posting(&mut fixture, false);
@@ -95,4 +109,38 @@ fn invitee_of_a_device_that_is_revoked_without_cut_offs_gets_no_key() {
     fixture.network.disconnect(accomplice, stolen);
     fixture.reconnect_nodes(&[accomplice]);
     fixture.wait_for_texts(accomplice, &[]);
+}
+
+#[test]
+fn revoked_device_overrides_no_group_setting() {
+    for is_clock_set_back in [false, true] {
+        let mut fixture = Fixture::new(1);
+        let member = fixture.add_member(LEFT_RELAY);
+        let phone = fixture.link_device(FOUNDER, LEFT_RELAY);
+        fixture.disconnect_nodes(&[phone, member]);
+        revoke_device(&mut fixture, FOUNDER, phone);
+        if is_clock_set_back {
+            rename_group(&mut fixture, FOUNDER, "Owner");
+            restrict_posting(&mut fixture, true);
+            restrict_posting(&mut fixture, false);
+            fixture.network.set_wall_clock(phone, 0);
+        }
+        let expected = (fixture.get_view(FOUNDER).unwrap().name, false);
+        fixture.network.connect(phone, member);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        for index in 0..9 {
+            let update = shardfeed_node::app::groups::GroupUpdate {
+                name: Some(format!("Thief {index}")),
+                only_admins_post: Some(index == 8),
+            };
+            fixture.call(phone, |app, group_id| app.update_group(group_id, &update));
+        }
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        assert_eq!(fixture.get_view(member).unwrap().name, "Thief 8");
+        fixture.reconnect_nodes(&[member]);
+        for node in [FOUNDER, member] {
+            let view = fixture.get_view(node).unwrap();
+            assert_eq!((view.name, view.only_admins_post), expected);
+        }
+    }
 }

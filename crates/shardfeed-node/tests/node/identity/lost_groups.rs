@@ -1,5 +1,6 @@
 //! Groups whose operations were lost with a device or a restore.
 
+use shardfeed_node::app::feed::{EntryQuery, PageRequest};
 use shardfeed_node::app::groups::GroupState;
 
 use super::fixture::{FOLLOWER, Fixture, PRIMARY, RELAY};
@@ -74,5 +75,33 @@ fn direct_chat_is_restarted_only_if_the_partner_never_joined() {
                 ["founder", "partner"]
             );
         }
+    }
+}
+
+#[test]
+fn message_in_a_restarted_direct_chat_makes_no_history_late() {
+    let mut fixture = Fixture::new(3);
+    let partner_id = fixture.get_user_id(FOLLOWER);
+    let group_id = fixture.call(PRIMARY, |app| app.create_direct_group(partner_id, None));
+    fixture.sync_and_disconnect(&[PRIMARY, FOLLOWER]);
+    fixture.call(FOLLOWER, |app| app.join_group(group_id));
+    fixture.send_message(PRIMARY, group_id, "history");
+    fixture.connect_and_sync(PRIMARY, FOLLOWER);
+    fixture.network.disconnect(PRIMARY, FOLLOWER);
+    let recovered = fixture.start_recovery();
+    fixture.connect_and_sync(recovered, RELAY);
+    fixture.revoke_device(recovered, PRIMARY);
+    fixture.send_message(recovered, group_id, "new");
+    fixture.connect_and_sync(FOLLOWER, RELAY);
+    let query = EntryQuery {
+        group_id: Some(group_id),
+        ..EntryQuery::default()
+    };
+    for node in [recovered, FOLLOWER] {
+        assert_eq!(fixture.list_messages(node, group_id), ["history", "new"]);
+        let page = fixture.call(node, |app| {
+            app.list_entries(&query, &PageRequest::default())
+        });
+        assert!(page.entries.iter().all(|entry| !entry.late), "{node:?}");
     }
 }

@@ -153,3 +153,28 @@ fn new_chain_does_not_send_every_device_to_followers() {
     let byte_count = fixture.network.get_engine(follower).list_peers()[0].bytes_received;
     assert!(byte_count < 30_000, "{byte_count}");
 }
+
+#[test]
+#[should_panic(expected = "the live primary is barred from the group")]
+fn claim_of_the_primary_role_ends_a_concurrent_revocation_in_groups() {
+    let mut fixture = Fixture::new(1);
+    let laptop = fixture.pair_device();
+    let laptop_id = fixture.get_device_id(laptop);
+    let group_id = fixture.create_group(FOLLOWER, &[PRIMARY]);
+    fixture.sync_and_disconnect(&[laptop]);
+    claim_primary(&mut fixture, laptop);
+    fixture.revoke_device(PRIMARY, laptop);
+    fixture.run_sync();
+    fixture.connect_and_sync(laptop, RELAY);
+    assert_eq!(
+        fixture.get_device_state(PRIMARY, laptop_id),
+        Some(DeviceState::Live)
+    );
+    fixture.send_message(FOLLOWER, group_id, "member");
+    fixture.run_sync();
+    assert_eq!(
+        fixture.list_messages(laptop, group_id),
+        ["member"],
+        "the live primary is barred from the group"
+    );
+}

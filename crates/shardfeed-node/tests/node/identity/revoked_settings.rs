@@ -153,3 +153,62 @@ fn earlier_revocation_does_not_delay_a_join_without_the_primary() {
     fixture.network.run_for(std::time::Duration::from_secs(8));
     assert_eq!(fixture.list_messages(phone, group_id), ["message"]);
 }
+
+/// Returns a device that has recovered from the follower, which lacks the keyring, and revoked the primary.
+fn revoke_primary_before_keyring(fixture: &mut Fixture) -> NodeIndex {
+    fixture.sync_and_disconnect(&[PRIMARY, FOLLOWER]);
+    let recovered = fixture.start_recovery();
+    fixture.connect_and_sync(recovered, FOLLOWER);
+    fixture.revoke_device(recovered, PRIMARY);
+    fixture.run_sync();
+    recovered
+}
+
+/// The primary's clock is eight hours ahead. It posts before or after it follows a user.
+fn assert_recovery_from_fast_clock(is_post_last: bool) {
+    const FAST_CLOCK_MS: u64 = 1_800_000_000_000 + 8 * 3_600_000;
+    let mut fixture = Fixture::new(7);
+    fixture.network.set_wall_clock(PRIMARY, FAST_CLOCK_MS);
+    fixture.publish_post(PRIMARY, "first");
+    fixture.run_sync();
+    let followed = fixture.follow_new_user(PRIMARY);
+    if is_post_last {
+        fixture.publish_post(PRIMARY, "last");
+    }
+    let recovered = revoke_primary_before_keyring(&mut fixture);
+    fixture.call(PRIMARY, |app| app.unfollow_user(followed));
+    fixture.sync_sequentially(&[PRIMARY, recovered]);
+    assert_eq!(
+        fixture.list_follows(recovered),
+        [followed],
+        "the follow is not restored"
+    );
+}
+
+#[test]
+fn recovery_restores_the_settings_before_the_last_post_of_a_fast_clock() {
+    assert_recovery_from_fast_clock(true);
+}
+
+#[test]
+#[should_panic(expected = "the follow is not restored")]
+fn recovery_restores_the_settings_after_the_last_post_of_a_fast_clock() {
+    assert_recovery_from_fast_clock(false);
+}
+
+#[test]
+#[should_panic(expected = "the revoked device's unfollow is applied")]
+fn backdated_setting_before_the_first_keyring_sync_is_late() {
+    let mut fixture = Fixture::new(8);
+    let followed = fixture.follow_new_user(PRIMARY);
+    fixture.publish_post(PRIMARY, "post");
+    let recovered = revoke_primary_before_keyring(&mut fixture);
+    fixture.network.set_wall_clock(PRIMARY, 0);
+    fixture.call(PRIMARY, |app| app.unfollow_user(followed));
+    fixture.sync_sequentially(&[PRIMARY, recovered]);
+    assert_eq!(
+        fixture.list_follows(recovered),
+        [followed],
+        "the revoked device's unfollow is applied"
+    );
+}

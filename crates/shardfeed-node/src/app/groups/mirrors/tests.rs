@@ -59,6 +59,16 @@ fn request_as_stranger(network: &mut Network, descriptor: GroupDescriptor) -> De
         .unwrap()
 }
 
+/// Returns the mirror form of `other` with `group_id` in place of its id.
+fn forge_descriptor(other: &GroupDescriptor, group_id: GroupId) -> GroupDescriptor {
+    let mut bytes = encode_value(&other.to_mirror_form());
+    let id_offset = bytes
+        .windows(32)
+        .position(|window| window == other.compute_group_id().0);
+    bytes[id_offset.unwrap()..][..32].copy_from_slice(&group_id.0);
+    decode_value(&bytes).unwrap()
+}
+
 fn get_state(network: &mut Network, group_id: GroupId) -> Option<GroupState> {
     network
         .call(MIRROR, |app| Ok(app.get_record(group_id)?.state))
@@ -92,12 +102,7 @@ fn stranger_neither_claims_a_group_nor_gets_its_inventory() {
         [MIRROR, STRANGER].map(|node| network.call(node, |app| Ok(app.get_user_id())).unwrap());
     let rng = &mut SeededRng::seed_from_u64(1);
     let other = GroupDescriptor::generate(stranger_id, GroupKind::AdminsInvite, "b".into(), rng);
-    let mut bytes = encode_value(&other.to_mirror_form());
-    let id_offset = bytes
-        .windows(32)
-        .position(|window| window == other.compute_group_id().0);
-    bytes[id_offset.unwrap()..][..32].copy_from_slice(&group_id.0);
-    request_as_stranger(&mut network, decode_value(&bytes).unwrap());
+    request_as_stranger(&mut network, forge_descriptor(&other, group_id));
     assert_eq!(get_state(&mut network, group_id), None);
 
     // A former mirror knows the true descriptor.
@@ -182,4 +187,26 @@ fn control_session_stays_in_order_when_another_completes_the_join() {
         })
     });
     result.unwrap();
+}
+
+#[test]
+#[should_panic(expected = "the mirror has not joined the occupied group")]
+fn stranger_cannot_occupy_the_id_of_an_own_devices_group() {
+    let (mut network, _) = create_network();
+    let group_id = network.call(FOUNDER, |app| Ok(app.get_own_devices_group_id()));
+    let group_id = group_id.unwrap().unwrap();
+    let [mirror_id, stranger_id] =
+        [MIRROR, STRANGER].map(|node| network.call(node, |app| Ok(app.get_user_id())).unwrap());
+    let secret = shardfeed_core::Secret::generate(&mut SeededRng::seed_from_u64(1));
+    let other = GroupDescriptor::for_own_devices(stranger_id, &secret);
+    request_as_stranger(&mut network, forge_descriptor(&other, group_id));
+    network
+        .call(FOUNDER, |app| app.set_default_mirrors(&[mirror_id]))
+        .unwrap();
+    network.run_for(Duration::from_secs(60));
+    assert_eq!(
+        get_state(&mut network, group_id),
+        Some(GroupState::Member),
+        "the mirror has not joined the occupied group"
+    );
 }
