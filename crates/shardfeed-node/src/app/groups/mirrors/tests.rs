@@ -11,6 +11,7 @@ use shardfeed_sync::{CircuitId, Role};
 use super::protocol::{Decision, GroupRequest};
 use crate::app::CircuitInput;
 use crate::app::groups::control_message::{ControlMessage, compute_challenge, compute_epoch_proof};
+use crate::app::groups::record::GroupRecord;
 use crate::app::groups::{GroupState, NewGroup};
 use crate::testing::{Network, NodeIndex};
 
@@ -190,7 +191,7 @@ fn control_session_stays_in_order_when_another_completes_the_join() {
 }
 
 #[test]
-#[should_panic(expected = "the mirror has not joined the occupied group")]
+#[should_panic(expected = "the mirror hosts the stranger's group")]
 fn stranger_cannot_occupy_the_id_of_an_own_devices_group() {
     let (mut network, _) = create_network();
     let group_id = network.call(FOUNDER, |app| Ok(app.get_own_devices_group_id()));
@@ -198,15 +199,27 @@ fn stranger_cannot_occupy_the_id_of_an_own_devices_group() {
     let [mirror_id, stranger_id] =
         [MIRROR, STRANGER].map(|node| network.call(node, |app| Ok(app.get_user_id())).unwrap());
     let secret = shardfeed_core::Secret::generate(&mut SeededRng::seed_from_u64(1));
-    let other = GroupDescriptor::for_own_devices(stranger_id, &secret);
-    request_as_stranger(&mut network, forge_descriptor(&other, group_id));
+    let other = GroupDescriptor::new(secret, stranger_id, GroupKind::AdminsInvite, String::new());
+    network.connect(STRANGER, MIRROR);
+    let result = network.call(STRANGER, |app| {
+        let descriptor = forge_descriptor(&other, group_id);
+        app.insert_record(GroupRecord {
+            has_synced: true,
+            ..GroupRecord::new(descriptor, GroupState::Member, stranger_id.into())
+        })?;
+        app.start_epoch(group_id)?;
+        app.set_mirrors(group_id, &[mirror_id])
+    });
+    result.unwrap();
+    network.run_for(Duration::from_secs(60));
     network
         .call(FOUNDER, |app| app.set_default_mirrors(&[mirror_id]))
         .unwrap();
     network.run_for(Duration::from_secs(60));
-    assert_eq!(
-        get_state(&mut network, group_id),
-        Some(GroupState::Member),
-        "the mirror has not joined the occupied group"
-    );
+    let [hosted, expected] = [MIRROR, FOUNDER].map(|node| {
+        network
+            .call(node, |app| Ok(app.get_record(group_id)?.descriptor.founder))
+            .unwrap()
+    });
+    assert_eq!(hosted, expected, "the mirror hosts the stranger's group");
 }
