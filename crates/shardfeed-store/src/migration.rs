@@ -121,6 +121,7 @@ impl Store {
         }
         self.copy_user_lists()?;
         self.mark_terms_outdated()?;
+        self.settle_stored_forks()?;
         self.execute_script(&format!("PRAGMA user_version = {SCHEMA_VERSION}"))?;
         self.commit().map(drop)
     }

@@ -37,9 +37,23 @@ pub struct Resumption {
     /// The number of the delegation under which the user confirmed the device.
     delegation: u32,
     certifier: Certifier,
+    /// Whether its operation has version 1, in which it ends only suspensions.
+    is_legacy: bool,
 }
 
 impl Resumption {
+    /// Builds the confirmation of the device of `target` by `certifier`.
+    #[cfg(test)]
+    pub(super) fn new(target: Author, certifier: Certifier) -> Self {
+        Self {
+            user_id: target.membership.user_id,
+            device_id: target.device_id,
+            delegation: certifier.delegation,
+            certifier,
+            is_legacy: false,
+        }
+    }
+
     pub(super) fn verify(proof: DeviceCertificate) -> Result<Self, OperationError> {
         let resumption = Self::from_certificate(&proof);
         proof.verify()?;
@@ -63,6 +77,7 @@ impl Resumption {
             device_id: record.device_id,
             delegation,
             certifier,
+            is_legacy: false,
         })
     }
 }
@@ -107,7 +122,10 @@ impl Confirmations {
                 self.resumptions
                     .entry(target)
                     .or_default()
-                    .push(*resumption);
+                    .push(Resumption {
+                        is_legacy: operation.is_legacy,
+                        ..*resumption
+                    });
             }
             (Change::RevokeDevice(revocation), _) if revocation.requires_confirmation() => {
                 for device_id in &revocation.confirmed_devices {
@@ -147,7 +165,8 @@ impl Confirmations {
             resumption.delegation >= revocation.certifier.delegation
         } else {
             let is_primary = resumption.device_id == resumption.certifier.device_id;
-            resumption.delegation > revocation.certifier.delegation
+            !resumption.is_legacy
+                && resumption.delegation > revocation.certifier.delegation
                 && (revocation.is_retirement && is_primary || !is_trusted(revocation.certifier))
         };
         resumption.device_id == revocation.device_id

@@ -39,6 +39,27 @@ impl Store {
         Ok(())
     }
 
+    /// Extends each forked public log of a revoked device to its cut-off. Up to store version 3,
+    /// the prefix ended at the fork.
+    pub(crate) fn settle_stored_forks(&mut self) -> Result<(), StoreError> {
+        let sql = "SELECT key FROM logs WHERE fork_sequence IS NOT NULL";
+        for key in self
+            .database
+            .query_rows(sql, [], |row| Ok(crate::LogKey(row.get(0)?)))?
+        {
+            if let Some(mut log) = self.get_log_by_key(key)?
+                && log.kind == LogKind::Public
+                && self.find_settling_cutoff(&log)?.is_some()
+                && let device_id = self.describe_leaf(&log)?.shard.device_id
+                && let Some(certificate) = self.read_tracked_certificate(&log.author, &device_id)?
+            {
+                let status = self.compute_effective_status(&certificate)?;
+                self.apply_cutoff(&mut log, &status)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Sets the visible limit and the late mark of the public `log`, whose device has `status`.
     pub(super) fn apply_cutoff(
         &mut self,

@@ -46,3 +46,25 @@ fn demoted_founder_is_excluded_only_by_operations_of_version_1() {
         assert_eq!(is_listed, is_legacy != [true, true]);
     }
 }
+
+#[test]
+fn resumption_of_version_1_ends_no_revocation() {
+    for is_legacy in [false, true] {
+        let mut view = View::create_group(2, &[]);
+        view.is_legacy = true;
+        let former = view.get_author(1);
+        let [target, primary] = [101, 102].map(|device| get_other_device(former, device));
+        view.revoke_device(former, target, 0);
+        view.revoke_device(primary, former, 1);
+        assert!(view.compute_roster().is_device_barred(&target));
+
+        view.is_legacy = is_legacy;
+        let certifier = Certifier {
+            device_id: primary.device_id,
+            delegation: 1,
+        };
+        let resumption = confirmation::Resumption::new(target, certifier);
+        view.append_change(primary, Change::ResumeDevice(resumption));
+        assert_eq!(view.compute_roster().is_device_barred(&target), is_legacy);
+    }
+}

@@ -141,6 +141,7 @@ impl App {
         self.review_offers(group_id, &ledger)?;
         self.review_link_watch(group_id, &ledger)?;
         self.announce_membership_heads(group_id, &ledger)?;
+        self.review_fallback_link(group_id)?;
         if state == GroupState::Left {
             return self.delete_known_removals(group_id);
         }

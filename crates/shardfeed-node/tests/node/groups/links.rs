@@ -171,3 +171,33 @@ fn one_call_admits_all_requesters_and_nobody_else() {
     }
     assert_eq!(fixture.get_view(stranger), None);
 }
+
+#[test]
+fn link_sends_a_request_when_the_held_invitation_was_withdrawn() {
+    for is_offline in [false, true] {
+        let mut fixture = Fixture::new(1);
+        let code = fixture.call(FOUNDER, App::create_group_link);
+        let requester = fixture.add_device(RIGHT_RELAY, IdentitySource::NewUser);
+        fixture.call_with_user(FOUNDER, App::invite_member, requester);
+        fixture.wait_for_state(requester, GroupState::Invited);
+        if is_offline {
+            fixture.network.disconnect(requester, RIGHT_RELAY);
+        }
+        fixture.call_with_user(FOUNDER, App::exclude_member, requester);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        fixture.call(requester, |app, _| app.join_group_by_code(&code));
+        if is_offline {
+            let store = fixture.network.crash_node(requester);
+            fixture.network.start_node(requester, store).unwrap();
+            fixture.network.connect(requester, RIGHT_RELAY);
+        }
+        wait_for_request_count(&mut fixture, FOUNDER, 1);
+        fixture.call_with_user(FOUNDER, App::invite_member, requester);
+        fixture.wait_for_state(requester, GroupState::Member);
+
+        fixture.call_with_user(FOUNDER, App::exclude_member, requester);
+        fixture.wait_for_state(requester, GroupState::Excluded);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        assert!(fixture.call(FOUNDER, App::list_join_requests).is_empty());
+    }
+}

@@ -186,3 +186,54 @@ fn revocation_preserves_more_logs_than_one_record_holds() {
         );
     }
 }
+
+#[test]
+fn group_suspends_the_target_of_a_revoked_signer_until_it_is_confirmed() {
+    for is_retirement in [false, true] {
+        let mut fixture = Fixture::new(6);
+        // `PRIMARY` links `target` and is never revoked, so only the roster can suspend `target`.
+        let [target, signer] = [(); 2].map(|()| fixture.pair_device());
+        let target_id = fixture.get_device_id(target);
+        let member = fixture.network.add_device();
+        fixture.network.connect(member, RELAY);
+        let group_id = fixture.create_group(member, &[PRIMARY, FOLLOWER]);
+        let phrase = fixture.call(PRIMARY, |app| app.get_recovery_phrase());
+        fixture.call(signer, |app| app.claim_primary(&phrase));
+        fixture.publish_post(target, "kept");
+        fixture.sync_and_disconnect(&[PRIMARY, signer, target, member, FOLLOWER]);
+        let recovered = fixture.start_device(IdentitySource::Recover(phrase));
+        fixture.connect_and_sync(recovered, RELAY);
+        fixture.revoke_device(recovered, signer);
+        fixture.call(signer, |app| match is_retirement {
+            true => app.retire_device(target_id),
+            false => app.revoke_device(target_id),
+        });
+        fixture.publish_post(target, "hidden");
+        fixture.connect_and_sync(signer, member);
+        fixture.network.stop_node(signer);
+        assert_eq!(
+            fixture.get_device_state(recovered, target_id),
+            Some(DeviceState::Live)
+        );
+
+        fixture.connect_and_sync(member, RELAY);
+        assert_eq!(
+            fixture.get_device_state(recovered, target_id),
+            Some(DeviceState::Suspended)
+        );
+        fixture.connect_and_sync(FOLLOWER, RELAY);
+        fixture.send_message(FOLLOWER, group_id, "later");
+        fixture.connect_and_sync(target, RELAY);
+        assert_eq!(fixture.list_posts(FOLLOWER, |_| true), ["kept"]);
+        assert_eq!(fixture.list_messages(target, group_id), [""; 0]);
+        assert_eq!(fixture.list_messages(recovered, group_id), ["later"]);
+
+        fixture.call(recovered, |app| app.confirm_device(target_id));
+        fixture.run_sync();
+        fixture.send_message(target, group_id, "resumed");
+        fixture.run_sync();
+        for node in [target, FOLLOWER] {
+            assert_eq!(fixture.list_messages(node, group_id), ["later", "resumed"]);
+        }
+    }
+}

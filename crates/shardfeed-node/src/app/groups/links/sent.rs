@@ -17,6 +17,8 @@ use crate::{App, Error, Event, Result};
 const NAMESPACE: &str = "sent join requests/v2";
 /// Release 0.2.0 kept no nonce, so its requests are sent again.
 const LEGACY_NAMESPACE: &str = "sent join requests/v1";
+/// Maps a group to the link, with its request key, whose use accepted a held invitation.
+const FALLBACK_NAMESPACE: &str = "fallback group links/v1";
 
 /// Why a request to join was not granted.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
@@ -142,6 +144,11 @@ impl App {
             .get_listed_record(group_id)
             .is_ok_and(|record| !record.has_ended())
         {
+            if self.get_record(group_id)?.state != GroupState::Member {
+                let value = (&link, link.request_key);
+                self.store
+                    .put_value(FALLBACK_NAMESPACE, &group_id.0, &value)?;
+            }
             return self.join_group(group_id).map(|()| group_id);
         }
         self.validate_invitee(issuer)?;
@@ -156,6 +163,30 @@ impl App {
         self.push_action(Action::Emit(Event::Group { group_id }));
         self.update_root_interest(issuer);
         self.seal_join_requests().map(|()| group_id)
+    }
+
+    /// Sends a request through the link that accepted an invitation, if that invitation was withdrawn.
+    pub(in crate::app::groups) fn review_fallback_link(&mut self, group_id: GroupId) -> Result<()> {
+        let state = self.get_record(group_id)?.state;
+        if matches!(state, GroupState::Invited | GroupState::Joining) {
+            return Ok(());
+        }
+        let value = self
+            .store
+            .get_value::<(GroupLink, _)>(FALLBACK_NAMESPACE, &group_id.0)?;
+        let Some((mut link, request_key)) = value else {
+            return Ok(());
+        };
+        link.request_key = request_key;
+        self.store.delete_value(FALLBACK_NAMESPACE, &group_id.0)?;
+        if state == GroupState::Excluded
+            && self.is_device_linked()
+            && self.validate_invitee(link.issuer).is_ok()
+            && self.groups.sent_requests.0.len() < MAX_JOIN_REQUESTS
+        {
+            self.request_invitation(link)?;
+        }
+        Ok(())
     }
 
     /// Forgets this device's request to join the group. Returns whether there was one.
