@@ -9,7 +9,7 @@ use serde_json::{
     value::{RawValue, to_raw_value},
 };
 
-use super::output::{format_cell, format_table, parse_response, print_line};
+use super::output::{format_cell, format_table, normalize_json, parse_response, print_line};
 use crate::{Client, append_query};
 
 /// Paging options of list subcommands.
@@ -62,14 +62,17 @@ impl Context {
         self.print_response(response, &format_cell(&response[key]))
     }
 
-    /// Fetches the object at `path`, and prints it unchanged with `--json` and otherwise with `format_object`.
+    /// Fetches the object at `path`, and prints it as JSON with `--json` and otherwise with `format_object`.
     pub(super) fn print_object(
         &self,
         path: &str,
         format_object: impl FnOnce(&Value) -> String,
     ) -> Result<()> {
         let response = self.create_client()?.get_raw(path)?;
-        self.print_response(&response, &format_object(&parse_response(&response)?))
+        self.print_response(
+            &normalize_json(&response),
+            &format_object(&parse_response(&response)?),
+        )
     }
 
     /// Fetches the list at `path` and prints the `columns` of the items under `key`.
@@ -110,6 +113,6 @@ impl Context {
         if let Some(next) = response["next"].as_str() {
             text += &format!("\nNext page: --after {next}");
         }
-        self.print_response(&raw_response, &text)
+        self.print_response(&normalize_json(&raw_response), &text)
     }
 }

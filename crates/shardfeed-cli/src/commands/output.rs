@@ -29,12 +29,32 @@ pub(super) fn parse_response(response: &RawValue) -> serde_json::Result<Value> {
         let members = members
             .into_iter()
             .map(|(name, member)| match name.as_str() {
-                "content" => Ok((name, member.get().into())),
+                "content" => Ok((name, normalize_json(member).into())),
                 _ => Ok((name, parse_response(member)?)),
             });
         members.collect()
     } else {
         text.parse()
+    }
+}
+
+/// Returns `json` without whitespace between tokens and without optional escapes in strings. It keeps
+/// the digits of numbers and the order of members.
+pub(super) fn normalize_json(json: &RawValue) -> String {
+    let (mut normalized, mut remaining) = (String::new(), json.get());
+    loop {
+        let (tokens, rest) = remaining.split_at(remaining.find('"').unwrap_or(remaining.len()));
+        normalized.extend(tokens.split_ascii_whitespace());
+        let mut values = serde_json::Deserializer::from_str(rest).into_iter::<&RawValue>();
+        let Some(Ok(literal)) = values.next() else {
+            return normalized;
+        };
+        match serde_json::from_str::<Value>(literal.get()) {
+            Ok(string) => normalized += &string.to_string(),
+            // A lone surrogate has no unescaped form.
+            Err(_) => normalized += literal.get(),
+        }
+        remaining = &rest[literal.get().len()..];
     }
 }
 
@@ -168,6 +188,16 @@ mod tests {
         assert_eq!(
             format_table(&items, &["name", "count"]),
             "NAME    COUNT\n茶园组  2\ntea     -"
+        );
+    }
+
+    #[test]
+    fn content_is_normalized_but_keeps_numbers_and_member_order() {
+        let text = "{\"content\": {\r\n\"z\": \"\\u8336 \\\"\\n\",\t\"a\": [1.10, \"\\ud800\"]}}";
+        let response = parse_response(serde_json::from_str(text).unwrap()).unwrap();
+        assert_eq!(
+            response["content"],
+            r#"{"z":"茶 \"\n","a":[1.10,"\ud800"]}"#
         );
     }
 
