@@ -33,7 +33,13 @@ impl Engine {
         let mut needed = BTreeMap::new();
         let mut replaced = Vec::new();
         for (address, peer) in &self.peers {
-            let alternatives = self.list_alternatives(peer);
+            let mut alternatives = self.list_alternatives(peer);
+            // Another node answers at the address that the relay has left.
+            let is_reused =
+                peer.has_key_changed() && peer.moved_address.is_some() && self.is_answering(peer);
+            if is_reused {
+                alternatives.retain(|listed| listed.address != *address);
+            }
             let is_usable = |RelayAddress { address, .. }: &&RelayAddress| {
                 self.peers
                     .get(address)
@@ -45,8 +51,9 @@ impl Engine {
                 .filter(|other| other.address != *address)
                 .find(is_usable);
             let selected = match (self.find_answering_link(peer), in_use) {
+                (Some(_), Some(alternative)) if is_reused => vec![alternative],
                 // The relay may be answering at another of its addresses.
-                (Some(link), _) => {
+                (Some(link), _) if !is_reused => {
                     let is_link_owner = |RelayAddress { address, .. }: &&RelayAddress| {
                         self.peers.get(address).and_then(Peer::get_link) == Some(link)
                     };
@@ -56,7 +63,7 @@ impl Engine {
                     replaced.push(address.clone());
                     vec![alternative]
                 }
-                (None, None) if peer.is_failing => {
+                (_, None) if peer.is_failing || is_reused => {
                     let has_failed = |RelayAddress { address, .. }: &&RelayAddress| {
                         self.peers.get(address).is_some_and(|peer| peer.is_failing)
                     };
