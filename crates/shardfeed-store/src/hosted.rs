@@ -1,13 +1,14 @@
 //! A store on a host without a file system, such as a browser.
 
 use rand::Rng;
-use rusqlite::Connection;
+use rusqlite::{Connection, ErrorCode, config::DbConfig};
 use shardfeed_core::SeededRng;
 
 use crate::database::Database;
 use crate::{BlobStore, DATABASE_FILE_NAME, DatabaseStorage, Store, StoreError};
 
 const BLOB_DATABASE_NAME: &str = "blobs.sqlite";
+const KEY_COPY_DATABASE_NAME: &str = "keys.sqlite";
 
 impl Store {
     /// The version to which opening migrates a store. Releases with a lower one refuse it.
@@ -26,6 +27,43 @@ impl Store {
         )?;
         // Opening has committed, which also synced whatever a killed host left in the WAL.
         store.blobs = BlobStore::new(DatabaseStorage::new(BLOB_DATABASE_NAME));
+        store.is_hosted = true;
         Ok(store)
+    }
+}
+
+/// Returns the content of a hosted store's key copy, if it is readable.
+pub(crate) fn read_hosted_key_copy() -> Option<Vec<u8>> {
+    let connection = Connection::open(KEY_COPY_DATABASE_NAME).ok()?;
+    (connection.query_row("SELECT content FROM key_copy", [], |row| row.get(0))).ok()
+}
+
+/// Atomically replaces a hosted store's key copy with `content`, and overwrites the previous bytes.
+pub(crate) fn write_hosted_key_copy(content: &[u8]) -> Result<(), StoreError> {
+    if read_hosted_key_copy().is_some_and(|saved| saved == content) {
+        return Ok(());
+    }
+    let connection = Connection::open(KEY_COPY_DATABASE_NAME)?;
+    let replace_content = || {
+        connection.execute_batch("PRAGMA secure_delete = ON; PRAGMA synchronous = FULL")?;
+        let transaction = connection.unchecked_transaction()?;
+        transaction
+            .execute_batch("DROP TABLE IF EXISTS key_copy; CREATE TABLE key_copy (content BLOB)")?;
+        transaction.execute("INSERT INTO key_copy VALUES (?)", [content])?;
+        transaction.commit()
+    };
+    match replace_content() {
+        Err(error)
+            if matches!(
+                error.sqlite_error_code(),
+                Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase)
+            ) =>
+        {
+            connection.set_db_config(DbConfig::SQLITE_DBCONFIG_RESET_DATABASE, true)?;
+            connection.execute_batch("VACUUM")?;
+            connection.set_db_config(DbConfig::SQLITE_DBCONFIG_RESET_DATABASE, false)?;
+            Ok(replace_content()?)
+        }
+        result => Ok(result?),
     }
 }

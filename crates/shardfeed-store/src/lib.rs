@@ -71,6 +71,8 @@ pub struct Store {
     database: database::Database,
     /// `None` for a store in memory. Declared after `database`, so the lock is released last.
     directory: Option<std::sync::Arc<directory::LockedDirectory>>,
+    /// Whether [`Store::open_hosted`] opened the store.
+    is_hosted: bool,
     key_copy: recovery::KeyCopyState,
     incarnation: u64,
     wall_clock: query::WallClock,

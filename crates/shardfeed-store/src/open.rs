@@ -212,6 +212,7 @@ impl Store {
             full_disk_free_bytes: None,
             damaged_entries: None,
             pending_start: None,
+            is_hosted: false,
             key_copy: KeyCopyState::Stale,
             needs_checkpoint: false,
             checkpoint_page_count: 0,

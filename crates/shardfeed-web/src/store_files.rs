@@ -17,8 +17,8 @@ use wasm_bindgen::JsError;
 const MARKER_NAME: &str = "damaged.marker";
 const DAMAGED_DATABASE_NAME: &str = "damaged.sqlite";
 const DAMAGED_WAL_NAME: &str = "damaged.wal";
-/// Those three, two databases with their WALs, a journal and the reserve for deletions.
-const FILE_COUNT: usize = 9;
+/// Those three, two databases with their WALs, the key copy, a journal and the reserve for deletions.
+const FILE_COUNT: usize = 10;
 
 thread_local! {
     /// The pool is not `Send`, which a [`PoolFile`] must be.
@@ -40,7 +40,7 @@ pub(crate) async fn open_store(
     let pool = sahpool::install::<sqlite_wasm_rs::WasmOsCallback>(&OpfsSAHPoolCfg::default(), true)
         .await?;
     let pool = POOL.with(|cell| cell.get_or_init(|| Rc::new(pool)).clone());
-    // This fails on a full disk, and only a rebuild needs more than the default capacity.
+    // This fails on a full disk, and only a rebuild or the key copy needs more than the default capacity.
     drop(pool.ensure_capacity(FILE_COUNT).await);
     let intact = (!pool.contains(MARKER_NAME)?).then(|| Store::open_hosted(file_identity, rng));
     let store = match intact {

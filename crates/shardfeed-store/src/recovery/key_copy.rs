@@ -11,6 +11,7 @@ use shardfeed_core::codec::{decode_value, encode_value, write_bytes};
 
 use crate::database::{compute_checksum, verify_checksum};
 use crate::directory::replace_file;
+use crate::hosted::{read_hosted_key_copy, write_hosted_key_copy};
 use crate::records::decode_checked;
 use crate::{Store, StoreError};
 
@@ -25,6 +26,8 @@ pub const VOLATILE_NAMESPACE_PREFIX: &str = "volatile/";
 /// These change too often for the copy, but cannot be derived again.
 const SALVAGED_VOLATILE_NAMESPACES: &[&str] = &[
     "volatile/chat arrivals",
+    super::detached::ENTRY_NAMESPACE,
+    super::detached::LOG_NAMESPACE,
     "volatile/files/blobs",
     "volatile/files/damaged",
     "volatile/files/deleted copies",
@@ -56,10 +59,13 @@ impl Store {
     /// when the node is idle; it does nothing if the copy is current or a write is uncommitted.
     pub fn save_key_copy(&mut self) {
         if self.key_copy != KeyCopyState::Current && !self.has_uncommitted_writes() {
-            let result = self
-                .get_directory()
-                .map(|directory| self.write_key_copy(directory));
-            self.key_copy = match result.unwrap_or(Ok(())) {
+            let result = match self.get_directory() {
+                Some(directory) => self.write_key_copy(directory),
+                None if self.is_hosted => (self.encode_key_copy())
+                    .and_then(|content| content.as_deref().map_or(Ok(()), write_hosted_key_copy)),
+                None => Ok(()),
+            };
+            self.key_copy = match result {
                 Ok(()) => KeyCopyState::Current,
                 Err(error) => {
                     tracing::warn!(%error, "cannot update {FILE_NAME}");
@@ -71,7 +77,7 @@ impl Store {
 
     /// Whether [`Store::save_key_copy`] may have a file to update.
     pub fn is_key_copy_stale(&self) -> bool {
-        self.key_copy != KeyCopyState::Current && self.directory.is_some()
+        self.key_copy != KeyCopyState::Current && (self.directory.is_some() || self.is_hosted)
     }
 
     /// Whether there is a value at [`IDENTITY_KEY`].
@@ -150,7 +156,7 @@ impl Store {
 }
 
 /// Returns those of the intact `values` of a damaged store that a rebuild keeps. Unless they
-/// `are_complete`, the copy in `directory` supplies the missing ones.
+/// `are_complete`, the copy in `directory`, or else that of the hosted store, supplies the missing ones.
 pub(super) fn salvage_values(
     mut values: Values,
     are_complete: bool,
@@ -161,12 +167,9 @@ pub(super) fn salvage_values(
             || SALVAGED_VOLATILE_NAMESPACES.contains(&namespace.as_str())
     });
     if !are_complete || find_owner(&values).is_none() {
-        values = (directory
-            .and_then(read_key_copy)
-            .unwrap_or_default()
-            .into_iter())
-        .chain(values)
-        .collect();
+        values = (read_key_copy(directory).unwrap_or_default().into_iter())
+            .chain(values)
+            .collect();
     }
     if find_owner(&values).is_none() {
         let Some(directory) = directory else {
@@ -190,8 +193,11 @@ pub(super) fn find_owner(values: &Values) -> Option<UserId> {
     identity.first_chunk().copied().map(UserId)
 }
 
-fn read_key_copy(directory: &Path) -> Option<Values> {
-    let content = fs::read(directory.join(FILE_NAME)).ok()?;
+fn read_key_copy(directory: Option<&Path>) -> Option<Values> {
+    let content = match directory {
+        Some(directory) => fs::read(directory.join(FILE_NAME)).ok()?,
+        None => read_hosted_key_copy()?,
+    };
     let (body, checksum) = content.split_last_chunk()?;
     let (version, values): (u8, _) = decode_value(body).ok()?;
     (version == FORMAT_VERSION && compute_checksum(&[body]).to_le_bytes() == *checksum)

@@ -4,6 +4,7 @@
 //! moves the database into it and builds a new one from what still verifies. The last step renames
 //! it to `damaged-N`, so a rebuild that is interrupted starts again.
 
+mod detached;
 mod integrity;
 mod key_copy;
 mod pages;

@@ -108,6 +108,7 @@ impl Salvage<'_> {
                     self.copy_withheld_log(source, log.clone())?;
                 }
                 self.store.save_unsigned_entries(source, log)?;
+                self.store.save_detached_entries(source, log)?;
             }
         }
         for log in logs

@@ -48,6 +48,7 @@ pub use import::ImportError;
 pub use inbox::MAX_INBOX_ENVELOPES;
 pub(crate) use log_identity::LogIdentity;
 pub(crate) use root_chain::RootStateCache;
+pub(crate) use runs::build_run;
 
 use std::collections::BTreeSet;
 

@@ -46,7 +46,7 @@ fn into_run_entry(row: EntryRow) -> Result<RunEntry, StoreError> {
 }
 
 /// Returns `None` unless `rows` form a run from `first_sequence`.
-fn build_run(
+pub(crate) fn build_run(
     log: &LogRow,
     first_sequence: u64,
     previous_hash: Hash,

@@ -211,6 +211,7 @@ impl App {
         if !self.keeps_indexes() || self.store.is_disk_full() {
             return Ok(());
         }
+        self.store.import_detached_entries()?;
         let backlog = self.store.get_timeline_backlog();
         // One step of a fast catch-up can outlast the delay, so the timer alone does not prove idleness.
         let is_deferrable =

@@ -3,7 +3,7 @@
  * closed, one byte of the 11th post changes. The app is opened next to the relay. --control changes no byte.
  *
  * Expected (DUR3, WEB5, OPS9; docs/browser.md: "rebuilt from what still verifies, and peers supply the rest"): the 5 intact
- * posts are listed again, or at least stay on disk, as they do in `damaged-N/` on a native device.
+ * posts are listed again, and reach the relay.
  * Got: the relay supplies the damaged post, but the 5 intact posts are neither listed nor in any file of the profile, and
  * the app shows no notice. 2 of 2 runs. At fc745e9 the device answered no call, but kept their bytes.
  * Cause (by reading): the salvage skips the entries after a damaged one, and `open_store` in
@@ -47,6 +47,7 @@ for (const path of IS_CONTROL ? [] : listPaths()) {
 await relay.start();
 await phone.start();
 await pollUntil(async () => (await phone.listTexts()).length === 25, 65);
+await pollUntil(async () => (await relay.listTexts()).length === 25, 65);
 const listedTexts = await applyTimeout(
   phone.listTexts().catch(() => []),
   5,
@@ -55,10 +56,9 @@ const listedTexts = await applyTimeout(
 console.log(`listed posts, of 25: ${listedTexts.length}`);
 console.log("notices:", await phone.page.locator(".notice, .toast, [role=alert]").allInnerTexts());
 await phone.stop();
-const contents = listPaths().map((path) => readFileSync(path));
-const isLost = (text) =>
-  !listedTexts.includes(text) && !contents.some((bytes) => bytes.includes(text));
+const relayTexts = await relay.listTexts();
+const isLost = (text) => !listedTexts.includes(text) || !relayTexts.includes(text);
 await reportFailures(
-  "intact posts that are neither listed nor on disk, of 5",
+  "intact posts that the device or its relay does not list, of 5",
   offlineTexts.filter(isLost).length,
 );
