@@ -34,6 +34,8 @@ class Outcome(StrEnum):
 def list_scripts(names: list[str]) -> list[Path]:
     """Returns the scripts whose stem or directory is in names, or all of them if names is empty."""
     paths = sorted([*ROOT.glob("*/*.py"), *ROOT.glob("*/*.mjs")])
+    # An expected failure often waits for a timeout, so those start first.
+    paths.sort(key=lambda path: path.parent.name != "open")
     selected_paths = [
         path for path in paths if not names or {path.stem, path.parent.name} & {*names}
     ]

@@ -30,3 +30,24 @@ fn scripts_that_once_failed_pass() {
     let stdout = String::from_utf8_lossy(&output.stdout);
     assert!(output.status.success(), "{stdout}");
 }
+
+/// An open bug: `journal/bugs/large_write_during_concurrent_removals.md`.
+#[test]
+#[should_panic(expected = "seeds that miss the delivery time")]
+fn large_write_during_concurrent_removals_passes_with_every_seed() {
+    let path = format!("{SCRIPT_DIRECTORY}/large_write_during_concurrent_removals.ron");
+    let text = std::fs::read_to_string(path).unwrap();
+    let misses_delivery_time = |seed_offset: &u64| {
+        let mut script = Script::parse_text(&text).unwrap();
+        script.seed += seed_offset;
+        let violation = run_script(&script, &[]).err();
+        violation
+            .inspect(|violation| assert!(violation.check == Check::Delivery, "{violation:?}"))
+            .is_some()
+    };
+    let failed_offset = (0..100).into_par_iter().find_any(misses_delivery_time);
+    assert_eq!(
+        failed_offset, None,
+        "one of the seeds that miss the delivery time"
+    );
+}
