@@ -4,7 +4,7 @@ use std::process::Command;
 
 use clap::ValueEnum;
 use rayon::prelude::*;
-use shardfeed_lab::simulation::{Check, FaultKind, Script, run_script, simulate_seed};
+use shardfeed_lab::simulation::{Check, FaultKind, Script, Violation, run_script, simulate_seed};
 
 const SCRIPT_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/lab/scripts");
 
@@ -40,10 +40,12 @@ fn large_write_during_concurrent_removals_passes_with_every_seed() {
     let misses_delivery_time = |seed_offset: &u64| {
         let mut script = Script::parse_text(&text).unwrap();
         script.seed += seed_offset;
-        let violation = run_script(&script, &[]).err();
-        violation
-            .inspect(|violation| assert!(violation.check == Check::Delivery, "{violation:?}"))
-            .is_some()
+        let Err(error) = run_script(&script, &[]) else {
+            return false;
+        };
+        let check = error.downcast_ref::<Violation>().map(|error| error.check);
+        assert!(check == Some(Check::Delivery), "{error:#}");
+        true
     };
     let failed_offset = (0..100).into_par_iter().find_any(misses_delivery_time);
     assert_eq!(

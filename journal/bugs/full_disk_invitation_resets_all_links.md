@@ -1,0 +1,19 @@
+# A membership change resets all links of a full node
+
+**Status:** open.
+
+**Found by:** an independent check of the delivery fixes at 4d696d3, by a model that wrote none of the code.
+
+**Symptom:** a node with a full disk forwards between an admin and a reader. It is the group's mirror, or a member's phone. The
+admin invites one user, or excludes one, and then writes to that group and to an unrelated group that the full node is not in.
+--control leaves out the change of membership. The script needs permission to create a mount namespace. Result: the full node
+closes all links 43 to 94 times in 85 s. After an invitation neither message arrives; after an exclusion the group's own does not.
+8 of 8 networks in 2 runs. fc745e9 fails earlier, at the first message.
+
+**Cause:** By reading: only LocalRefusals::import_batches refuses data on a full disk. App::apply_transfer in
+crates/shardfeed-node/src/app/groups/admission.rs imports membership batches of a control session directly, so each reconnection
+ends in Engine::reset_after_rollback. The imports in app/groups/handover/ are direct too.
+
+**Fix:** None was tried.
+
+**Test:** `tests/reproductions/open/full_disk_invitation_resets_all_links.py`, which is expected to fail.
