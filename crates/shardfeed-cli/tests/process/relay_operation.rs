@@ -154,7 +154,7 @@ fn accepting_the_new_key_of_a_configured_peer_updates_the_file() {
 #[cfg(target_os = "linux")]
 #[test]
 fn backup_reaches_a_directory_that_the_node_cannot_write() {
-    use std::os::unix::fs::PermissionsExt;
+    use std::process::Command;
 
     use crate::harness::EXECUTABLE;
 
@@ -166,8 +166,11 @@ fn backup_reaches_a_directory_that_the_node_cannot_write() {
     let script = format!(
         "#!/bin/sh\nexec unshare -rm sh -c '{mount} && exec \"$0\" \"$@\"' {EXECUTABLE:?} \"$@\"\n"
     );
-    fs::write(&wrapper, script).unwrap();
-    fs::set_permissions(&wrapper, fs::Permissions::from_mode(0o700)).unwrap();
+    // Another test's child can inherit a writable descriptor, which makes `exec` fail with ETXTBSY.
+    let source = parent.join("sandbox.sh");
+    fs::write(&source, script).unwrap();
+    let status = Command::new("install").args([&source, &wrapper]).status();
+    assert!(status.unwrap().success());
     let process = shardfeed_cli::NodeProcess::spawn(
         &wrapper,
         &relay.data_directory(),
