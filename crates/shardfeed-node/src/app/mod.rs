@@ -164,6 +164,15 @@ impl App {
         !self.actions.is_empty()
     }
 
+    pub(crate) fn count_actions(&self) -> usize {
+        self.actions.len()
+    }
+
+    /// Drops all but the first `action_count` actions, because the writes of the others were rolled back.
+    pub(crate) fn truncate_actions(&mut self, action_count: usize) {
+        self.actions.truncate(action_count);
+    }
+
     pub(crate) fn push_action(&mut self, action: Action) {
         self.actions.push(action);
     }

@@ -90,6 +90,12 @@ impl Engine {
             return;
         }
         match decode_value(bytes) {
+            // A failed commit would close every link. Senders repeat notices until they get a receipt.
+            Ok(
+                DirectoryMessage::Notices(_)
+                | DirectoryMessage::Receipts(_)
+                | DirectoryMessage::Deletions(_),
+            ) if self.disk_probe.is_disk_full() => {}
             Ok(DirectoryMessage::Query(query)) if self.app.config.is_relay => {
                 match self.app.answer_directory_query(&query) {
                     Ok(answer) => self.send_directory_message(link, &answer),

@@ -99,8 +99,10 @@ impl Engine {
             } => {
                 self.set_topic_refused(Some(link), topic, is_refused);
                 if is_refused {
-                    log_failure("reset receipts", self.app.reset_receipts(topic));
-                    log_failure("reset file copies", self.reset_relay_copies(link, topic));
+                    self.run_isolated(|engine| {
+                        log_failure("reset receipts", engine.app.reset_receipts(topic));
+                        log_failure("reset file copies", engine.reset_relay_copies(link, topic));
+                    });
                 }
             }
             ReplicatorEvent::ClaimRequested {
@@ -132,17 +134,15 @@ impl Engine {
                     .filter(|channel| is_remote || !self.subscribers.is_fetching(*channel));
                 self.set_urgent(channel, false);
                 self.cancel_deferred_join(topic);
-                log_failure(
-                    "process a synced topic",
-                    self.app.handle_topic_synced(topic),
-                );
+                let result = self.run_isolated(|engine| engine.app.handle_topic_synced(topic));
+                log_failure("process a synced topic", result.unwrap_or(Ok(())));
             }
-            ReplicatorEvent::PeerStored { topic, position } => log_failure(
-                "record a peer's receipt",
-                self.app
-                    .handle_peer_stored(topic, position)
-                    .and(self.app.handle_root_compared(topic)),
-            ),
+            ReplicatorEvent::PeerStored { topic, position } => {
+                let result = self.run_isolated(|Self { app, .. }| {
+                    (app.handle_peer_stored(topic, position)).and(app.handle_root_compared(topic))
+                });
+                log_failure("record a peer's receipt", result.unwrap_or(Ok(())));
+            }
         }
     }
 
@@ -212,7 +212,9 @@ impl Engine {
                 self.ready_sessions
                     .insert(self.channels.tunnels.get_session(circuit)),
             ),
-            RouterEvent::CircuitClosed { circuit, reason } => self.remove_circuit(circuit, reason),
+            RouterEvent::CircuitClosed { circuit, reason } => {
+                _ = self.run_isolated(|engine| engine.remove_circuit(circuit, reason))
+            }
             RouterEvent::Update { channel, update } => {
                 tracing::trace!(target: "shardfeed_wire", bytes = %data_encoding::HEXLOWER.encode_display(&update.batch), "update received");
                 self.run_subscriber(channel, |subscribers, context, subscription| {
@@ -253,11 +255,24 @@ impl Engine {
     }
 
     fn deliver_circuit_input(&mut self, circuit: CircuitId, input: CircuitInput) {
-        if let Some(service) = self.channels.get_circuit_service(circuit)
-            && let Err(error) = self.app.handle_circuit(circuit, service, input)
-        {
-            tracing::warn!(circuit = circuit.0, %error, "closing a service circuit");
-            self.close_circuit(circuit, CloseReason::Failed);
+        let Some(service) = self.channels.get_circuit_service(circuit) else {
+            return;
+        };
+        if self.disk_probe.is_service_refused(self.app.now, service) {
+            return self.close_circuit(circuit, CloseReason::Failed);
+        }
+        let outcome = self.run_isolated(|engine| {
+            if let Err(error) = engine.app.handle_circuit(circuit, service, input) {
+                tracing::warn!(circuit = circuit.0, %error, "closing a service circuit");
+                engine.close_circuit(circuit, CloseReason::Failed);
+            }
+        });
+        if outcome.is_none() && self.disk_probe.is_disk_full() {
+            tracing::warn!(
+                circuit = circuit.0,
+                "the disk is full; refusing the circuits of a service"
+            );
+            self.disk_probe.refuse_service(self.app.now, service);
         }
     }
 

@@ -1,12 +1,14 @@
 //! Refuses replicated data while the disk is full. Each failed commit closes every link, so a node that
 //! kept importing would forward nothing.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use shardfeed_core::Instant;
 use shardfeed_store::{Store, StoreError};
 
-use super::Engine;
+use super::{Engine, log_failure};
+use crate::app::Service;
 
 /// Holds the value of a probe until its second commit.
 const NAMESPACE: &str = "volatile/disk probe";
@@ -15,6 +17,8 @@ const MIN_PROBE_BYTES: usize = 64 << 10;
 const MAX_PROBE_BYTES: usize = 4 << 20;
 /// If the disk is full again within this time after a probe, the next one is four times as large.
 const RECURRENCE_WINDOW: Duration = Duration::from_secs(60);
+/// How long a service's circuits are refused after its write has failed. Each failure reloads the application.
+const SERVICE_REFUSAL_DURATION: Duration = Duration::from_secs(60);
 
 /// Tests a full disk for room, with writes whose failure rolls back nothing else.
 #[derive(Default)]
@@ -23,6 +27,8 @@ pub(super) struct DiskProbe {
     due_at: Option<Instant>,
     byte_count: usize,
     succeeded_at: Option<Instant>,
+    /// When the refusal of each service expires.
+    refused_services: BTreeMap<Service, Instant>,
 }
 
 impl DiskProbe {
@@ -32,6 +38,15 @@ impl DiskProbe {
 
     pub(super) fn is_disk_full(&self) -> bool {
         self.due_at.is_some()
+    }
+
+    pub(super) fn refuse_service(&mut self, now: Instant, service: Service) {
+        self.refused_services
+            .insert(service, now + SERVICE_REFUSAL_DURATION);
+    }
+
+    pub(super) fn is_service_refused(&self, now: Instant, service: Service) -> bool {
+        (self.refused_services.get(&service)).is_some_and(|expiry| now < *expiry)
     }
 
     /// Records that a commit has failed for lack of space.
@@ -58,8 +73,33 @@ impl Engine {
         self.disk_probe.due_at = Some(now + PROBE_INTERVAL);
         if write_probe(&mut self.app.store, self.disk_probe.byte_count).is_ok() {
             (self.disk_probe.due_at, self.disk_probe.succeeded_at) = (None, Some(now));
+            self.disk_probe.refused_services.clear();
             self.replicator.set_disk_full(false);
             self.replicator.retry_refused(now, &mut self.app.store);
+        }
+    }
+
+    /// Runs `operation`, which passes a peer's input to the application. While the disk is full, its
+    /// writes are committed at once. No session has read them then, so a failure closes no link.
+    ///
+    /// Returns `None` if the writes were rolled back.
+    pub(super) fn run_isolated<T>(&mut self, operation: impl FnOnce(&mut Self) -> T) -> Option<T> {
+        let is_isolated = self.disk_probe.is_disk_full() && !self.needs_commit();
+        let action_count = self.app.count_actions();
+        let output = operation(self);
+        if !is_isolated || !self.needs_commit() {
+            return Some(output);
+        }
+        match self.split().1.commit_writes() {
+            Err(StoreError::DiskFull) => {
+                self.traffic.failed_commit_count += 1;
+                self.app.truncate_actions(action_count);
+                self.reload_at = Some(self.app.now);
+                self.close_service_circuits();
+                log_failure("reload the application state", self.reload_if_stale());
+                None
+            }
+            result => self.handle_commit_result(result).ok().map(|()| output),
         }
     }
 }
