@@ -8,7 +8,9 @@ use rayon::prelude::*;
 use shardfeed_core::replica::{HeadChange, Origin, Replica, ReplicaError, TopicChange};
 use shardfeed_core::{Hash, Instant, Secret, Selection, Subscription, Topic, UserId};
 use shardfeed_store::LogKind;
-use shardfeed_sync::router::{ChannelId, ChannelSpec, CloseReason, NamedChannel, is_pseudonym};
+use shardfeed_sync::router::{
+    ChannelId, ChannelSpec, CloseReason, NamedChannel, compute_pseudonym, is_pseudonym,
+};
 use shardfeed_sync::session::count_purposes;
 use shardfeed_sync::session::limits::MAX_TABLE_PURPOSES;
 use shardfeed_sync::{CircuitId, LinkId};
@@ -250,6 +252,18 @@ impl Engine {
         self.channels.by_topic.insert((topic, channel));
         self.channels.served.insert(pseudonymous, channel);
         self.channels.unread_fingerprints.insert(channel);
+    }
+
+    /// Stops serving the pseudonyms of `topic`, which this node now refuses, and resolves them again.
+    pub(super) fn release_pseudonyms(&mut self, topic: Topic) {
+        let pseudonym = compute_pseudonym(topic);
+        let served = (self.channels.served.range(Subscription::from(pseudonym)..))
+            .map(|(subscription, _)| subscription.clone())
+            .take_while(|served| served.topic == pseudonym && is_pseudonym(&pseudonym));
+        for subscription in Vec::from_iter(served) {
+            self.set_public_interest(subscription.clone(), false);
+            self.set_public_interest(subscription, true);
+        }
     }
 
     /// Iterates over the topics that have a channel.

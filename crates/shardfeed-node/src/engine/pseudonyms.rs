@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use shardfeed_core::{Instant, Subscription, Topic};
-use shardfeed_sync::router::compute_pseudonym;
+use shardfeed_sync::router::{compute_pseudonym, is_pseudonym};
 
 use super::Engine;
 use crate::Result;
@@ -51,14 +51,20 @@ impl Engine {
             .flat_map(|(user_id, _)| [Topic::User(user_id), Topic::Inbox(user_id)])
             .chain(self.replicator.list_shared_topics())
             .chain(self.iter_channel_topics())
-            .filter(Topic::is_public);
+            .chain(self.router.iter_named_topics())
+            .filter(|topic| topic.is_public() && !is_pseudonym(topic));
         let topics = BTreeMap::from_iter(topics.map(|topic| (compute_pseudonym(topic), topic)));
         for subscription in std::mem::take(&mut self.channels.pseudonyms.unresolved) {
             match topics.get(&subscription.topic) {
                 Some(&topic) if !self.replicator.is_refused(None, &topic) => {
                     self.serve_pseudonym(subscription, topic)
                 }
-                _ => self.channels.pseudonyms.add_subscription(subscription),
+                topic => {
+                    if let Some(&topic) = topic {
+                        self.router.merge_pseudonym(now, &subscription, topic);
+                    }
+                    self.channels.pseudonyms.add_subscription(subscription)
+                }
             }
         }
         Ok(())

@@ -65,6 +65,9 @@ impl Engine {
         is_refused: bool,
     ) {
         self.router.set_refused(link, topic, is_refused);
+        if link.is_none() && is_refused {
+            self.release_pseudonyms(topic);
+        }
         if let Some(&channel) = self.channels.subscribed.get(&topic)
             && !topic.is_public()
         {

@@ -4,9 +4,11 @@
 //! and serves it only if it knows the user already.
 
 use shardfeed_core::crypto::compute_hash;
-use shardfeed_core::{Topic, UserId};
+use shardfeed_core::{Instant, Subscription, Topic, UserId};
 
 use super::Router;
+use super::channel::{ChildMessage, PortId};
+use super::keys::ChannelName;
 use crate::LinkId;
 
 /// The start of the user id in a pseudonym. A key with such an id is infeasible to find.
@@ -33,6 +35,44 @@ pub fn compute_pseudonym(topic: Topic) -> Topic {
 }
 
 impl Router {
+    /// Iterates over the public topics that neighbours have declared or asked this relay to join.
+    pub fn iter_named_topics(&self) -> impl Iterator<Item = Topic> {
+        let declared = (self.channels.iter()).filter_map(|(_, entry)| entry.name.as_subscription());
+        (declared.chain(self.refusals.iter_requested())).map(|subscription| subscription.topic)
+    }
+
+    /// Moves the devices' ports from the channel of `pseudonymous` to that of `topic`, which has the
+    /// same key. A relay that refuses `topic` cannot join the two channels through its store.
+    ///
+    /// A relay keeps its port: it may declare both names, and resolves the pseudonym itself.
+    pub fn merge_pseudonym(&mut self, now: Instant, pseudonymous: &Subscription, topic: Topic) {
+        self.now = now;
+        let Some(id) = (self.channels).find_id(&ChannelName::Public(pseudonymous.clone().into()))
+        else {
+            return;
+        };
+        let selection = pseudonymous.selection.clone();
+        let name = ChannelName::Public(Box::new(Subscription { topic, selection }));
+        let state = &self.channels[id].state;
+        let ports = Vec::from_iter(state.iter_links().filter_map(|(link, alias)| {
+            Some((link, alias, state.get_report(PortId::Link(link))?))
+        }));
+        for (link, alias, report) in ports {
+            let has_port = (self.channels.find_id(&name)).is_some_and(|id| {
+                self.channels[id]
+                    .state
+                    .get_alias(PortId::Link(link))
+                    .is_some()
+            });
+            if !has_port && !self.neighbours[&link].is_relay() {
+                self.remove_alias(link, alias);
+                self.add_alias(link, alias, name.clone())
+                    .expect("the alias has just been removed");
+                self.handle_child_message(link, alias, ChildMessage::Report(report));
+            }
+        }
+    }
+
     pub(super) fn has_chosen_relay_link(&self) -> bool {
         (self.neighbours.values()).any(|neighbour| neighbour.is_trusted())
     }

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use shardfeed_core::UserId;
+use rand::SeedableRng;
+use rand::distr::{Alphanumeric, SampleString};
+use shardfeed_core::{SeededRng, UserId};
 use shardfeed_node::app::feed::StorageLimits;
 use shardfeed_node::app::groups::NewGroup;
 use shardfeed_node::testing::{Network, NodeIndex, PathConditions, format_address};
@@ -11,7 +13,8 @@ use shardfeed_sync::session::limits::MAX_TABLE_PURPOSES;
 
 use super::fixture::Fixture;
 use crate::refusals::{
-    count_author_bytes, follow_user, get_user_id, publish_posts, set_limits, wait_for_bytes,
+    count_author_bytes, follow_user, get_first_peer, get_user_id, publish_posts, set_limits,
+    wait_for_bytes,
 };
 
 pub(super) const SETTLING_DURATION: Duration = Duration::from_secs(20);
@@ -171,6 +174,113 @@ fn a_flapping_link_does_not_block_a_stable_path() {
     }
 }
 
+#[test]
+fn each_connection_of_the_only_path_carries_messages() {
+    for seed in 0..8 {
+        let mut network = Network::new(seed);
+        let relay = network.add_relay();
+        let [neighbour, friend] = [(); 2].map(|()| network.add_device());
+        let near_end = match seed % 2 {
+            0 => network.add_device(),
+            _ => network.add_relay(),
+        };
+        let pairs = [(friend, relay), (near_end, relay), (neighbour, near_end)];
+        connect_pairs(&mut network, &pairs);
+        let mut fixture = create_group(network, &[friend, neighbour], &[]);
+        for connection_count in 1..=10 {
+            fixture.network.disconnect(near_end, relay);
+            fixture.network.run_for(Duration::from_secs(1));
+            fixture.send_message(neighbour, "up");
+            fixture.send_message(friend, "down");
+            fixture.network.connect(near_end, relay);
+            fixture.network.run_for(Duration::from_secs(8));
+            let counts = [neighbour, friend].map(|member| fixture.count_ciphertexts(member));
+            assert_eq!(counts, [2 * connection_count; 2], "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn a_slow_link_that_flaps_slowly_does_not_block_a_stable_path() {
+    for (seed, lifetime_s) in (0..).zip([11, 12, 15, 20]) {
+        let mut network = Network::new(seed);
+        let relay = network.add_relay();
+        let [phone, neighbour, friend] = [(); 3].map(|()| network.add_device());
+        let pairs = [(phone, neighbour), (neighbour, relay), (friend, relay)];
+        connect_pairs(&mut network, &pairs);
+        let mut fixture = create_group(network, &[friend, phone], &[]);
+        let conditions = PathConditions {
+            bytes_per_second: 4_000,
+            ..LONG_PATH
+        };
+        fixture.network.set_conditions(phone, relay, conditions);
+        let mut rng = SeededRng::seed_from_u64(seed);
+        for connection_index in 0..=60 / lifetime_s {
+            fixture.network.connect(phone, relay);
+            fixture.network.run_for(Duration::from_secs(lifetime_s));
+            fixture.network.disconnect(phone, relay);
+            if connection_index == 0 {
+                for member in [phone, friend] {
+                    fixture.send_message(member, &Alphanumeric.sample_string(&mut rng, 100_000));
+                }
+            }
+        }
+        let counts = [phone, friend].map(|member| fixture.count_ciphertexts(member));
+        assert_eq!(counts, [2, 2], "lifetime {lifetime_s} s");
+    }
+}
+
+#[test]
+fn a_flapping_link_to_a_third_relay_does_not_separate_two_others() {
+    for seed in 0..12 {
+        let mut network = Network::new(seed);
+        let [first, second, third] = [(); 3].map(|()| network.add_relay());
+        let [author, follower, phone] = [(); 3].map(|()| network.add_device());
+        let pairs = [
+            (author, first),
+            (follower, second),
+            (phone, first),
+            (phone, second),
+        ];
+        connect_pairs(&mut network, &pairs);
+        network.set_conditions(phone, third, LONG_PATH);
+        follow_user(&mut network, follower, author);
+        network.run_for(SETTLING_DURATION);
+        for connection_index in 0..36 {
+            network.connect(phone, third);
+            network.run_for(Duration::from_millis(1900));
+            network.disconnect(phone, third);
+            if connection_index == 4 {
+                publish_posts(&mut network, author, 1, 20_000);
+            }
+        }
+        let byte_count = count_author_bytes(&mut network, follower, author);
+        assert!(byte_count >= 20_000, "seed {seed}");
+    }
+}
+
+#[test]
+fn two_linked_nodes_that_do_not_forward_use_a_common_neighbour() {
+    for seed in 0..24 {
+        let mut network = Network::new(seed);
+        let [author, forwarder, first, second] = [(); 4].map(|()| network.add_device());
+        connect_pairs(
+            &mut network,
+            &[author, first, second].map(|node| (node, forwarder)),
+        );
+        for reader in [first, second] {
+            set_forwarding_limit(&mut network, reader, 0);
+        }
+        let mut fixture = create_group(network, &[author, second], &[]);
+        fixture.network.connect(first, second);
+        fixture.network.run_for(SETTLING_DURATION);
+        fixture.send_message(author, "text");
+        fixture.wait_for_value((seed, 1), |fixture| {
+            (seed, fixture.count_ciphertexts(second))
+        });
+    }
+}
+
 const REFUSALS: [fn(&mut StorageLimits); 2] = [
     |limits| limits.author_bytes_max = Some(1),
     |limits| limits.admitted_only = Some(true),
@@ -257,6 +367,81 @@ fn entries_pass_a_subscriber_whose_disk_is_full() {
         let store = fixture.network.get_store(full);
         store.set_size_limit(None).unwrap();
         fixture.wait_for_value(5, |fixture| fixture.count_ciphertexts(full));
+    }
+}
+
+#[test]
+fn membership_changes_close_no_link_of_a_node_whose_disk_is_full() {
+    for (is_mirror, is_exclusion) in [(true, true), (true, false), (false, true), (false, false)] {
+        let mut network = Network::new(1);
+        let [admin, reader, other] = [(); 3].map(|()| network.add_device());
+        let full = match is_mirror {
+            true => network.add_relay(),
+            false => network.add_device(),
+        };
+        connect_pairs(
+            &mut network,
+            &[admin, reader, other].map(|node| (node, full)),
+        );
+        let mut fixture = match is_mirror {
+            true => create_group(network, &[admin, reader, other], &[full]),
+            false => create_group(network, &[admin, reader, other, full], &[]),
+        };
+        let store = fixture.network.get_store(full);
+        store.set_size_limit(Some(0)).unwrap();
+        fixture.send_message(admin, &"a".repeat(100_000));
+        fixture.wait_for_value(1, |fixture| fixture.count_ciphertexts(reader));
+        // These operations fill the free space of the store's pages.
+        for _ in 0..30 {
+            let invitee = fixture.network.add_device();
+            fixture.call_with_user(admin, App::invite_member, invitee);
+        }
+        if is_exclusion {
+            fixture.call_with_user(admin, App::exclude_member, other);
+        }
+        fixture.network.run_for(SETTLING_DURATION);
+        fixture.send_message(admin, "text");
+        fixture.wait_for_value(2, |fixture| fixture.count_ciphertexts(reader));
+        let is_disconnected = |network: &mut Network| !get_first_peer(network, reader).connected;
+        assert!(
+            !fixture
+                .network
+                .run_until(6 * SETTLING_DURATION, is_disconnected)
+        );
+        assert_ne!(fixture.list_user_ids(full), fixture.list_user_ids(admin));
+
+        let store = fixture.network.get_store(full);
+        store.set_size_limit(None).unwrap();
+        fixture.wait_for_value(2, |fixture| fixture.count_ciphertexts(full));
+        fixture.wait_for_value(true, |fixture| {
+            fixture.list_user_ids(full) == fixture.list_user_ids(admin)
+        });
+    }
+}
+
+#[test]
+fn posts_cross_a_refusing_relay_that_one_user_did_not_add() {
+    for seed in 0..6 {
+        let mut network = Network::new(seed);
+        let [own_relay, other_relay] = [(); 2].map(|()| network.add_relay());
+        let [visitor, resident] = [(); 2].map(|()| network.add_device());
+        // From seed 4 on, the relay serves the pseudonyms before it refuses their users.
+        if seed < 4 {
+            set_limits(&mut network, other_relay, REFUSALS[seed as usize % 2]);
+        }
+        connect_pairs(
+            &mut network,
+            &[(visitor, own_relay), (resident, other_relay)],
+        );
+        network.run_for(SETTLING_DURATION);
+        network.stop_node(own_relay);
+        network.connect(other_relay, visitor);
+        follow_user(&mut network, visitor, resident);
+        follow_user(&mut network, resident, visitor);
+        network.run_for(SETTLING_DURATION);
+        set_limits(&mut network, other_relay, REFUSALS[seed as usize % 2]);
+        assert_posts_arrive(&mut network, visitor, resident);
+        assert_posts_arrive(&mut network, resident, visitor);
     }
 }
 

@@ -10,14 +10,16 @@ use shardfeed_core::{Instant, PeerKey};
 use super::tree::EdgeUsage;
 use crate::LinkId;
 
-/// A link that closes sooner has flapped. A damped link that lasts this long is used normally.
-const STABLE_LIFETIME: Duration = Duration::from_secs(10);
+/// A link that closes sooner has flapped.
+const STABLE_LIFETIME: Duration = Duration::from_secs(60);
+/// A link is damped for twice the lifetime of the last one, between this and [`STABLE_LIFETIME`].
+const MIN_DAMPING_DURATION: Duration = Duration::from_secs(10);
 /// A peer's flaps are forgotten after this time without a link.
 const FLAP_LIFETIME: Duration = Duration::from_secs(15);
 /// A peer's links are damped after this many consecutive flaps.
 const MIN_FLAP_COUNT: u32 = 2;
-/// Damped links are fallback edges and suppressed in alternate periods of this length. A fallback edge
-/// that is the only route to a root still moves the whole tree at each connection.
+/// A phone that forwards a tunnel suppresses short-lived links in alternate periods of this length.
+/// It cannot hold their route, because the tunnel needs a relay as the root.
 const SUPPRESSION_PERIOD: Duration = Duration::from_secs(20);
 
 /// The consecutive flaps of the links to one peer.
@@ -25,13 +27,24 @@ const SUPPRESSION_PERIOD: Duration = Duration::from_secs(20);
 struct Flaps {
     count: u32,
     started_at: Instant,
+    last_lifetime: Duration,
 }
 
 struct LinkState {
     key: PeerKey,
     flaps: Flaps,
     usage: EdgeUsage,
+    opened_at: Instant,
     stable_at: Instant,
+}
+
+/// The route of a closed link to the parent. It stays in the tree until the peer reconnects, so that
+/// the other nodes keep their root and their parents.
+#[derive(Clone, Copy)]
+struct HeldRoute {
+    link: LinkId,
+    key: PeerKey,
+    expiry: Instant,
 }
 
 #[derive(Default)]
@@ -41,17 +54,13 @@ pub(super) struct FlapDamper {
     closed: LinkedHashMap<PeerKey, (Flaps, Instant)>,
     /// When each damped link becomes stable.
     deadlines: BTreeSet<(Instant, LinkId)>,
+    held_route: Option<HeldRoute>,
+    /// Until when this phone counts as forwarding a tunnel.
+    tunnel_expiry: Instant,
 }
 
 impl FlapDamper {
-    /// Without `has_other_path`, the link is never suppressed.
-    pub(super) fn add_link(
-        &mut self,
-        now: Instant,
-        link: LinkId,
-        key: PeerKey,
-        has_other_path: bool,
-    ) {
+    pub(super) fn add_link(&mut self, now: Instant, link: LinkId, key: PeerKey) {
         while (self.closed.front()).is_some_and(|(_, (_, expiry))| *expiry <= now) {
             self.closed.pop_front();
         }
@@ -59,16 +68,20 @@ impl FlapDamper {
             Flaps {
                 count: 0,
                 started_at: now,
+                last_lifetime: Duration::ZERO,
             },
             |(flaps, _)| flaps,
         );
         let period_index = (now - flaps.started_at).as_secs() / SUPPRESSION_PERIOD.as_secs();
+        let is_suppressible =
+            now < self.tunnel_expiry && flaps.last_lifetime < MIN_DAMPING_DURATION;
         let usage = match flaps.count {
             ..MIN_FLAP_COUNT => EdgeUsage::Normal,
-            _ if has_other_path && period_index % 2 == 1 => EdgeUsage::Suppressed,
+            _ if is_suppressible && period_index % 2 == 1 => EdgeUsage::Suppressed,
             _ => EdgeUsage::Fallback,
         };
-        let stable_at = now + STABLE_LIFETIME;
+        let stable_at =
+            now + (2 * flaps.last_lifetime).clamp(MIN_DAMPING_DURATION, STABLE_LIFETIME);
         self.deadlines
             .extend((usage != EdgeUsage::Normal).then_some((stable_at, link)));
         self.links.insert(
@@ -77,20 +90,51 @@ impl FlapDamper {
                 key,
                 flaps,
                 usage,
+                opened_at: now,
                 stable_at,
             },
         );
     }
 
-    pub(super) fn remove_link(&mut self, now: Instant, link: LinkId) {
+    /// If `link` leads to the parent and flaps, its route replaces the held one.
+    pub(super) fn remove_link(&mut self, now: Instant, link: LinkId, is_parent: bool) {
         let Some(mut state) = self.links.remove(&link) else {
             return;
         };
         self.deadlines.remove(&(state.stable_at, link));
-        if now < state.stable_at {
+        state.flaps.last_lifetime = now - state.opened_at;
+        if state.flaps.last_lifetime < STABLE_LIFETIME {
+            let (key, expiry) = (state.key, now + FLAP_LIFETIME);
             state.flaps.count = state.flaps.count.saturating_add(1);
-            self.closed
-                .insert(state.key, (state.flaps, now + FLAP_LIFETIME));
+            self.closed.insert(key, (state.flaps, expiry));
+            if is_parent && state.flaps.count >= MIN_FLAP_COUNT && self.tunnel_expiry <= now {
+                self.held_route = Some(HeldRoute { link, key, expiry });
+            }
+        }
+    }
+
+    /// Returns the closed link whose route is held.
+    pub(super) fn get_held_link(&self) -> Option<LinkId> {
+        self.held_route.map(|route| route.link)
+    }
+
+    /// Ends the hold if the peer on `link`, which has offered or withdrawn a route, is that of the held one.
+    /// Returns the closed link.
+    pub(super) fn pop_replaced_link(&mut self, link: LinkId) -> Option<LinkId> {
+        let key = self.links.get(&link)?.key;
+        Some(self.held_route.take_if(|route| route.key == key)?.link)
+    }
+
+    /// Ends the hold if it has expired, and returns the closed link.
+    pub(super) fn pop_expired_link(&mut self, now: Instant) -> Option<LinkId> {
+        Some(self.held_route.take_if(|route| route.expiry <= now)?.link)
+    }
+
+    /// Records that a relay below this phone opens a tunnel, and lets the held route expire.
+    pub(super) fn record_tunnel(&mut self, now: Instant) {
+        self.tunnel_expiry = now + 2 * SUPPRESSION_PERIOD;
+        if let Some(route) = &mut self.held_route {
+            route.expiry = now;
         }
     }
 
@@ -100,12 +144,14 @@ impl FlapDamper {
     }
 
     pub(super) fn poll_timeout(&self) -> Option<Instant> {
-        self.deadlines.first().map(|(deadline, _)| *deadline)
+        let stable_at = self.deadlines.first().map(|(deadline, _)| *deadline);
+        let expiry = self.held_route.map(|route| route.expiry);
+        stable_at.into_iter().chain(expiry).min()
     }
 
     /// Returns a link whose damping has ended.
     pub(super) fn pop_stable_link(&mut self, now: Instant) -> Option<LinkId> {
-        self.poll_timeout().filter(|deadline| *deadline <= now)?;
+        (self.deadlines.first()).filter(|(deadline, _)| *deadline <= now)?;
         self.deadlines.pop_first().map(|(_, link)| link)
     }
 }

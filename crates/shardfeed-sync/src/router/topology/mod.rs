@@ -85,7 +85,7 @@ pub(super) struct Topology {
 impl super::Router {
     /// Whether a relay is the root of this node's tree.
     pub fn has_relay_route(&self) -> bool {
-        is_relay_root(self.topology.tree.get_root())
+        is_relay_root(self.topology.tree.get_root()) && !self.topology.is_route_held()
     }
 }
 
@@ -126,8 +126,7 @@ impl Topology {
 
     pub(super) fn add_link(&mut self, now: Instant, link: LinkId, peer: &PeerInfo) {
         let kind = peer.kind;
-        self.flaps
-            .add_link(now, link, peer.key, self.tree.has_normal_edge());
+        self.flaps.add_link(now, link, peer.key);
         self.tree.add_edge(now, link, kind.into());
         self.island.add_edge(now, link, kind.into());
         if kind == LinkKind::Backhaul {
@@ -143,6 +142,7 @@ impl Topology {
     /// Sets whether this node forwards for others.
     pub(super) fn set_forwarding(&mut self, now: Instant, is_forwarding: bool) {
         self.is_forwarding = is_forwarding;
+        self.tree.set_forwarding(now, is_forwarding);
         self.stripes.schedule_update(now);
     }
 
@@ -183,15 +183,43 @@ impl Topology {
         {
             self.failover_deadline = now + FAILOVER_DELAY;
         }
-        self.flaps.remove_link(now, link);
+        let previous_held_link = self.flaps.get_held_link();
+        self.flaps
+            .remove_link(now, link, self.tree.get_parent() == Some(link));
         self.non_forwarding_links.remove(&link);
-        self.tree.remove_edge(now, link);
+        if self.flaps.get_held_link() == Some(link) {
+            self.tree.set_usage(now, link, EdgeUsage::Fallback);
+            self.remove_held_edge(now, previous_held_link);
+        } else {
+            self.tree.remove_edge(now, link);
+        }
         self.island.remove_edge(now, link);
         self.stripes.remove_link(now, link);
         if self.parent == Some(link) {
             self.parent = None;
             self.prober.stop_probing();
         }
+    }
+
+    fn remove_held_edge(&mut self, now: Instant, link: Option<LinkId>) {
+        if let Some(link) = link {
+            self.tree.remove_edge(now, link);
+        }
+    }
+
+    /// Whether the route to the root starts with a closed link. This node then acts as the root.
+    fn is_route_held(&self) -> bool {
+        (self.flaps.get_held_link()).is_some_and(|link| self.tree.get_parent() == Some(link))
+    }
+
+    /// Returns the tree's parent, unless its link is closed.
+    fn get_selected_parent(&self) -> Option<LinkId> {
+        self.tree.get_parent().filter(|_| !self.is_route_held())
+    }
+
+    /// Records that a relay below this phone opens a tunnel.
+    pub(super) fn record_tunnel(&mut self, now: Instant) {
+        self.flaps.record_tunnel(now);
     }
 
     pub(super) fn set_dialling_relay(&mut self, is_dialling: bool) {
@@ -211,6 +239,10 @@ impl Topology {
     }
 
     pub(super) fn handle_frame(&mut self, now: Instant, link: LinkId, frame: TopologyFrame) {
+        if matches!(frame, TopologyFrame::Route { .. } | TopologyFrame::Retract) {
+            let replaced_link = self.flaps.pop_replaced_link(link);
+            self.remove_held_edge(now, replaced_link);
+        }
         match frame {
             TopologyFrame::Route {
                 route,
@@ -258,6 +290,8 @@ impl Topology {
     /// Updates the parent. Returns the link and nonce of a circuit to open to the root, if a probe is due.
     pub(super) fn handle_timeout(&mut self, now: Instant) -> Option<(LinkId, Nonce)> {
         let is_due = |deadline: Option<Instant>| deadline.is_some_and(|deadline| deadline <= now);
+        let expired_link = self.flaps.pop_expired_link(now);
+        self.remove_held_edge(now, expired_link);
         while let Some(link) = self.flaps.pop_stable_link(now) {
             self.update_usage(now, link);
         }
@@ -267,7 +301,7 @@ impl Topology {
         }
         self.attach_parent(now);
         self.stripes
-            .handle_timeout(now, self.tree.get_parent(), self.is_forwarding);
+            .handle_timeout(now, self.get_selected_parent(), self.is_forwarding);
         let parent = self.parent.filter(|_| is_due(self.prober.poll_timeout()))?;
         // A fallback edge drops probes, whichever parent leads to it.
         let has_alternative = !self.tree.has_fallback_route()
@@ -293,8 +327,7 @@ impl Topology {
 
     fn attach_parent(&mut self, now: Instant) {
         let selected = self
-            .tree
-            .get_parent()
+            .get_selected_parent()
             .and_then(|link| Some((link, self.tree.get_edge_kind(link)?)));
         let (parent, kind) = selected.unzip();
         if parent == self.parent {

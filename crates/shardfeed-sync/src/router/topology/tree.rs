@@ -76,7 +76,8 @@ pub(super) struct Tree {
     allows_transit: bool,
     own_route: Route,
     bridge_cost: u64,
-    fallback_cost: u64,
+    rank: u64,
+    is_forwarding: bool,
     route: Route,
     parent: Option<Candidate>,
     constraint: Constraint,
@@ -116,7 +117,8 @@ impl Tree {
             allows_transit: true,
             own_route,
             bridge_cost: rank << if is_relay { 14 } else { 32 },
-            fallback_cost: rank << FALLBACK_COST_SHIFT,
+            rank,
+            is_forwarding: true,
             route: own_route,
             parent: None,
             constraint: Constraint::RootBelow(root),
@@ -195,8 +197,15 @@ impl Tree {
     }
 
     pub(super) fn get_avoidance_cost(&self, link: LinkId) -> u64 {
+        // A neighbour that forwards can share its fallback edge with this node, but not the reverse.
+        let rank = self.rank + u64::from(!self.is_forwarding) * MIN_RANK;
         (u64::from(self.avoided.contains_key(&link)) << 52)
-            + u64::from(self.get_usage(link) != EdgeUsage::Normal) * self.fallback_cost
+            + u64::from(self.get_usage(link) != EdgeUsage::Normal) * (rank << FALLBACK_COST_SHIFT)
+    }
+
+    /// Sets whether this node forwards for others.
+    pub(super) fn set_forwarding(&mut self, now: Instant, is_forwarding: bool) {
+        (self.is_forwarding, self.deadline) = (is_forwarding, Some(now));
     }
 
     pub(super) fn get_usage(&self, link: LinkId) -> EdgeUsage {
@@ -211,12 +220,6 @@ impl Tree {
             let offer = edge.suppressed_offer.take().or(self.offers.remove(&link));
             self.handle_offer(now, link, offer);
         }
-    }
-
-    pub(super) fn has_normal_edge(&self) -> bool {
-        self.edges
-            .values()
-            .any(|edge| edge.usage == EdgeUsage::Normal)
     }
 
     /// Whether the path to the root has a fallback edge.
