@@ -20,12 +20,16 @@ const MAX_DOUBLING_COUNT: u32 = 11;
 /// After this many attempts, the next one is so far away that a reconnect of any subscriber starts
 /// them again.
 const PROMPT_ATTEMPT_COUNT: u32 = 6;
+/// While each circuit is followed by another write, the delay after a write doubles this often.
+const MAX_BUSY_DOUBLING_COUNT: u32 = 3;
 
 #[derive(Default)]
 pub(super) struct Receipts {
     /// The time of each channel's next attempt, and the number of earlier ones.
     attempts: BTreeMap<ChannelId, (Instant, u32)>,
     deadlines: BTreeSet<(Instant, ChannelId)>,
+    /// The number of consecutive first attempts of each channel in `attempts`.
+    first_attempt_counts: BTreeMap<ChannelId, u32>,
 }
 
 impl Receipts {
@@ -36,6 +40,19 @@ impl Receipts {
     /// Shortly opens a circuit, if the application then still waits for a receipt.
     pub(super) fn request_receipt(&mut self, now: Instant, channel: ChannelId) {
         self.schedule_attempt(channel, now + FIRST_DELAY, 0);
+    }
+
+    /// The same after this node has sent entries. In a busy group the delay grows, so that one circuit
+    /// covers more of them.
+    pub(super) fn request_write_receipt(&mut self, now: Instant, channel: ChannelId) {
+        // The new attempt replaces the retry of the last circuit.
+        if let Some(&(deadline, 1)) = self.attempts.get(&channel) {
+            self.attempts.remove(&channel);
+            self.deadlines.remove(&(deadline, channel));
+        }
+        let doubling_count = (self.first_attempt_counts.get(&channel))
+            .map_or(0, |count| MAX_BUSY_DOUBLING_COUNT.min(count - 1));
+        self.schedule_attempt(channel, now + FIRST_DELAY * (1 << doubling_count), 0);
     }
 
     /// The same without the delay, for a node that has just received a backlog.
@@ -85,11 +102,16 @@ impl Engine {
     pub(super) fn open_receipt_circuits(&mut self) {
         let now = self.app.now;
         while let Some((channel, attempt_count)) = self.receipts.pop_due(now) {
+            let first_attempt_count = self.receipts.first_attempt_counts.remove(&channel);
             if let Some(Content::Topic(subscription)) = self.channels.get_content(channel)
                 && self.app.needs_receipt(&subscription.topic)
             {
                 let is_retry = attempt_count > 0 && !subscription.topic.is_public();
                 self.router.open_receipt_circuit(now, channel, is_retry);
+                if attempt_count == 0 {
+                    let count = first_attempt_count.unwrap_or(0).saturating_add(1);
+                    self.receipts.first_attempt_counts.insert(channel, count);
+                }
                 let attempt_count = MAX_DOUBLING_COUNT.min(attempt_count + 1);
                 let deadline = now + FIRST_DELAY * (1 << attempt_count);
                 self.receipts

@@ -23,7 +23,7 @@ impl Engine {
         let result = operation(&mut self.subscribers, &mut context);
         while let Some((channel, cause)) = self.subscribers.poll_receipt_request() {
             match cause {
-                ReceiptCause::Sent => self.receipts.request_receipt(now, channel),
+                ReceiptCause::Sent => self.receipts.request_write_receipt(now, channel),
                 ReceiptCause::Received => self.receipts.request_sync_proof(now, channel),
             }
         }

@@ -206,3 +206,22 @@ fn member_gets_receipts_while_messages_are_less_than_a_round_trip_apart() {
         }
     }
 }
+
+#[test]
+fn member_of_a_busy_group_opens_few_circuits_for_receipts() {
+    let mut group = Group::new(1);
+    let reader = group.add_invitee();
+    group.join_group(reader);
+    group.network.run_for(DELIVERY_TIMEOUT);
+    let count_circuits =
+        |group: &Group| (group.network.get_engine(group.founder).get_traffic()).circuit_count;
+    let initial_count = count_circuits(&group);
+    for _ in 0..300 {
+        group.send_message(group.founder);
+        group.network.run_for(Duration::from_millis(200));
+    }
+    let circuit_count = count_circuits(&group) - initial_count;
+    assert!(circuit_count <= 12, "{circuit_count} circuits in 60 s");
+    group.network.run_for(Duration::from_secs(10));
+    assert!(!group.is_waiting(group.founder));
+}
