@@ -4,6 +4,8 @@
 //! full inbox keeps the greatest (priority, id) pairs, so all holders evict the same envelopes.
 //! Invitations, loss notices and other notices are bounded separately, so that many likes evict neither.
 
+mod early_invitations;
+
 use shardfeed_core::batch::{
     Envelope, INITIAL_PRIORITY_CEILING, InboxCeiling, LOSS_NOTICE_TAGS, MAX_ENVELOPE_BYTES,
     MAX_LOSS_NOTICES,
@@ -198,6 +200,7 @@ impl Store {
         }
         let marker = Marker::InboxCeiling(Box::new(ceiling.clone()));
         self.insert_marker(MarkerOwner::for_inbox(*recipient), head, &marker, origin)?;
+        self.restore_early_invitations(recipient, Origin::Local)?;
         Ok(Insertion::Stored)
     }
 
@@ -233,6 +236,25 @@ impl Store {
         envelope: &Envelope,
         origin: Origin,
     ) -> Result<Insertion, StoreError> {
+        let insertion = self.store_envelope(recipient, envelope, origin, origin)?;
+        let head = build_envelope_head(recipient, envelope);
+        if insertion == Insertion::Stored
+            && EnvelopeClass::from_head(&head) == EnvelopeClass::Invitation
+        {
+            self.register_early_invitation(recipient, &head.log_id)?;
+            self.restore_early_invitations(recipient, origin)?;
+        }
+        Ok(insertion)
+    }
+
+    /// A relay counts the envelope toward a flood from `charged_origin`.
+    fn store_envelope(
+        &mut self,
+        recipient: &UserId,
+        envelope: &Envelope,
+        origin: Origin,
+        charged_origin: Origin,
+    ) -> Result<Insertion, StoreError> {
         if envelope.priority > self.get_max_priority(recipient)? {
             return Ok(Insertion::Unlinked);
         }
@@ -248,7 +270,7 @@ impl Store {
         let mut rows = self.list_envelope_rows(recipient)?;
         let class = EnvelopeClass::from_head(&head);
         rows.retain(|row| EnvelopeClass::from_head(&row.head) == class);
-        let sender = match (self.link_id_salt, origin) {
+        let sender = match (self.link_id_salt, charged_origin) {
             (Some(salt), Origin::Link(link) | Origin::Multicast(link)) => {
                 Some((salt ^ link).to_be_bytes())
             }
@@ -261,7 +283,7 @@ impl Store {
                 return Ok(Insertion::Duplicate);
             }
             if !self.evict_flooding_sender(recipient, &rows, &head, sender)? {
-                self.delete_log(lowest)?;
+                self.evict_envelope(lowest)?;
             }
         }
         let new_log = NewLog {
@@ -311,6 +333,6 @@ impl Store {
                 self.set_head(&mut row.clone(), priority + 1, row.head.hash, Origin::Local)?;
             }
         }
-        self.delete_log(flooded[0]).map(|()| true)
+        self.evict_envelope(flooded[0]).map(|()| true)
     }
 }

@@ -1,5 +1,8 @@
 //! Envelopes that a relay had stored.
 
+use shardfeed_core::batch::{BatchWriter, Envelope, INITIAL_PRIORITY_CEILING};
+use shardfeed_core::replica::{Origin, Replica};
+
 use rand::SeedableRng;
 use shardfeed_core::SeededRng;
 use shardfeed_node::app::groups::NewGroup;
@@ -57,4 +60,46 @@ fn flood_from_one_link_evicts_no_invitation_of_another() {
     village.network.connect(invitee, village.relay);
     village.settle();
     village.call(invitee, |app| app.get_group(group_ids[0]));
+}
+
+#[test]
+fn flood_over_many_links_evicts_no_earlier_invitation() {
+    for is_at_ceiling in [false, true] {
+        let mut village = Village::new();
+        let [invitee, admin] = ["Mei", "Lan"].map(|name| village.add_user(name));
+        let invitee_id = village.get_user_id(invitee);
+        village.settle();
+        village.network.disconnect(invitee, village.relay);
+        let group_ids = [(); 5].map(|()| {
+            village.call(admin, |app| {
+                let group_id = app.create_group(NewGroup {
+                    name: "Market".into(),
+                    ..NewGroup::default()
+                })?;
+                app.invite_member(group_id, invitee_id).map(|_| group_id)
+            })
+        });
+        village.settle();
+        village.network.stop_node(admin);
+        let inbox = shardfeed_core::Topic::Inbox(invitee_id).into();
+        for link in 1_000..1_600 {
+            let mut writer = BatchWriter::default();
+            writer.write_envelope(&Envelope {
+                priority: INITIAL_PRIORITY_CEILING
+                    - u64::from(!is_at_ceiling) * (100_000 - link * 10),
+                sealed: link.to_string().into_bytes(),
+            });
+            let batch = writer.into_bytes();
+            village.call(village.relay, |app| {
+                Ok((app.get_store()).import_batch(&inbox, &batch, Origin::Link(link))?)
+            });
+        }
+        let store = village.network.stop_node(village.relay);
+        village.network.start_node(village.relay, store).unwrap();
+        village.network.connect(invitee, village.relay);
+        village.settle();
+        for group_id in group_ids {
+            village.call(invitee, |app| app.get_group(group_id));
+        }
+    }
 }

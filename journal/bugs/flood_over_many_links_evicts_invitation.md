@@ -1,0 +1,16 @@
+# A flood over many connections evicted an invitation
+
+**Status:** fixed.
+
+**Found by:** reading the code at 5727263, by a model; it was a known shortfall.
+
+**Symptom:** 600 envelopes, each on a link of its own or at the greatest priority, evicted the invitations of an offline sender to
+an offline user.
+
+**Cause:** The relay told senders apart only by their link.
+
+**Fix:** A relay records the first 64 invitations of an inbox and inserts them again when they are evicted, as their sender would.
+Envelopes are anonymous, so an invitation that arrives within 14 days after one flood has taken those records is still evicted by
+a second one. Cost: up to 64 small records for each inbox, and 64 envelopes while it is full at the greatest priority.
+
+**Test:** `flood_over_many_links_evicts_no_earlier_invitation` in `crates/shardfeed-node/tests/node/social/lost_notices.rs`.
