@@ -1,7 +1,8 @@
 //! Requests the inventories of other nodes.
 //!
 //! A device checks on each connection that its relay still keeps the files that it confirmed. A mirror
-//! fetches the files that only the group's other mirrors keep.
+//! fetches the files that only the group's other mirrors keep. A device asks a reader again and again
+//! while a file has no other keeper.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -16,7 +17,7 @@ use super::download::Source;
 use super::inventory::{Difference, Inventory, InventoryPage, InventoryRequest, Item};
 use super::message::{Audience, Codec, Query};
 use crate::Result;
-use crate::app::attachments::{Keeper, LocalCopy, MAX_REPLICA_BYTES, Reference};
+use crate::app::attachments::{Keeper, LocalCopy, MAX_REPLICA_BYTES, ReaderTag, Reference};
 use crate::engine::Engine;
 
 /// Comparisons start this far apart, which stays within a neighbour's limit on queries.
@@ -33,8 +34,20 @@ const ACTIVE_FETCH_COUNT_MAX: usize = 8;
 /// Further files are queued by a later comparison.
 const QUEUED_FETCH_COUNT_MAX: usize = 16_384;
 
-/// A user's topic and the key of a relay, or a group and the user id of a mirror.
-type Target = (Topic, [u8; 32]);
+/// The interval between the comparisons with one reader is this, or [`READER_INTERVAL_PER_TARGET`] for
+/// each waiting comparison, which bounds idle traffic.
+const READER_INTERVAL_MIN: Duration = Duration::from_secs(30);
+const READER_INTERVAL_PER_TARGET: Duration = Duration::from_secs(5);
+
+/// A user's topic and a relay or reader, or a group and a mirror.
+type Target = (Topic, TargetId);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum TargetId {
+    Relay(PeerKey),
+    Mirror(UserId),
+    Reader(ReaderTag),
+}
 
 #[derive(Clone, Copy, Default)]
 struct Comparison {
@@ -67,10 +80,11 @@ pub(super) struct Comparisons {
     active_fetches: BTreeSet<BlobId>,
 }
 
-fn get_keeper((topic, id): Target) -> Keeper {
-    match topic {
-        Topic::Group(_) => Keeper::Mirror(UserId(id)),
-        _ => Keeper::Relay(PeerKey(id)),
+fn get_keeper((_, id): Target) -> Keeper {
+    match id {
+        TargetId::Relay(key) => Keeper::Relay(key),
+        TargetId::Mirror(user_id) => Keeper::Mirror(user_id),
+        TargetId::Reader(_) => Keeper::Device,
     }
 }
 
@@ -123,6 +137,11 @@ impl Comparisons {
     }
 
     fn schedule_retry(&mut self, now: Instant, target: Target, mut comparison: Comparison) {
+        if let (_, TargetId::Reader(_)) = target {
+            let interval = READER_INTERVAL_PER_TARGET * self.waiting.len() as u32;
+            let due_at = now + READER_INTERVAL_MIN.max(interval);
+            return self.schedule_comparison(target, due_at, comparison);
+        }
         comparison.attempt_count += 1;
         let delay = RETRY_DELAY_MIN * 2_u32.saturating_pow(comparison.attempt_count);
         self.schedule_comparison(target, now + delay.min(RETRY_DELAY_MAX), comparison);
@@ -179,12 +198,15 @@ impl Engine {
         Ok(())
     }
 
-    /// Answers another node's `request` for this node's inventory of `topic`.
+    /// Answers another node's `request` for this node's inventory of `topic`, or for an empty one.
     pub(super) fn answer_inventory_request(
         &mut self,
-        topic: Topic,
+        topic: Option<Topic>,
         request: &InventoryRequest,
     ) -> Result<InventoryPage> {
+        let Some(topic) = topic else {
+            return Ok(Inventory::from_iter([]).build_page(request));
+        };
         let page = self.read_kept_inventory(topic)?.build_page(request);
         if request.is_mutual && page.bucket_mask != 0 {
             self.schedule_mirror_comparisons(topic, self.app.now + RETRY_DELAY_MIN, false);
@@ -208,7 +230,10 @@ impl Engine {
             return Ok(());
         }
         self.files.routes.router.close_route(route);
-        if attempt.is_incomplete || result.is_err() {
+        if attempt.is_incomplete
+            || result.is_err()
+            || matches!(attempt.target.1, TargetId::Reader(_))
+        {
             self.files
                 .comparisons
                 .schedule_retry(now, attempt.target, attempt.comparison);
@@ -263,12 +288,20 @@ impl Engine {
             let is_on_neighbour =
                 (keys.clone()).any(|key| self.files.routes.find_relay_link(key).is_some());
             let keys = keys.filter(|key| !is_on_neighbour || new_keys.contains(key));
-            targets.extend(keys.map(|key| (topic, key.0)));
+            targets.extend(keys.map(|key| (topic, TargetId::Relay(key))));
         }
+        let tags = self.app.list_reader_tags()?.into_iter();
+        targets.extend(tags.map(|tag| (topic, TargetId::Reader(tag))));
         for target in targets {
             comparisons.schedule_comparison(target, due_at, Comparison::default());
         }
         Ok(())
+    }
+
+    /// Starts the periodic comparisons with the reader that has confirmed a file under `tag`.
+    pub(super) fn schedule_reader_comparison(&mut self, tag: ReaderTag) {
+        let target = (Topic::User(self.app.get_user_id()), TargetId::Reader(tag));
+        (self.files.comparisons).schedule_retry(self.app.now, target, Comparison::default());
     }
 
     fn schedule_mirror_comparisons(&mut self, topic: Topic, due_at: Instant, is_mutual: bool) {
@@ -277,16 +310,35 @@ impl Engine {
             is_mutual,
         };
         for mirror_id in self.app.list_other_mirrors(topic) {
-            self.files
-                .comparisons
-                .schedule_comparison((topic, mirror_id.0), due_at, comparison);
+            self.files.comparisons.schedule_comparison(
+                (topic, TargetId::Mirror(mirror_id)),
+                due_at,
+                comparison,
+            );
         }
     }
 
     fn start_comparison(&mut self, target: Target, comparison: Comparison) -> Result<()> {
         let (now, (topic, id), mut excluded_links) = (self.app.now, target, Vec::new());
-        let audience = if let Topic::Group(group_id) = topic {
-            if !self.app.list_other_mirrors(topic).contains(&UserId(id)) {
+        let mut query = Query::Inventory(get_keeper(target));
+        let audience = if let TargetId::Reader(tag) = id {
+            let references = self.app.review_reader_references(tag)?;
+            if !references
+                .iter()
+                .any(|reference| reference.keepers == [Keeper::Device])
+            {
+                // Nothing is sent, but a relay may drop its copy later.
+                if !references.is_empty() {
+                    self.files
+                        .comparisons
+                        .schedule_retry(now, target, comparison);
+                }
+                return Ok(());
+            }
+            query = Query::ReaderInventory(tag);
+            Audience::Public
+        } else if let (Topic::Group(group_id), TargetId::Mirror(mirror_id)) = target {
+            if !self.app.list_other_mirrors(topic).contains(&mirror_id) {
                 return Ok(());
             }
             let comparisons = &mut self.files.comparisons;
@@ -300,7 +352,9 @@ impl Engine {
             }
             Audience::Mirrors(group_id)
         } else {
-            if let Some(relay_link) = self.files.routes.find_relay_link(PeerKey(id)) {
+            if let TargetId::Relay(key) = id
+                && let Some(relay_link) = self.files.routes.find_relay_link(key)
+            {
                 excluded_links = self.connections.list_links();
                 excluded_links.retain(|link| *link != relay_link);
             } else if comparison.attempt_count >= REMOTE_RELAY_ATTEMPT_COUNT {
@@ -308,10 +362,7 @@ impl Engine {
             }
             Audience::Public
         };
-        let (scope, query) = (
-            Scope::Author(self.app.get_user_id()),
-            Query::Inventory(get_keeper(target)),
-        );
+        let scope = Scope::Author(self.app.get_user_id());
         let (route, codec) = self.start_query(audience, scope, &query, &excluded_links)?;
         let attempt = Attempt {
             target,
@@ -333,7 +384,15 @@ impl Engine {
         Ok(kept.map(Item::from).collect())
     }
 
-    fn read_expected_inventory(&self, target: Target) -> Result<Inventory> {
+    fn read_expected_inventory(&mut self, target: Target) -> Result<Inventory> {
+        if let (_, TargetId::Reader(tag)) = target {
+            return Ok((self
+                .app
+                .review_reader_references(tag)?
+                .iter()
+                .map(Item::from))
+            .collect());
+        }
         if let (topic @ Topic::Group(_), _) = target {
             return self.read_kept_inventory(topic);
         }
@@ -350,10 +409,16 @@ impl Engine {
             let encode_key =
                 |item: &Item| encode_value(&(true, item.get_entry(topic), item.blob_id));
             for item in &difference.local_items {
-                self.app.handle_lost_copy(&encode_key(item), keeper)?;
+                match target.1 {
+                    TargetId::Reader(tag) => self.app.remove_reader(&encode_key(item), tag)?,
+                    _ => self.app.handle_lost_copy(&encode_key(item), keeper)?,
+                }
             }
             for item in &difference.remote_items {
-                self.app.add_keeper(&encode_key(item), keeper)?;
+                match target.1 {
+                    TargetId::Reader(tag) => self.app.add_reader(&encode_key(item), tag)?,
+                    _ => self.app.add_keeper(&encode_key(item), keeper)?,
+                }
             }
             return Ok(false);
         }

@@ -7,7 +7,7 @@ use shardfeed_core::crypto::{open_deterministic, seal_deterministic};
 use shardfeed_core::{BlobId, GroupId, LogId, Secret, UserId};
 use shardfeed_sync::files::RouteId;
 
-use crate::app::attachments::Keeper;
+use crate::app::attachments::{Keeper, ReaderTag};
 
 /// Who can read a route's bodies.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -45,6 +45,9 @@ pub(super) enum Query {
         /// Whether the attachments that a keeper would take count too.
         include_files: bool,
     },
+    /// Like `Inventory`, for the reader that appended this tag to a confirmation. Another device of
+    /// its user answers for a removed one, with an empty inventory.
+    ReaderInventory(ReaderTag),
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]

@@ -33,7 +33,7 @@ pub(super) struct Files {
     /// The routes of other nodes that end at or pass through this one.
     served: BTreeMap<RouteId, ServedRoute>,
     /// The routes on which other nodes read this node's inventory of a topic.
-    served_inventories: BTreeMap<RouteId, (Codec, Topic)>,
+    served_inventories: BTreeMap<RouteId, (Codec, Option<Topic>)>,
     replication: Replication,
     comparisons: Comparisons,
     topic_sizes: TopicSizes,

@@ -14,7 +14,7 @@ use shardfeed_sync::{LinkId, LinkKind, PeerInfo};
 
 use super::download::Source;
 use super::message::{Audience, Codec, KeepQuery, KeepTarget, Query};
-use crate::app::attachments::{Keeper, MAX_REPLICA_BYTES, Reference};
+use crate::app::attachments::{Keeper, MAX_REPLICA_BYTES, ReaderTag, Reference};
 use crate::engine::Engine;
 use crate::{Error, Result};
 
@@ -397,11 +397,13 @@ impl Engine {
                     .send_request(self.app.now, route, &body);
                 return Ok(());
             }
-            RouteEvent::Message(body) => codec
-                .decode_body::<Option<Keeper>>(&body)
-                .map(|(keeper, _)| keeper),
+            RouteEvent::Message(body) => codec.decode_body::<Option<Keeper>>(&body),
             _ => None,
         };
+        let reader_tag = (response.as_ref())
+            .filter(|_| codec.audience == Audience::Public)
+            .and_then(|(_, bytes)| ReaderTag::try_from(&bytes[..]).ok());
+        let response = response.map(|(keeper, _)| keeper);
         let previous = self.app.get_reference(&key)?;
         let is_new = |keeper: &Keeper| {
             previous
@@ -422,7 +424,13 @@ impl Engine {
         if let Some(task) = self.files.replication.tasks.get_mut(&key) {
             task.lacks_keeper &= keeper.is_none();
         }
-        keeper.map_or(Ok(()), |keeper| self.app.add_keeper(&key, keeper))
+        match (keeper, reader_tag) {
+            (Some(Keeper::Device), Some(tag)) => {
+                self.schedule_reader_comparison(tag);
+                self.app.add_reader(&key, tag)
+            }
+            _ => keeper.map_or(Ok(()), |keeper| self.app.add_keeper(&key, keeper)),
+        }
     }
 
     fn end_keep_attempt(&mut self, key: &TaskKey, is_success: bool) {

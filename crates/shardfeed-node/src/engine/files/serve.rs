@@ -8,7 +8,9 @@ use shardfeed_sync::files::{RouteEvent, RouteId, Scope};
 use super::download::Source;
 use super::message::{Audience, Codec, KeepQuery, KeepTarget, Query};
 use crate::Result;
-use crate::app::attachments::{EntryAddress, Keeper, LocalCopy, MAX_REPLICA_BYTES, Reference};
+use crate::app::attachments::{
+    EntryAddress, Keeper, LocalCopy, MAX_REPLICA_BYTES, ReaderRelation, Reference,
+};
 use crate::engine::{Engine, log_failure};
 
 /// The most files that are fetched for keeping at one time: for one log, for one topic and in all.
@@ -79,7 +81,7 @@ impl Engine {
         &mut self,
         route: RouteId,
         codec: Codec,
-        topic: Topic,
+        topic: Option<Topic>,
         event: RouteEvent,
     ) {
         if let RouteEvent::Message(body) = event
@@ -173,6 +175,20 @@ impl Engine {
                     && matches!(keeper, Keeper::Relay(_) | Keeper::Mirror(_))
                     && keeper == self.app.get_local_keeper(topic)
                 {
+                    self.files.routes.router.accept_query(self.app.now, route);
+                    self.files
+                        .served_inventories
+                        .insert(route, (codec, Some(topic)));
+                    return None;
+                }
+            }
+            Some((codec, Query::ReaderInventory(tag))) => {
+                if let Scope::Author(author) = scope
+                    && let Ok(relation) = self.app.identify_reader(author, tag)
+                    && relation != ReaderRelation::Unrelated
+                {
+                    let topic =
+                        (relation == ReaderRelation::ThisDevice).then_some(Topic::User(author));
                     self.files.routes.router.accept_query(self.app.now, route);
                     self.files.served_inventories.insert(route, (codec, topic));
                     return None;
@@ -286,7 +302,7 @@ impl Engine {
             self.app.save_reference(&reference)?;
             self.app.charge_sealed_copy(reference.blob_id)?;
         } else {
-            self.send_keeper(route, &served.codec, None);
+            self.send_keeper(route, &served.codec, None, &[]);
             return Ok(true);
         }
         if durable_size.is_some() {
@@ -315,7 +331,16 @@ impl Engine {
     }
 
     fn confirm_copy(&mut self, route: RouteId, codec: &Codec, topic: Topic) {
-        self.send_keeper(route, codec, Some(self.app.get_local_keeper(topic)));
+        let (keeper, tag) = (
+            self.app.get_local_keeper(topic),
+            self.app.get_local_reader_tag(topic),
+        );
+        self.send_keeper(
+            route,
+            codec,
+            Some(keeper),
+            tag.as_ref().map_or(&[], |tag| tag),
+        );
     }
 
     fn has_room_to_keep(&self, reference: &Reference, size: u64) -> Result<bool> {
@@ -336,11 +361,17 @@ impl Engine {
             && log_count < LOG_RETENTION_COUNT_MAX
     }
 
-    fn send_keeper(&mut self, route: RouteId, codec: &Codec, keeper: Option<Keeper>) {
+    fn send_keeper(
+        &mut self,
+        route: RouteId,
+        codec: &Codec,
+        keeper: Option<Keeper>,
+        reader_tag: &[u8],
+    ) {
         self.files
             .routes
             .router
-            .send_response(route, &codec.encode_body(&keeper, &[]));
+            .send_response(route, &codec.encode_body(&keeper, reader_tag));
     }
 
     /// Returns the reference to save if this node is the query's target and has room for the file.

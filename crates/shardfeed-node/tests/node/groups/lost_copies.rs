@@ -130,3 +130,51 @@ fn file_that_only_a_revoked_device_kept_goes_to_a_member() {
     fixture.assert_readable(member, &file);
     fixture.assert_readable(member, &received);
 }
+
+#[test]
+fn mark_follows_a_phone_that_has_lost_its_file_without_a_notice() {
+    for fault in [
+        "rollback",
+        "restore from before the follow",
+        "revocation",
+        "absence",
+    ] {
+        let mut fixture = Fixture::new(6);
+        fixture.network.disconnect(FOUNDER, LEFT_RELAY);
+        let primary = fixture.add_member(FOUNDER);
+        let keeper = fixture.link_device(primary, FOUNDER);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        fixture.network.disconnect(primary, FOUNDER);
+        let (mut backup, author) = (
+            create_backup(&mut fixture, keeper),
+            fixture.get_user_id(FOUNDER),
+        );
+        fixture.call(keeper, |app, _| app.follow_user(author, None));
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        if fault == "rollback" {
+            backup = fixture.network.get_store(keeper).copy_to_memory().unwrap();
+        }
+        let file = fixture.attach_file(FOUNDER, Visibility::Public, PHOTO_BYTES);
+        fixture.wait_until_stored(FOUNDER, &file);
+        fixture.network.run_for(DELIVERY_TIMEOUT * 10);
+        if fault == "revocation" {
+            revoke_device(&mut fixture, primary, keeper);
+        }
+        fixture.network.stop_node(keeper);
+        match fault {
+            "revocation" | "absence" => fixture.network.connect(primary, FOUNDER),
+            _ => fixture.network.start_node(keeper, backup).unwrap(),
+        }
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        let is_held = match fault {
+            "rollback" => fixture.get_file_bytes(keeper) >= PHOTO_BYTES as u64,
+            _ => fault == "absence",
+        };
+        assert_eq!(
+            fixture.read_stored_elsewhere(FOUNDER, &file),
+            Some(is_held),
+            "{fault}"
+        );
+        assert!(is_held || fault != "rollback");
+    }
+}

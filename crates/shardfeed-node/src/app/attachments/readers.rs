@@ -1,0 +1,107 @@
+//! Which follower's device keeps a public file, so that its author can ask that device again.
+//!
+//! A device that was rolled back, restored or lost no longer knows whose files it kept. It confirms under a
+//! tag that every device of its user can compute again from the author's id, and that tells others nothing.
+
+use std::collections::BTreeSet;
+
+use shardfeed_core::{DeviceId, Topic, UserId};
+
+use super::{Keeper, Reference, compute_tag};
+use crate::app::identity::DeviceState;
+use crate::{App, Result};
+
+/// Keyed by a [`ReaderTag`] and the key of a reference that this reader has confirmed.
+const NAMESPACE: &str = "volatile/files/readers";
+
+/// Names one device of another user toward one author.
+pub(crate) type ReaderTag = [u8; 8];
+
+/// What a [`ReaderTag`] is to this device.
+#[derive(PartialEq, Eq)]
+pub(crate) enum ReaderRelation {
+    ThisDevice,
+    /// A revoked or retired device of this user, which keeps nothing any more.
+    RemovedDevice,
+    Unrelated,
+}
+
+impl App {
+    /// Returns the tag of this user's device `device_id` toward `author`. The author's own devices
+    /// have none, because they fetch a missing file by themselves.
+    fn compute_reader_tag(&self, author: UserId, device_id: DeviceId) -> Option<ReaderTag> {
+        let group_id = self
+            .get_own_devices_group_id()
+            .filter(|_| author != self.get_user_id())?;
+        Some(compute_tag(&("reader", group_id, author, device_id)))
+    }
+
+    /// Returns the tag under which this node confirms the files of `topic`, if it does so as a reader.
+    pub(crate) fn get_local_reader_tag(&self, topic: Topic) -> Option<ReaderTag> {
+        match topic {
+            Topic::User(author) if !self.config.is_relay => {
+                self.compute_reader_tag(author, self.get_device_id())
+            }
+            _ => None,
+        }
+    }
+
+    pub(crate) fn identify_reader(&self, author: UserId, tag: ReaderTag) -> Result<ReaderRelation> {
+        match self.get_local_reader_tag(Topic::User(author)) {
+            Some(local_tag) if local_tag == tag => return Ok(ReaderRelation::ThisDevice),
+            Some(_) => {}
+            None => return Ok(ReaderRelation::Unrelated),
+        }
+        let is_removed = self.list_devices()?.iter().any(|device| {
+            matches!(device.state, DeviceState::Revoked | DeviceState::Retired)
+                && self.compute_reader_tag(author, device.device_id) == Some(tag)
+        });
+        Ok(match is_removed {
+            true => ReaderRelation::RemovedDevice,
+            false => ReaderRelation::Unrelated,
+        })
+    }
+
+    /// Records that the reader with `tag` has confirmed the file of the reference at `key`.
+    pub(crate) fn add_reader(&mut self, key: &[u8], tag: ReaderTag) -> Result<()> {
+        if self.get_reference(key)?.is_some() {
+            self.store
+                .put_value(NAMESPACE, &[&tag, key].concat(), &())?;
+        }
+        self.add_keeper(key, Keeper::Device)
+    }
+
+    /// Records that the reader with `tag` lacks the file of the reference at `key`.
+    pub(crate) fn remove_reader(&mut self, key: &[u8], tag: ReaderTag) -> Result<()> {
+        self.store.delete_value(NAMESPACE, &[&tag, key].concat())?;
+        self.handle_lost_copy(key, Keeper::Device)
+    }
+
+    pub(crate) fn list_reader_tags(&self) -> Result<BTreeSet<ReaderTag>> {
+        let values = self.store.list_values::<()>(NAMESPACE, &[])?;
+        Ok((values
+            .iter()
+            .filter_map(|(key, ())| key.first_chunk().copied()))
+        .collect())
+    }
+
+    /// Lists the references that the reader with `tag` has confirmed, and deletes its obsolete records.
+    pub(crate) fn review_reader_references(&mut self, tag: ReaderTag) -> Result<Vec<Reference>> {
+        let (mut references, mut obsolete_keys) = (Vec::new(), Vec::new());
+        for (key, ()) in self.store.list_values(NAMESPACE, &tag)? {
+            match self.get_reference(&key[tag.len()..])? {
+                Some(reference) if reference.keepers.contains(&Keeper::Device) => {
+                    references.push(reference)
+                }
+                _ => obsolete_keys.push(key),
+            }
+        }
+        if self.store.is_disk_nearly_full() {
+            return Ok(references);
+        }
+        for key in obsolete_keys {
+            self.store.delete_value(NAMESPACE, &key)?;
+        }
+        Ok(references)
+    }
+}
