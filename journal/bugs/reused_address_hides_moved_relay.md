@@ -6,6 +6,6 @@
 
 **Cause:** A link with a changed key does not set `is_failing`, so `update_failover` does not select `moved_address`.
 
-**Fix:** If a relay has a `moved_address` and its first address presents another key, the node dials its alternatives as well. Left: `doctor` still advises accepting the other relay's key.
+**Fix:** If a relay has a `moved_address` and its first address presents another key, the node dials its alternatives as well.
 
 **Test:** `tests/reproductions/fixed/reused_address_hides_moved_relay.py`.

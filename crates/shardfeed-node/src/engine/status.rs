@@ -123,9 +123,27 @@ impl Engine {
             if !self.is_peer_listed(peer) {
                 continue;
             }
-            let link = self.find_listed_link(peer).or(peer.get_link());
+            let mut link = self.find_listed_link(peer).or(peer.get_link());
             listed_links.extend(link);
+            let moved_address = self.find_move_from_reused_address(peer);
+            if moved_address.is_some() {
+                link = (peer.record.pinned_key)
+                    .and_then(|key| self.connections.find_links(key).next());
+                listed_links.extend(link);
+            }
             let mut status = self.describe_peer(address, Some(peer), link, needs_relay);
+            if let Some(moved_address) = moved_address {
+                (status.key, status.key_changed) = (peer.record.pinned_key, false);
+                if !status.connected {
+                    let error =
+                        (self.peers.get(moved_address)).and_then(|moved| moved.last_error.as_ref());
+                    status.last_error_code =
+                        Some(error.map_or(PeerErrorCode::ConnectionLost, |(code, _)| *code));
+                    status.last_error = Some(format!(
+                        "another node has this address; the relay moved to {moved_address} and does not answer there"
+                    ));
+                }
+            }
             if !status.connected
                 && !status.key_changed
                 && let Some((moved_address, replacement)) = self.find_replacement(peer)

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shardfeed_node::engine::{PeerAddress, PeerSource, PeerStatus};
-use shardfeed_node::testing::{Network, NodeIndex};
+use shardfeed_node::testing::{Network, NodeIndex, format_address};
 
 const RELAY: NodeIndex = NodeIndex(0);
 const DEVICE: NodeIndex = NodeIndex(1);
@@ -75,4 +75,35 @@ fn a_device_reports_and_accepts_the_new_key_of_a_moved_relay() {
         .unwrap();
     network.run_for(REDIAL_TIMEOUT);
     assert_synced_across_restart(&mut network);
+}
+
+#[test]
+fn a_stopped_relay_is_not_replaced_by_the_node_at_an_address_that_it_only_announced() {
+    let mut network = Network::new(1);
+    assert_eq!([network.add_relay(), network.add_device()], [RELAY, DEVICE]);
+    let other_address = format_address(network.add_relay());
+    network.connect(DEVICE, RELAY);
+    restart_relay(&mut network, None, &other_address);
+    network.stop_node(RELAY);
+    network.run_for(REDIAL_TIMEOUT);
+    let peer = get_sole_peer(&network);
+    assert!(!peer.connected && !peer.key_changed, "{peer:?}");
+}
+
+#[test]
+fn the_node_at_the_first_address_of_a_moved_relay_is_not_reported_as_its_new_key() {
+    let mut network = create_moved_relay();
+    let expected_key = Some(network.get_engine(RELAY).get_peer_key());
+    let other_relay = network.add_relay();
+    network.move_node(other_relay, &format_address(RELAY));
+    assert_synced_across_restart(&mut network);
+    for is_running in [true, false] {
+        let peer = get_sole_peer(&network);
+        let actual = (peer.connected, peer.key, peer.key_changed);
+        assert_eq!(actual, (is_running, expected_key, false));
+        if is_running {
+            network.stop_node(RELAY);
+            network.run_for(REDIAL_TIMEOUT);
+        }
+    }
 }

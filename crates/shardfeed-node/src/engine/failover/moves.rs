@@ -71,13 +71,27 @@ impl Engine {
         Ok(())
     }
 
-    /// Returns an address to which the relay `peer` has moved, if it presents another key.
+    /// Returns the address at which the relay `peer` last answered after a move, if it presents another
+    /// key. An address that the relay has only announced may always have belonged to another node.
     pub(in crate::engine) fn find_replacement(&self, peer: &Peer) -> Option<(&String, &Peer)> {
         let key = peer.record.pinned_key?;
-        (self.list_alternatives(peer).into_iter())
-            .filter(|listed| listed.key == key)
-            .filter_map(|listed| self.peers.get_key_value(&listed.address))
-            .find(|(_, other)| other.current_key.is_some_and(|current| current != key))
+        (self
+            .peers
+            .get_key_value(&peer.moved_address.as_ref()?.address))
+        .filter(|(_, other)| other.current_key.is_some_and(|current| current != key))
+    }
+
+    /// Returns the address at which the relay `peer` last answered, if another node has taken its first
+    /// address since. That node's key is not the relay's new one.
+    pub(in crate::engine) fn find_move_from_reused_address<'a>(
+        &self,
+        peer: &'a Peer,
+    ) -> Option<&'a str> {
+        let moved = peer
+            .moved_address
+            .as_ref()
+            .filter(|_| peer.has_key_changed());
+        moved.map(|moved| moved.address.as_str())
     }
 
     fn create_relay_address(&self, address: String, key: PeerKey) -> RelayAddress {
