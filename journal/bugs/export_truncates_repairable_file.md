@@ -6,6 +6,7 @@
 
 **Cause:** The export reads the local copy only, so that it does not wait for absent peers. 0.3.0 does not have this bug.
 
-**Fix:** If a durable file fails verification and a peer is connected, the export reads the rest of it as a download. Cost: if no reachable peer has the file, the export waits for one download timeout, and then refetches no other file.
+**Fix:** A first fix read the rest of the file as a download. That made an export wait for a peer, which the API promises not to do, so it was
+removed. The archive names the file, and the failed read starts its repair, so that a later export is complete. The test requires all three.
 
 **Test:** `tests/reproductions/fixed/export_truncates_repairable_file.py`.

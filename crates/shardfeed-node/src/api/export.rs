@@ -11,10 +11,8 @@ use shardfeed_store::{BlobArea, BlobStore};
 use zip::write::{SimpleFileOptions, StreamWriter};
 use zip::{CompressionMethod, ZipWriter};
 
-use super::BlobReader;
 use crate::app::attachments::LocalCopy;
 use crate::app::feed::{Entry, EntryOrder, EntryQuery, POSTS_PURPOSE, PageRequest, TimelineQuery};
-use crate::engine::BlobLocation;
 use crate::handle::run_blocking;
 use crate::{Error, Node, Result};
 
@@ -42,8 +40,6 @@ enum Part {
     File(String, BlobId),
     /// More bytes of the open file, from an offset.
     FileBytes(String, Box<LocalCopy>, u64),
-    /// The remaining bytes of the open file, whose local copy is damaged.
-    RefetchedBytes(String, BlobReader),
 }
 
 /// The bytes that the archive writer has produced since they were last taken.
@@ -69,19 +65,15 @@ pub struct ReadableExport {
     parts: VecDeque<Part>,
     /// The archive path of each file that a page links to.
     file_paths: BTreeMap<BlobId, String>,
-    /// The author of an entry that attaches each file.
-    file_authors: BTreeMap<BlobId, UserId>,
     missing_paths: Vec<String>,
-    /// Limits the export to one timeout, however many files are damaged.
-    has_refetch_failed: bool,
     writer: Option<ZipWriter<StreamWriter<SharedBuffer>>>,
     buffer: SharedBuffer,
 }
 
 impl Node {
     /// Starts an export of this user's posts, of every chat on this device, and of the files
-    /// on this device that those or this user's other entries attach. It asks connected peers
-    /// only for the damaged blocks of a durable file.
+    /// on this device that those or this user's other entries attach. It waits for no peer: the
+    /// archive names each missing or damaged file, and the node repairs a damaged one in the background.
     /// Times are shown `utc_offset_minutes` ahead of UTC.
     pub async fn start_export(&self, utc_offset_minutes: i16) -> Result<ReadableExport> {
         let utc_offset =
@@ -125,9 +117,7 @@ impl Node {
             utc_offset,
             parts,
             file_paths: BTreeMap::new(),
-            file_authors: BTreeMap::new(),
             missing_paths: Vec::new(),
-            has_refetch_failed: false,
             writer: Some(ZipWriter::new_stream(buffer.clone())),
             buffer,
         })
@@ -185,13 +175,7 @@ impl ReadableExport {
                         self.write_bytes(Some(&path), &[])?;
                         self.parts.push_front(Part::FileBytes(path, copy.into(), 0));
                     }
-                    None => match self.start_refetch(blob_id, 0).await? {
-                        Some(reader) => {
-                            self.write_bytes(Some(&path), &[])?;
-                            self.parts.push_front(Part::RefetchedBytes(path, reader));
-                        }
-                        None => self.missing_paths.push(path),
-                    },
+                    None => self.missing_paths.push(path),
                 }
                 Ok(())
             }
@@ -200,52 +184,14 @@ impl ReadableExport {
                 let read = run_blocking(move || (read_blocks(&mut copy, offset), copy));
                 let (bytes, copy) = read.await.ok_or(Error::Stopped)?;
                 match bytes.len() as u64 {
-                    0 => match self.start_refetch(copy.get_blob_id(), offset).await? {
-                        Some(reader) => self.parts.push_front(Part::RefetchedBytes(path, reader)),
-                        None => self.missing_paths.push(path),
-                    },
+                    0 => self.missing_paths.push(path),
                     length => self
                         .parts
                         .push_front(Part::FileBytes(path, copy, offset + length)),
                 }
                 self.write_bytes(None, &bytes)
             }
-            Part::RefetchedBytes(path, mut reader) => match reader.read_chunk().await {
-                Ok(Some(bytes)) => {
-                    self.parts.push_front(Part::RefetchedBytes(path, reader));
-                    self.write_bytes(None, &bytes)
-                }
-                Ok(None) => Ok(()),
-                Err(_) => {
-                    self.has_refetch_failed = true;
-                    self.missing_paths.push(path);
-                    Ok(())
-                }
-            },
         }
-    }
-
-    /// Opens `blob_id` at `offset` as a download, if this device has a durable copy and a connected peer.
-    async fn start_refetch(&mut self, blob_id: BlobId, offset: u64) -> Result<Option<BlobReader>> {
-        let is_durable =
-            (BlobArea::DURABLE.into_iter()).any(|area| self.blobs.contains((area, blob_id)));
-        if !is_durable || self.has_refetch_failed {
-            return Ok(None);
-        }
-        let peers = self.node.call_engine(|engine| Ok(engine.list_peers()));
-        if !peers.await?.iter().any(|peer| peer.connected) {
-            return Ok(None);
-        }
-        let location = BlobLocation {
-            group_id: None,
-            author: self.file_authors.get(&blob_id).copied(),
-        };
-        let Ok(mut reader) = self.node.open_blob(blob_id, location).await else {
-            self.has_refetch_failed = true;
-            return Ok(None);
-        };
-        reader.select_range(offset..u64::MAX);
-        Ok(Some(reader))
     }
 
     fn start_page(&mut self, title: &str) -> Result<()> {
@@ -328,7 +274,6 @@ impl ReadableExport {
                 html += &format!("<p>[{name}]</p>\n");
                 continue;
             };
-            self.file_authors.entry(blob_id).or_insert(entry.author);
             let index = self.file_paths.len() + 1;
             let path = self.file_paths.entry(blob_id).or_insert_with(|| {
                 let path = format!("files/{index}-{name}");
