@@ -6,6 +6,6 @@
 
 **Cause.** Only the present store was changed.
 
-**Fix.** Whenever the identity loses a phrase, and at each start, it is removed from the retained databases too. Where SQLite cannot read the row, its bytes are overwritten. Discarding the user deletes those databases. Deleted posts stay in `damaged-N`, which may hold the only copy of other entries.
+**Fix.** Whenever the identity loses a phrase, and at each start, it is removed from the retained databases too. Where SQLite cannot read the row, its bytes are overwritten. Discarding the user deletes those databases.
 
 **Test.** `crates/shardfeed-cli/tests/process/upgrades/phrases.rs`.

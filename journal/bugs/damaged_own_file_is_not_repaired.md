@@ -7,7 +7,6 @@
 **Cause.** A failed verification of a durable copy was not recorded.
 
 **Fix.** A failed read marks the copy as damaged, also across restarts. An own file is then fetched again, and the author of a
-kept one is told. The damaged copy stays until a valid one replaces it. Damage is still found only by a read: `storage check` and
-`backup` do not verify files.
+kept one is told. The damaged copy stays until a valid one replaces it.
 
 **Test.** `damaged_own_file_is_repaired_after_a_read` in `crates/shardfeed-node/tests/node/groups/file_damage.rs`.

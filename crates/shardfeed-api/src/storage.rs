@@ -45,6 +45,8 @@ struct BackupRequest {
 #[derive(Serialize, ToSchema)]
 struct BackupResponse {
     size_bytes: u64,
+    /// The number of attached files that are damaged on the node, and therefore in the backup.
+    damaged_file_count: usize,
 }
 
 /// List blocked users.
@@ -123,7 +125,8 @@ async fn set_storage_limits(
 
 /// Check the whole store.
 ///
-/// The node pauses meanwhile. If the store is damaged, the call fails and the node rebuilds it.
+/// The node pauses while it checks the database, and then verifies the attached files. Damage fails the
+/// call, and the node rebuilds the database or requests those files from peers.
 #[utoipa::path(post, path = "/v1/storage/check", tag = "storage", responses((status = OK, body = Empty)))]
 async fn check_store(State(node): State<Node>) -> ApiResult<Empty> {
     node.check_store().await?;
@@ -142,24 +145,25 @@ async fn create_backup(
             "output_directory must be an absolute path, got {output_directory:?}"
         )));
     }
+    let backup = state.node.start_backup(&state.host_files).await?;
     Ok(Json(BackupResponse {
-        size_bytes: state
-            .node
-            .create_backup_with_files(output_directory, state.host_files)
-            .await?,
+        damaged_file_count: backup.get_damaged_blob_ids().len(),
+        size_bytes: backup.write_to_directory(output_directory).await?,
     }))
 }
 
 /// Send a backup to `shardfeed backup`, which writes it to a directory that the node cannot write.
 #[utoipa::path(get, path = "/v1/backups/stream", tag = "storage",
-    responses((status = OK, description = "The files, in a format that only this release reads.", content_type = "application/octet-stream")))]
+    responses((status = OK, description = "The files, in a format that only this release reads. The header `Damaged-File-Count` has the number of damaged attached files.", content_type = "application/octet-stream")))]
 async fn stream_backup(
     State(state): State<super::ApiState>,
 ) -> Result<impl IntoResponse, ApiError> {
     let backup = state.node.start_backup(&state.host_files).await?;
+    let damaged_file_count = backup.get_damaged_blob_ids().len();
     let chunks = futures_util::stream::try_unfold(backup, BackupStream::read_chunk);
     Ok((
         [(header::CONTENT_TYPE, "application/octet-stream")],
+        [("damaged-file-count", damaged_file_count.to_string())],
         Body::from_stream(chunks),
     ))
 }

@@ -181,6 +181,17 @@ impl Client {
         content_type: Option<&str>,
         body: B,
     ) -> Result<impl Read + Send + use<B>, ClientError> {
+        Ok(self.send_request(method, path, content_type, body)?.1)
+    }
+
+    /// Like [`Client::send`], and also returns the headers of the response.
+    pub(crate) fn send_request<B: AsSendBody>(
+        &self,
+        method: Method,
+        path: &str,
+        content_type: Option<&str>,
+        body: B,
+    ) -> Result<(ureq::http::HeaderMap, impl Read + Send + use<B>), ClientError> {
         let to_transport_error = |source| ClientError::Transport {
             url: self.endpoint.url.clone(),
             source: Box::new(source),
@@ -196,10 +207,10 @@ impl Client {
             .body(body)
             .map_err(|error| to_transport_error(error.into()))?;
         let response = self.agent.run(request).map_err(to_transport_error)?;
-        let status = response.status();
-        let reader = response.into_body().into_reader();
+        let (parts, body) = response.into_parts();
+        let (status, reader) = (parts.status, body.into_reader());
         if status.is_success() {
-            return Ok(reader);
+            return Ok((parts.headers, reader));
         }
         let body = read_json(reader).unwrap_or_default();
         let get_field = |name: &str| body["error"][name].as_str().map(str::to_owned);

@@ -51,6 +51,11 @@ impl Store {
             return Ok(());
         };
         self.insert_entries(log, entries)?;
+        if self.redaction.retains_log(&log.head.log_id)
+            || entries.iter().any(|entry| entry.is_erased)
+        {
+            self.schedule_redaction();
+        }
         self.set_head(log, last.sequence, last.hash, origin)
     }
 
@@ -171,6 +176,16 @@ impl Store {
         Ok(self.read_entries(log, sequence..=sequence)?.pop())
     }
 
+    /// Returns the log of the entry with `entry_id`, if it is stored without its payload.
+    pub fn find_erased_entry_log(&self, entry_id: &Hash) -> Result<Option<LogRow>, StoreError> {
+        let sql = "SELECT log FROM entries
+                   WHERE is_erased AND substr(hash, 1, 8) = substr(?1, 1, 8) AND +hash = ?1";
+        let Some(key) = self.database.query_value(sql, [entry_id.0])? else {
+            return Ok(None);
+        };
+        self.get_log_by_key(LogKey(key))
+    }
+
     /// Lists the stored entries of `log` in `sequences`, in order.
     pub fn read_entries(
         &self,
@@ -229,6 +244,7 @@ impl Store {
             return Ok(false);
         };
         self.record_erased_entry(log, &entry);
+        self.schedule_redaction();
         self.release_entries(&log.into(), &(sequence..=sequence))?;
         let stored_bytes = ROW_OVERHEAD_BYTES + remainder.len() as i64;
         self.add_usage(log.author_key, stored_bytes, 0);

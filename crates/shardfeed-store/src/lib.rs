@@ -84,6 +84,7 @@ pub struct Store {
     full_disk_free_bytes: Option<u64>,
     /// Replaces the table `entries` in the source of a rebuild.
     damaged_entries: Option<recovery::DamagedEntries>,
+    redaction: recovery::Redaction,
     /// Set until a commit has recorded that the store was opened.
     pending_start: Option<starts::Start>,
     /// Whether the WAL holds deleted bytes, or a snapshot has suspended checkpoints.

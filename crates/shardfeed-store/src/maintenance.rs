@@ -19,12 +19,13 @@ impl Store {
         self.needs_maintenance && !self.is_disk_full()
     }
 
-    /// Runs one slice of [`Store::free_deleted_data`], or else of shrinking the file. The commit
-    /// after the last slice empties the WAL.
+    /// Runs one slice of [`Store::free_deleted_data`], or else of shrinking the file, or else of
+    /// overwriting recovered entries in damaged databases. The commit after the last slice empties the WAL.
     pub fn run_maintenance(&mut self) -> Result<(), StoreError> {
         let has_worked = self.free_deleted_data()? || self.release_free_pages()?;
-        self.needs_checkpoint |= !has_worked;
-        self.needs_maintenance = has_worked;
+        let is_redacting = !has_worked && self.redact_damaged_databases()?;
+        self.needs_checkpoint |= !has_worked && !is_redacting;
+        self.needs_maintenance = has_worked || is_redacting;
         Ok(())
     }
 

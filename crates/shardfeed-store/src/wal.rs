@@ -44,6 +44,8 @@ pub(crate) struct Wal {
     pub(crate) page_bytes: usize,
     /// The frames with the current salts up to the last commit to keep, by their index.
     frames: Vec<(u64, Frame)>,
+    /// The indexes of the later frames that have one of the current salts.
+    dropped_indexes: Vec<u64>,
 }
 
 impl Wal {
@@ -119,6 +121,12 @@ impl Wal {
             1 => WalState::InvalidLastCommit,
             _ => WalState::Damaged,
         };
+        let mut dropped_indexes = Vec::from_iter(
+            (0..)
+                .zip(&frames)
+                .filter(|(_, frame)| frame.salts[0] == salts[0] || frame.salts[1] == salts[1])
+                .map(|(index, _)| index),
+        );
         if state != WalState::Damaged {
             frames.truncate(valid_count);
         }
@@ -126,8 +134,10 @@ impl Wal {
             .iter()
             .rposition(|frame| frame.page_count > 0 && is_valid(frame));
         frames.truncate(last_index.map_or(0, |index| index + 1));
+        dropped_indexes.retain(|index| *index >= frames.len() as u64);
         Self {
             state,
+            dropped_indexes,
             page_bytes,
             frames: (0..)
                 .zip(frames)
@@ -139,6 +149,14 @@ impl Wal {
     /// Returns the size of the database in pages, or `None` if the WAL has no commit.
     pub(crate) fn get_page_count(&self) -> Option<u32> {
         self.frames.last().map(|(_, frame)| frame.page_count)
+    }
+
+    /// Returns the file offsets of the pages with the current salts that follow the last commit to keep.
+    pub(crate) fn list_dropped_offsets(&self) -> Vec<u64> {
+        let compute_offset = |index: &u64| {
+            compute_wal_length(*index, self.page_bytes as u64) + FRAME_HEADER_BYTES as u64
+        };
+        self.dropped_indexes.iter().map(compute_offset).collect()
     }
 
     /// Returns the length in bytes up to the last commit.

@@ -134,6 +134,32 @@ fn damaged_certificates_of_leaf_logs_are_derived_from_the_shards() {
 }
 
 #[test]
+fn unsent_entries_survive_damage_to_the_certificates_of_their_logs_and_shards() {
+    let mut original = TestNode::start(&[]);
+    let group_id = original.create_group("notes");
+    original.publish_post("before the restore");
+    original.stop();
+    // The copy writes to the shards of a second generation.
+    let mut original = copy_node(&original);
+    original.restart();
+    original.publish_post("post");
+    original.send_message(&group_id, "message");
+    original.stop();
+    for sql in [
+        "UPDATE certificates SET checksum = checksum + 1 WHERE log IN (SELECT key FROM logs WHERE kind BETWEEN 1 AND 4)",
+        "DELETE FROM certificates",
+        "DELETE FROM certificates; UPDATE logs SET checksum = 0 WHERE kind = 1",
+    ] {
+        let mut node = copy_node(&original);
+        open_database(&node).execute_batch(sql).unwrap();
+        start_with_rebuild(&mut node);
+        let mut texts = node.list_texts("");
+        texts.sort();
+        assert_eq!(texts, ["before the restore", "message", "post"], "{sql}");
+    }
+}
+
+#[test]
 fn entries_before_the_damaged_end_of_a_batch_are_signed_again() {
     let mut node = TestNode::start(&[]);
     let mut follower = TestNode::start_device(&[&node]);
@@ -163,6 +189,12 @@ fn entries_from_before_the_link_survive_and_spread() {
     ));
     node.publish_post("withheld");
     rebuild_store(&mut node);
+    assert_eq!(node.list_texts("purpose=posts"), ["withheld"]);
+    node.stop();
+    open_database(&node)
+        .execute_batch("DELETE FROM certificates")
+        .unwrap();
+    node.restart();
     assert_eq!(node.list_texts("purpose=posts"), ["withheld"]);
     primary.restart();
     primary.wait_for_texts("purpose=posts", &["withheld"]);
@@ -420,4 +452,101 @@ fn start_makes_an_existing_data_directory_private() {
         paths.map(|path| fs::metadata(path).unwrap().permissions().mode() & 0o777),
         [0o700, 0o600]
     );
+}
+
+#[test]
+fn check_and_backup_report_a_damaged_file_and_start_its_repair() {
+    for is_backup in [false, true] {
+        let mut relay = TestNode::start_relay(&[]);
+        let node = TestNode::start_device(&[&relay]);
+        let file_content = [&[0; 100_000][..], b"damaged block"].concat();
+        let blob_id = upload_blob(&node, "", &file_content);
+        let content = json!({"attachments": [{"blob_id": blob_id}]});
+        node.post(
+            "/v1/entries",
+            json!({"purpose": "posts", "content": content}),
+        );
+        wait_until("the relay confirms the file", || {
+            node.get("/v1/timeline")["entries"][0]["stored_elsewhere"] == true
+        });
+        relay.run_json_command(&["storage", "check"]);
+        relay.stop();
+        let name = format!("blobs/own/{blob_id}");
+        let expected_bytes = fs::read(node.data_directory().join(&name)).unwrap();
+        damage_text(&node, &name, "damaged block");
+        if is_backup {
+            let directory = tempfile::tempdir().unwrap();
+            let report = node.run_json_command(&["backup", directory.path().to_str().unwrap()]);
+            assert_eq!(report["damaged_file_count"], 1);
+        } else {
+            let error = node
+                .client()
+                .post("/v1/storage/check", &json!({}))
+                .unwrap_err();
+            assert!(error.to_string().contains(&blob_id), "{error}");
+        }
+        relay.restart();
+        wait_until("the file is repaired", || {
+            fs::read(node.data_directory().join(&name)).unwrap() == expected_bytes
+        });
+        node.run_json_command(&["storage", "check"]);
+        assert!(!node.data_directory().join("damaged-1").exists());
+    }
+}
+
+#[test]
+fn damaged_database_keeps_only_the_entries_that_were_not_recovered() {
+    for is_killed in [false, true] {
+        let mut node = TestNode::start(&[]);
+        let mut follower = TestNode::start_device(&[&node]);
+        follower.follow_user(&node);
+        let long_text = "salvaged ".repeat(5_000);
+        let texts = [
+            "salvaged",
+            &long_text,
+            "flipped, then refetched",
+            "refetched",
+        ];
+        let entries = texts.map(|text| node.publish_post(text));
+        follower.wait_for_texts("purpose=posts", &texts);
+        follower.stop();
+        node.stop();
+        damage_text(&node, DATABASE_FILE_NAME, "flipped");
+        if is_killed {
+            // Leaves copies of the pages in the WAL.
+            let connection = open_database(&node);
+            let option = rusqlite::config::DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE;
+            connection.set_db_config(option, true).unwrap();
+            let sql = "UPDATE entries SET order_ms = order_ms + 1";
+            for _ in 0..2 {
+                connection.execute_batch(sql).unwrap();
+            }
+        }
+        start_with_rebuild(&mut node);
+        let directory = node.data_directory().join("damaged-1");
+        let has_text = |text: &str| {
+            [DATABASE_FILE_NAME, WAL_FILE_NAME].iter().any(|name| {
+                let content = fs::read(directory.join(name)).unwrap_or_default();
+                find_bytes(&content, text.as_bytes()).is_some()
+            })
+        };
+        let delete_post = |index: usize| {
+            node.delete(&format!(
+                "/v1/entries/{}",
+                get_string(&entries[index], "entry_id")
+            ));
+        };
+        (0..2).for_each(delete_post);
+        wait_until("the deleted posts are overwritten", || {
+            !has_text("salvaged")
+        });
+        assert!(has_text(", then refetched") && has_text("\"refetched"));
+
+        follower.restart();
+        node.wait_for_texts("purpose=posts", &texts[2..]);
+        (2..4).for_each(delete_post);
+        wait_until("the refetched posts are overwritten", || {
+            !has_text("refetched")
+        });
+    }
 }

@@ -1,11 +1,12 @@
 //! Blocks, storage limits and backups.
 
+use std::collections::BTreeSet;
 use std::io::{self, Read};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use shardfeed_core::UserId;
-use shardfeed_store::{Snapshot, StoreError};
+use shardfeed_core::{BlobId, UserId};
+use shardfeed_store::{BlobArea, Snapshot, StoreError};
 
 use crate::app::feed::{AdmissionList, BlockList, PageRequest, StorageLimits, StorageStatus};
 use crate::handle::{run_blocking, sleep};
@@ -16,17 +17,50 @@ const SNAPSHOT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// A backup that reads nothing for this long is cancelled if another one waits.
 const SNAPSHOT_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const CHUNK_BYTES: u64 = 1 << 20;
+/// The number of files that a verification opens in one step of the node.
+const VERIFIED_FILE_COUNT: usize = 256;
+/// The most files that an error message names.
+const NAMED_FILE_COUNT_MAX: usize = 10;
 
 /// A backup that the caller writes with [`shardfeed_store::extract_backup`].
 #[derive(Debug)]
-pub struct BackupStream(Snapshot);
+pub struct BackupStream {
+    snapshot: Snapshot,
+    damaged_blob_ids: Vec<BlobId>,
+}
 
 impl BackupStream {
+    /// Returns the attached files that were damaged just before the backup, which has them as they are.
+    pub fn get_damaged_blob_ids(&self) -> &[BlobId] {
+        &self.damaged_blob_ids
+    }
+
+    /// Writes the backup into `output_directory`, and returns its size in bytes.
+    pub async fn write_to_directory(self, output_directory: PathBuf) -> Result<u64> {
+        let copy =
+            run_blocking(move || shardfeed_store::extract_backup(self.snapshot, &output_directory));
+        match copy.await {
+            Some(Err(StoreError::Io { path, source })) => Err(match source.kind() {
+                io::ErrorKind::AlreadyExists => {
+                    Error::Conflict(format!("{} already exists", path.display()))
+                }
+                _ => Error::InvalidArgument(format!(
+                    "cannot write the backup to {}: {source}",
+                    path.display()
+                )),
+            }),
+            Some(result) => Ok(result?),
+            None => Err(Error::Stopped),
+        }
+    }
+
     /// Returns the next bytes and the rest of the stream, or `None` at its end.
     pub async fn read_chunk(mut self) -> io::Result<Option<(Vec<u8>, Self)>> {
         let result = run_blocking(move || {
             let mut chunk = Vec::new();
-            (&mut self.0).take(CHUNK_BYTES).read_to_end(&mut chunk)?;
+            (&mut self.snapshot)
+                .take(CHUNK_BYTES)
+                .read_to_end(&mut chunk)?;
             Ok((!chunk.is_empty()).then_some((chunk, self)))
         });
         result
@@ -72,10 +106,53 @@ impl Node {
         self.call(move |app| app.set_storage_limits(limits)).await
     }
 
-    /// Checks the whole store, during which the node does nothing else. If it finds damage, it
-    /// fails and the node rebuilds the store.
+    /// Checks the whole database, during which the node does nothing else, and then the attached
+    /// files. If it finds damage, it fails, and the node rebuilds the database or requests those files.
     pub async fn check_store(&self) -> Result<()> {
-        self.call(|app| Ok(app.store.check_integrity()?)).await
+        self.call(|app| Ok(app.store.check_integrity()?)).await?;
+        let blob_ids = self.find_damaged_files().await?;
+        if blob_ids.is_empty() {
+            return Ok(());
+        }
+        let names =
+            Vec::from_iter((blob_ids.iter().take(NAMED_FILE_COUNT_MAX)).map(BlobId::to_string));
+        let message = format!(
+            "the database is intact, but {} attached files are damaged and are requested from peers: {}",
+            blob_ids.len(),
+            names.join(", ")
+        );
+        Err(Error::Io {
+            operation: "verify the attached files".into(),
+            source: io::Error::new(io::ErrorKind::InvalidData, message),
+        })
+    }
+
+    /// Verifies every durable file that an entry attaches, while the node keeps running.
+    async fn find_damaged_files(&self) -> Result<Vec<BlobId>> {
+        let list_files = |app: &mut App| {
+            let blobs = app.store.get_blobs();
+            blobs.require_complete_index()?;
+            let areas = BlobArea::DURABLE.into_iter();
+            Ok(BTreeSet::from_iter(
+                areas.flat_map(|area| blobs.list_area_files(area)),
+            ))
+        };
+        let mut damaged_ids = Vec::new();
+        for blob_ids in Vec::from_iter(self.call(list_files).await?).chunks(VERIFIED_FILE_COUNT) {
+            let blob_ids = blob_ids.to_vec();
+            let copies = self
+                .call(move |app| app.open_attached_files(&blob_ids))
+                .await?;
+            let result = run_blocking(move || {
+                Vec::from_iter(
+                    (copies.into_iter())
+                        .filter_map(|mut copy| copy.has_damaged_copy().then(|| copy.get_blob_id())),
+                )
+            });
+            damaged_ids.extend(result.await.ok_or(Error::Stopped)?);
+        }
+        // The step that runs this call records the damage and starts the repair.
+        self.call(|_| Ok(damaged_ids)).await
     }
 
     /// Copies the store and uploads into `output_directory` while the node keeps running, and returns the
@@ -92,22 +169,8 @@ impl Node {
         output_directory: PathBuf,
         host_files: Vec<(&'static str, PathBuf)>,
     ) -> Result<u64> {
-        let BackupStream(snapshot) = self.start_backup(&host_files).await?;
-        let copy =
-            run_blocking(move || shardfeed_store::extract_backup(snapshot, &output_directory));
-        match copy.await {
-            Some(Err(StoreError::Io { path, source })) => Err(match source.kind() {
-                io::ErrorKind::AlreadyExists => {
-                    Error::Conflict(format!("{} already exists", path.display()))
-                }
-                _ => Error::InvalidArgument(format!(
-                    "cannot write the backup to {}: {source}",
-                    path.display()
-                )),
-            }),
-            Some(result) => Ok(result?),
-            None => Err(Error::Stopped),
-        }
+        let backup = self.start_backup(&host_files).await?;
+        backup.write_to_directory(output_directory).await
     }
 
     /// Like [`create_backup_with_files`](Self::create_backup_with_files), for a destination that this
@@ -122,11 +185,15 @@ impl Node {
                 "this device has no data directory; export a bundle instead".into(),
             )),
         };
+        let damaged_blob_ids = self.find_damaged_files().await?;
         let (mut last_progress, mut idle_duration) = (None, Duration::ZERO);
         loop {
             if let Some(mut snapshot) = self.call(create_snapshot).await? {
                 snapshot.add_host_files(host_files)?;
-                return Ok(BackupStream(snapshot));
+                return Ok(BackupStream {
+                    snapshot,
+                    damaged_blob_ids,
+                });
             }
             let cancel_if_stalled = move |app: &mut App| {
                 let progress = app.store.get_snapshot_progress();

@@ -7,8 +7,10 @@
 mod detached;
 mod integrity;
 mod key_copy;
+mod own_shards;
 mod pages;
 mod rebuild;
+mod redaction;
 mod rows;
 mod salvage;
 mod source;
@@ -24,6 +26,7 @@ use shardfeed_core::SeededRng;
 
 pub(crate) use self::key_copy::{FILE_NAME as KEY_COPY_FILE_NAME, KeyCopyState};
 pub use self::key_copy::{IDENTITY_KEY, IDENTITY_NAMESPACE, VOLATILE_NAMESPACE_PREFIX};
+pub(crate) use self::redaction::Redaction;
 pub(crate) use self::source::DamagedEntries;
 pub use self::unsigned::UnsignedEntries;
 use crate::backup::INCOMPLETE_MARKER_NAME;

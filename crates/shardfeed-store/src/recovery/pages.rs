@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom};
+use std::ops::Range;
 use std::path::Path;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
@@ -37,8 +38,12 @@ pub(super) struct Cell {
     pub(super) columns: Vec<Value>,
 }
 
+/// The ranges of the database, in bytes from its start, that hold one record in order.
+pub(super) type RecordRanges = Vec<Range<u64>>;
+
 /// A page that holds rows.
 struct Page {
+    number: u32,
     bytes: Vec<u8>,
     page_type: u8,
     cell_offsets: Vec<u16>,
@@ -117,6 +122,11 @@ impl PageReader {
         Ok(())
     }
 
+    /// Closes the database file, or replaces it by `file` with the same layout.
+    pub(super) fn set_database_file(&mut self, file: Option<File>) {
+        self.database_file = file.map(|file| Mutex::new(Box::new(file) as Box<dyn ReadSeek>));
+    }
+
     pub(super) fn get_database_bytes(&self) -> u64 {
         u64::from(self.page_count) * self.page_bytes as u64
     }
@@ -129,6 +139,26 @@ impl PageReader {
                 let offsets = page.cell_offsets.clone().into_iter();
                 offsets.filter_map(move |offset| Some((offset, self.decode_cell(&page, offset)?)))
             })
+    }
+
+    /// Like [`PageReader::list_cells`], with the location of each cell's record.
+    pub(super) fn locate_cells(&self, page_number: u32) -> Vec<(Cell, RecordRanges)> {
+        let Some(page) = self.read_page(page_number) else {
+            return Vec::new();
+        };
+        let cells = page.cell_offsets.iter().filter_map(|offset| {
+            let mut ranges = RecordRanges::new();
+            Some((
+                self.locate_cell(&page, *offset, &mut |range| ranges.push(range))?,
+                ranges,
+            ))
+        });
+        cells.collect()
+    }
+
+    /// Returns the offset in the database of the page with `page_number`.
+    pub(super) fn get_page_offset(&self, page_number: u32) -> u64 {
+        u64::from(page_number - 1) * self.page_bytes as u64
     }
 
     /// Reads a cell that [`PageReader::list_cells`] listed.
@@ -184,10 +214,7 @@ impl PageReader {
     fn try_read_bytes(&self, page_number: u32) -> io::Result<Vec<u8>> {
         let (file, offset) = match self.wal_offsets.get(&page_number) {
             Some(offset) => (&self.wal_file, *offset),
-            None => (
-                &self.database_file,
-                u64::from(page_number - 1) * self.page_bytes as u64,
-            ),
+            None => (&self.database_file, self.get_page_offset(page_number)),
         };
         let file = file.as_ref().ok_or(io::ErrorKind::UnexpectedEof)?;
         let (mut file, mut bytes) = (
@@ -223,6 +250,7 @@ impl PageReader {
             .map(|offset| u16::from_be_bytes(*offset))
             .collect();
         Some(Page {
+            number: page_number,
             bytes,
             page_type,
             cell_offsets,
@@ -230,6 +258,16 @@ impl PageReader {
     }
 
     fn decode_cell(&self, page: &Page, offset: u16) -> Option<Cell> {
+        self.locate_cell(page, offset, &mut drop)
+    }
+
+    /// Decodes a cell, and passes each element of its [`RecordRanges`] to `visit_range`.
+    fn locate_cell(
+        &self,
+        page: &Page,
+        offset: u16,
+        visit_range: &mut impl FnMut(Range<u64>),
+    ) -> Option<Cell> {
         let mut bytes = page.bytes.get(offset.into()..)?;
         if page.page_type == INDEX_INTERIOR_TYPE {
             bytes.split_off(..size_of::<u32>())?;
@@ -242,20 +280,29 @@ impl PageReader {
             ),
             _ => (None, (self.page_bytes - 12) * 64 / 255 - 23),
         };
+        let start = self.get_page_offset(page.number) + (self.page_bytes - bytes.len()) as u64;
         let columns = if payload_bytes <= local_bytes_max {
+            visit_range(start..start + payload_bytes as u64);
             decode_record(bytes.get(..payload_bytes)?)
         } else {
-            decode_record(&self.read_long_payload(bytes, payload_bytes, local_bytes_max)?)
+            let cell = (start, bytes);
+            decode_record(&self.read_long_payload(
+                cell,
+                payload_bytes,
+                local_bytes_max,
+                visit_range,
+            )?)
         }?;
         Some(Cell { row_id, columns })
     }
 
-    /// Joins the start of a payload in `cell` with its overflow pages.
+    /// Joins the start of a payload in `cell`, which is at `start` in the database, with its overflow pages.
     fn read_long_payload(
         &self,
-        mut cell: &[u8],
+        (start, mut cell): (u64, &[u8]),
         payload_bytes: usize,
         local_bytes_max: usize,
+        visit_range: &mut impl FnMut(Range<u64>),
     ) -> Option<Vec<u8>> {
         if payload_bytes as u64 > self.get_database_bytes().min(PAYLOAD_BYTES_MAX) {
             return None;
@@ -266,14 +313,18 @@ impl PageReader {
                 .filter(|byte_count| *byte_count <= local_bytes_max)
                 .unwrap_or(local_bytes_min);
         let mut payload = cell.split_off(..local_bytes)?.to_vec();
+        visit_range(start..start + local_bytes as u64);
         let mut page_number = *cell.first_chunk()?;
         while payload.len() < payload_bytes {
             let bytes = self.read_bytes(u32::from_be_bytes(page_number))?;
             let (next_number, content) = bytes.split_first_chunk()?;
+            let start =
+                self.get_page_offset(u32::from_be_bytes(page_number)) + next_number.len() as u64;
+            let byte_count = content.len().min(payload_bytes - payload.len());
+            visit_range(start..start + byte_count as u64);
             page_number = *next_number;
-            payload.extend(content);
+            payload.extend(&content[..byte_count]);
         }
-        payload.truncate(payload_bytes);
         Some(payload)
     }
 }

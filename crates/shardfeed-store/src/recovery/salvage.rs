@@ -99,6 +99,12 @@ impl Salvage<'_> {
                 self.transfer_logs(source, topic, log, 1)?;
             }
             self.copy_logs_without_certificate(source, topic, &logs)?;
+        } else if logs
+            .iter()
+            .any(|log| matches!(log.scope, Scope::Withheld(_) | Scope::Unlisted))
+        {
+            // The transfer has not read the certificates of those.
+            self.copy_logs_without_certificate(source, topic, &logs)?;
         }
         for log in &logs {
             if Some(log.author) == self.store.owner
@@ -137,7 +143,14 @@ impl Salvage<'_> {
         let Some(author) = get_sole_author(&topic).or(self.store.owner) else {
             return Ok(());
         };
-        let certificates = self.store.derive_leaf_certificates(topic, author)?;
+        let mut certificates = self.store.derive_leaf_certificates(topic, author)?;
+        // A shard from before the link is only in `source`.
+        source.database.clear_failure();
+        certificates.extend(
+            source
+                .derive_leaf_certificates(topic, author)
+                .unwrap_or_default(),
+        );
         let mut repaired_logs = Vec::new();
         source.database.clear_failure();
         for log in logs {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use rusqlite::{Connection, params_from_iter};
 use shardfeed_core::codec::encode_value;
 use shardfeed_core::replica::Head;
-use shardfeed_core::tree::{Record, RootEntry, compute_root_id};
+use shardfeed_core::tree::{Record, RootEntry, ShardDescriptor, compute_root_id};
 use shardfeed_core::{Hash, Topic, UserId};
 
 use super::key_copy::Values;
@@ -40,6 +40,8 @@ pub(super) struct DamagedDatabase {
     page_numbers: BTreeMap<i64, Vec<u32>>,
     /// Holds the rows of the loaded topic in an uncommitted transaction.
     store: Store,
+    /// The shards of the loaded topic that have yet to get the certificate that they lack.
+    derived_shards: Vec<ShardDescriptor>,
     /// Whether the two copies of an id of the loaded topic differ.
     pub(super) has_other_candidate: bool,
 }
@@ -59,12 +61,17 @@ pub(crate) struct DamagedEntries {
 
 impl DamagedEntries {
     fn is_root(&self, log: LogKey) -> bool {
-        let mut is_root = false;
+        (self.read_first_entry(log))
+            .is_some_and(|entry| RootEntry::from_bytes(&entry.payload).is_ok())
+    }
+
+    fn read_first_entry(&self, log: LogKey) -> Option<EntryRow> {
+        let mut first_entry = None;
         self.visit_entries(log, 1..=1, |entry| {
-            is_root = RootEntry::from_bytes(&entry.payload).is_ok();
+            first_entry = Some(entry);
             ControlFlow::Break(())
         });
-        is_root
+        first_entry
     }
 
     /// Like [`Store::visit_entries`], but ends at the first damaged entry.
@@ -106,6 +113,7 @@ impl DamagedDatabase {
             authors: BTreeMap::new(),
             page_numbers: BTreeMap::new(),
             store: Store::from_database(Database::new(connection, None)),
+            derived_shards: Vec::new(),
             has_other_candidate: false,
         };
         for page_number in 1..=pages.page_count {
@@ -185,6 +193,11 @@ impl DamagedDatabase {
             }
         }
         self.store.damaged_entries = Some(entries);
+        for shard in std::mem::take(&mut self.derived_shards) {
+            if let Ok(Some(log)) = self.store.get_log(&shard.topic(), &shard.compute_log_id()) {
+                self.store.restore_shard_certificate(&log, &shard)?;
+            }
+        }
         Ok(&mut self.store)
     }
 
@@ -207,7 +220,14 @@ impl DamagedDatabase {
         target: &Store,
         entries: &mut DamagedEntries,
     ) -> Result<(), StoreError> {
-        let certificate = self.store.get_certificate(key)?;
+        let mut certificate = self.store.get_certificate(key)?;
+        if certificate.is_empty()
+            && let Some(entry) = entries.read_first_entry(key)
+            && let Some(shard) = target.find_own_shard(topic, &entry)?
+        {
+            certificate = shard.to_bytes();
+            self.derived_shards.push(shard);
+        }
         let identity = match topic {
             Topic::User(user_id) if certificate.is_empty() && entries.is_root(key) => {
                 Some(LogIdentity {

@@ -193,6 +193,9 @@ impl Store {
         is_linked: bool,
         origin: Origin,
     ) -> Result<LogRow, StoreError> {
+        if self.owner == Some(shard.user_id) {
+            self.copy_shard_descriptor(shard)?;
+        }
         let new_log = NewLog {
             topic: shard.topic(),
             head: build_empty_head(shard.compute_log_id()),
@@ -202,6 +205,17 @@ impl Store {
             certificate: &encode_shard_state(shard, &Mmr::default()),
         };
         self.insert_device_log(new_log, &shard.device_id, is_linked, origin)
+    }
+
+    /// Writes the certificate of `log`, which is `shard`, from its entries.
+    pub(crate) fn restore_shard_certificate(
+        &mut self,
+        log: &LogRow,
+        shard: &ShardDescriptor,
+    ) -> Result<(), StoreError> {
+        let entries = self.read_entries(log.key, 1..=log.head.sequence)?;
+        let history = Mmr::from_iter(entries.iter().map(|entry| entry.hash));
+        self.write_certificate(log, &encode_shard_state(shard, &history), 0)
     }
 
     /// Recomputes the stored history of a shard whose head was moved back.

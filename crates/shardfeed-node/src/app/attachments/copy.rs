@@ -106,6 +106,16 @@ impl LocalCopy {
         self.get_size()
     }
 
+    /// Reads every block of the durable copies, and returns whether one of them is damaged.
+    pub(crate) fn has_damaged_copy(&mut self) -> bool {
+        let mut is_damaged = false;
+        for area in BlobArea::DURABLE {
+            // The file may be deleted or moved during the read.
+            is_damaged |= !self.verify_file(area) && self.store.contains(self.get_path(area));
+        }
+        is_damaged
+    }
+
     /// Whether `block` and its ancestors are valid in `area`.
     pub(super) fn verify_block(&mut self, area: BlobArea, block: Block) -> bool {
         while let Some(ancestor) = self.verifier.find_unverified_ancestor(block) {

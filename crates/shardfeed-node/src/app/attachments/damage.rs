@@ -53,21 +53,40 @@ impl App {
         }
     }
 
+    /// Opens `blob_id` under the group that its `references` name. Returns `None` without any.
+    fn open_referenced_copy(&self, blob_id: BlobId, references: &[Reference]) -> Option<LocalCopy> {
+        let blobs = self.store.get_blobs().clone();
+        let mut group_ids =
+            (references.iter()).filter_map(|reference| reference.entry.get_group_id());
+        Some(
+            match group_ids.find(|group_id| blob_id.is_in_group(*group_id)) {
+                Some(group_id) if self.is_file_mirror(group_id) => {
+                    LocalCopy::for_sealed_id(blobs, blob_id)
+                }
+                Some(group_id) => self.open_attachment(blob_id, Some(group_id)),
+                None if references.is_empty() => return None,
+                None => LocalCopy::new(blobs, blob_id, self.find_known_group(blob_id)),
+            },
+        )
+    }
+
+    /// Opens those of `blob_ids` that an entry attaches.
+    pub(crate) fn open_attached_files(&self, blob_ids: &[BlobId]) -> Result<Vec<LocalCopy>> {
+        let mut copies = Vec::new();
+        for &blob_id in blob_ids {
+            copies.extend(self.open_referenced_copy(blob_id, &self.list_blob_references(blob_id)?));
+        }
+        Ok(copies)
+    }
+
     /// Reads `block` again, because its reader may have named the wrong group.
     fn review_damage_report(&mut self, (area, blob_id): BlobPath, block: Block) -> Result<()> {
         let (blobs, references) = (
             self.store.get_blobs().clone(),
             self.list_blob_references(blob_id)?,
         );
-        let mut group_ids =
-            (references.iter()).filter_map(|reference| reference.entry.get_group_id());
-        let mut copy = match group_ids.find(|group_id| blob_id.is_in_group(*group_id)) {
-            Some(group_id) if self.is_file_mirror(group_id) => {
-                LocalCopy::for_sealed_id(blobs.clone(), blob_id)
-            }
-            Some(group_id) => self.open_attachment(blob_id, Some(group_id)),
-            None if references.is_empty() => return Ok(()),
-            None => LocalCopy::new(blobs.clone(), blob_id, self.find_known_group(blob_id)),
+        let Some(mut copy) = self.open_referenced_copy(blob_id, &references) else {
+            return Ok(());
         };
         if !blobs.is_intact((area, blob_id)) || copy.verify_block(area, block) {
             return Ok(());

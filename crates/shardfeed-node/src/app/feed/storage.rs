@@ -227,6 +227,7 @@ impl App {
             group_id: None,
         }));
         self.push_action(Action::Emit(Event::Follows));
+        self.push_action(Action::Emit(Event::Notifications));
         Ok(())
     }
 
@@ -262,6 +263,10 @@ impl App {
             .read_explicit_limits()?
             .apply_to(saved.unwrap_or(default));
         self.store.set_policy(policy, Some(self.get_user_id()));
+        // The store copies those of later shards itself, now that it knows its user.
+        if !self.store.is_disk_nearly_full() {
+            self.store.copy_shard_descriptors(self.get_user_id())?;
+        }
         for evicted in self.store.list_evicted_topics()? {
             self.push_action(Action::AnnounceRefusal(evicted.topic));
         }

@@ -130,3 +130,25 @@ fn changes_without_a_new_entry_emit_their_events() {
     });
     assert_eq!(missing_events, []);
 }
+
+#[test]
+fn block_and_unblock_emit_a_notifications_event_on_each_device() {
+    let mut village = Village::new();
+    let (phone, post_id, [friend]) = village.create_post(["Lan"]);
+    let (laptop, friend_id) = (
+        link_device(&mut village, phone),
+        village.get_user_id(friend),
+    );
+    village.reply(friend, post_id, "reply");
+    village.settle();
+    for operation in [App::block_user, App::unblock_user] {
+        for node in [phone, laptop] {
+            village.network.take_events(node);
+        }
+        village.call(phone, |app| operation(app, friend_id));
+        village.settle();
+        for node in [phone, laptop] {
+            assert!((village.network.take_events(node)).contains(&Event::Notifications));
+        }
+    }
+}
