@@ -7,6 +7,6 @@
 **Cause.** The list of ancestors ended at the deleted reply, so the hint had the wrong recipient and thread tag.
 
 **Fix.** The annotation of a deleted reply is also indexed by that reply's id, and the list continues at the parent that it states. Only an annotation
-by the user in `reply_to_author` counts, so the list still ends at two consecutive deleted replies, and without that field.
+by the reply's author counts.
 
 **Test.** `reply_below_a_deleted_reply_reaches_the_thread` in `crates/shardfeed-node/tests/node/social/threads.rs`.

@@ -41,10 +41,8 @@ impl App {
                 (self.store).list_deleted_replies(parent_id, &filter, limit - deleted_count)?
             {
                 deleted_count += 1;
-                // Anyone can claim to have deleted any entry.
-                match self.find_entry(deleted_id) {
-                    Err(Error::NotFound(_)) => pending.push((deleted_id, None)),
-                    result => drop(result?),
+                if self.is_entry_absent(deleted_id)? {
+                    pending.push((deleted_id, None));
                 }
             }
             let replies = self.list_direct_replies(&mut reactions, parent_id, &filter)?;
@@ -57,6 +55,14 @@ impl App {
         }
         let page = Page { items, next: None };
         Ok(self.annotate_page(&mut reactions, page)?.entries)
+    }
+
+    /// Whether this device shows no entry with `entry_id`. Anyone can claim to have deleted any entry.
+    pub(super) fn is_entry_absent(&mut self, entry_id: Hash) -> Result<bool> {
+        match self.find_entry(entry_id) {
+            Err(Error::NotFound(_)) => Ok(true),
+            result => result.map(|_| false),
+        }
     }
 
     /// Lists the replies to `entry_id` with their ids, oldest first.

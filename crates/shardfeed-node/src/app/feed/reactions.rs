@@ -131,6 +131,31 @@ impl Reactions {
         }
     }
 
+    /// Counts the replies to `entry_id`. The answers to a deleted public reply take its place, as in a thread.
+    pub(super) fn count_replies(
+        &mut self,
+        app: &mut App,
+        entry_id: Hash,
+        filter: &EntryFilter,
+    ) -> Result<usize> {
+        let (mut reply_count, mut pending_ids) = (0, vec![entry_id]);
+        let mut visited_ids = BTreeSet::from([entry_id]);
+        while reply_count < MAX_REACTION_COUNT
+            && let Some(parent_id) = pending_ids.pop()
+        {
+            reply_count += self
+                .list_counted(app, Relation::Reply(parent_id), filter)?
+                .len();
+            let limit = MAX_REACTION_COUNT.saturating_sub(visited_ids.len());
+            for deleted_id in app.store.list_deleted_replies(parent_id, filter, limit)? {
+                if visited_ids.insert(deleted_id) && app.is_entry_absent(deleted_id)? {
+                    pending_ids.push(deleted_id);
+                }
+            }
+        }
+        Ok(reply_count.min(MAX_REACTION_COUNT))
+    }
+
     /// Counts the users who like `entry_id`, and finds this user's like.
     pub(super) fn count_likes(
         &mut self,

@@ -51,7 +51,7 @@ pub struct TimelineEntry {
     pub entry: Entry,
     /// The name in the author's profile, if this device has it.
     pub author_name: Option<String>,
-    /// The number of replies on this device, up to 999.
+    /// The number of replies on this device, up to 999. The answers to a deleted public reply count in its place.
     pub reply_count: usize,
     /// The number of users whose like is on this device, up to 999.
     pub like_count: usize,
@@ -292,10 +292,10 @@ impl App {
             ..self.create_audience_filter(entry.group_id, purpose)
         });
         let (like_count, own_like_id) = reactions.count_likes(self, entry.entry_id, likes)?;
-        let replies = reactions.list_counted(self, Relation::Reply(entry.entry_id), &posts)?;
+        let reply_count = reactions.count_replies(self, entry.entry_id, &posts)?;
         Ok(TimelineEntry {
             author_name,
-            reply_count: replies.len(),
+            reply_count,
             like_count,
             own_like_id,
             stored_elsewhere: self.is_stored_elsewhere(item)

@@ -86,7 +86,7 @@ impl App {
         for post in chain.iter().rev().filter(|post| post.is_stored) {
             ancestors.push(self.get_entry(post.entry_id)?);
         }
-        let entry = ancestors.pop();
+        let entry = ancestors.pop_if(|last| last.entry.entry_id == entry_id);
         let replies = self.list_descendants(entry_id, MAX_THREAD_ENTRIES)?;
         let is_truncated = replies.len() == MAX_THREAD_ENTRIES;
         Ok(PostThread {
@@ -126,7 +126,7 @@ impl App {
     }
 
     /// Lists the public post `entry_id` and the posts above it, nearest first. It includes a
-    /// deleted or missing post whose author is known from `author` or from `reply_to_author`.
+    /// deleted or missing post whose author is known from its log, from `author` or from `reply_to_author`.
     pub(super) fn list_ancestors(
         &mut self,
         entry_id: Hash,
@@ -140,7 +140,13 @@ impl App {
                 Err(Error::NotFound(_)) => None,
                 Err(error) => return Err(error),
             };
-            let author = entry.as_ref().map(|entry| entry.author).or(author);
+            let author = match &entry {
+                Some(entry) => Some(entry.author),
+                None => (self.store.find_erased_entry_log(&entry_id)?)
+                    .filter(|log| log.get_group_id().is_none())
+                    .map(|log| log.author)
+                    .or(author),
+            };
             chain.extend(author.map(|author| PostReference {
                 entry_id,
                 author,

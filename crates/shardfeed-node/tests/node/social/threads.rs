@@ -108,3 +108,35 @@ fn reply_below_a_deleted_reply_reaches_the_thread() {
     let thread = village.call(replier, |app| app.get_thread(answer_id));
     assert_eq!(thread.ancestors.len(), 1);
 }
+
+#[test]
+fn count_and_ancestors_continue_across_consecutive_deleted_replies() {
+    let mut village = Village::new();
+    let (author, post_id, repliers) = village.create_post(["Lan", "Bo", "Mei"]);
+    let mut entry_ids = vec![post_id];
+    for (index, node) in repliers.into_iter().enumerate() {
+        village.list_replies(node, post_id);
+        village.settle();
+        entry_ids.push(village.reply(node, entry_ids[index], &index.to_string()));
+        village.settle();
+    }
+    for index in 0..2 {
+        village.call(repliers[index], |app| {
+            app.delete_entry(entry_ids[index + 1])
+        });
+    }
+    village.settle();
+    for node in [author, repliers[2]] {
+        assert_eq!(village.list_replies(node, post_id), ["2"]);
+        for (entry_id, is_stored) in [(entry_ids[3], true), (entry_ids[2], false)] {
+            let thread = village.call(node, |app| app.get_thread(entry_id));
+            let ancestors = thread.ancestors.iter();
+            let actual =
+                Vec::from_iter(ancestors.map(|item| (item.entry.entry_id, item.reply_count)));
+            assert_eq!(
+                (actual, thread.entry.is_some()),
+                (vec![(post_id, 1)], is_stored)
+            );
+        }
+    }
+}
