@@ -1,18 +1,25 @@
-# A departure applied a revoked device's deletions
+# A departure or an exclusion applied a revoked device's deletions
 
-**Status:** open for an exclusion; fixed for a departure.
+**Status:** fixed.
 
 **Found by** an independent check of the handover at 5997283, by a model that wrote none of the code.
 
 **Symptom.** A revoked phone deleted six group messages. The admin kept them until their user left without a decision, and then erased them. An
-exclusion has the same effect.
+exclusion had the same effect.
 
-**Cause.** Members apply a suspended tombstone once its user is off the roster, because some of them have erased its target and nobody can decide any
+**Cause.** Members applied a suspended tombstone once its user was off the roster, because some of them had erased its target and nobody could decide any
 more.
 
-**Fix.** Before the user leaves, that device undoes the undecided deletions of messages that are not late themselves: it publishes them again under
-new ids and times. Messages are still erased after an exclusion, if the leaver may not post, and if it lacks the message or the tombstone. Keeping the
-tombstones suspended makes members differ permanently (`late_deletion_of_an_excluded_user.ron`), so a full fix must restore erased payloads in place.
+**Fix.** Such a deletion is now void. A member that holds its target has a marker for it, and the members that erased the target pull the signed payload and
+put it back under its id. The user's own devices offer no payload by themselves. A leaver that holds a target keeps the group's messages, hidden, and lists the
+deletion until the user decides; undoing it then hands the payload over.
 
-**Test.** `departure_undoes_the_undecided_deletions_of_a_revoked_device` in `crates/shardfeed-node/tests/node/identity/group_deletions.rs`.
-`tests/reproductions/open/exclusion_applies_revoked_deletions.py` shows the open part.
+Two earlier attempts failed. Keeping the tombstones suspended made members differ permanently (`late_deletion_of_an_excluded_user.ron`), and publishing the
+targets again caused `departure_republishes_deleted_message`.
+
+**Cost and limits.** Each void deletion is a head, which release 0.4.0 never stores, so it keeps requesting it. A leaver with an undecided deletion purges
+later than it otherwise would. Keeping a deletion after the departure erases only that device's copy. A handover compares heads and not payloads, so a leaver that
+has not received the tombstone, or another user who leaves while the author is still a member, does not notice that it holds the last copy.
+
+**Test.** `removal_of_the_user_restores_the_target_of_a_late_deletion_in_place` and `leaver_retains_the_last_copy_of_a_late_deletion_until_the_user_decides` in
+`crates/shardfeed-node/tests/node/identity/group_deletions.rs`, and `tests/reproductions/fixed/exclusion_applies_revoked_deletions.py`.

@@ -1,6 +1,6 @@
 # A departure publishes a deleted message again
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** an independent check of the second batch of fixes at de7e68a, by a model that wrote none of the code.
 
@@ -13,6 +13,9 @@ not count it.
 **Cause:** By reading: undo_late_deletions in crates/shardfeed-node/src/app/feed/late_entries.rs republishes the target of every
 undecided late deletion at a departure, without a confirmation.
 
-**Fix:** None was tried. The fix of `departure_applies_revoked_deletions` causes this, and stays because that bug lost messages.
+**Fix:** A departure publishes nothing; see `departure_applies_revoked_deletions`. The text returns only if another remaining member still shows it. That
+cannot be avoided: members cannot tell the user's deletion from a thief's, so they agree only if the holders erase it, which loses a thief's victims, or the others restore it.
 
-**Test:** `tests/reproductions/open/departure_republishes_deleted_message.py`, which is expected to fail.
+**Test:** `leaver_retains_the_last_copy_of_a_late_deletion_until_the_user_decides` in `crates/shardfeed-node/tests/node/identity/group_deletions.rs`, and
+`tests/reproductions/fixed/departure_republishes_deleted_message.py`. The script's newcomer now joins while the laptop is offline, so that the laptop holds
+the only copy in every run, and it must not get the text through the departure either.

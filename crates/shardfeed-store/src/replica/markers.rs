@@ -34,6 +34,8 @@ pub(super) enum Marker {
     Orphan(Vec<u8>),
     /// A certificate from a losing branch of the root, kept in the topic's record with this name.
     BranchCertificate(Vec<u8>),
+    /// The stored message with this log id and sequence, which only void deletions name.
+    Restoration(LogId, u64),
 }
 
 /// The topic, scope and author of a marker row.

@@ -28,6 +28,7 @@ mod orphans;
 mod parse;
 mod refusals;
 mod removal;
+mod restorations;
 mod root_branches;
 mod root_chain;
 mod root_displaced;

@@ -60,11 +60,7 @@ impl App {
             page.decode_cursor::<(usize, u64)>()?.unwrap_or((0, 1));
         let (mut rows, mut payload_bytes) = (Vec::new(), 0);
         let last_sequence = self.compute_branch_limit(&log)?;
-        let branches = [
-            self.store.list_branches(&log)?,
-            self.store.list_overruled_branches(&log)?,
-        ]
-        .concat();
+        let branches = self.list_stored_branches(&log)?;
         for (branch, branch_log) in branches.iter().enumerate().skip(first_branch) {
             let sequences = std::mem::replace(&mut first_sequence, 1)..=last_sequence;
             self.store.visit_entries(branch_log.key, sequences, |row| {
@@ -90,6 +86,12 @@ impl App {
             );
         }
         Ok(list)
+    }
+
+    /// Lists the branches of `log`, and then those that its cut-off overrules.
+    fn list_stored_branches(&self, log: &LogRow) -> Result<Vec<LogRow>> {
+        let overruled = self.store.list_overruled_branches(log)?;
+        Ok([self.store.list_branches(log)?, overruled].concat())
     }
 
     /// Returns the last listed sequence of the branches of `log`. A cut-off withdraws nothing, and the
@@ -150,7 +152,7 @@ impl App {
         is_match: impl Fn(&ContentEntry) -> bool,
     ) -> Result<Option<ContentEntry>> {
         for log in logs.iter().filter(|log| log.fork_sequence.is_some()) {
-            for branch in self.store.list_branches(log)? {
+            for branch in self.list_stored_branches(log)? {
                 let mut found = None;
                 (self.store).visit_entries(branch.key, 1..=branch.head.sequence, |entry| {
                     let (log, cursor) = (log.clone(), EntryCursor::default());

@@ -1,5 +1,7 @@
 //! The review of what lies beyond the cut-off of one of the user's devices.
 
+mod void_deletions;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
@@ -7,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use shardfeed_core::log::{EntryKind, PayloadHeader, Tombstone};
 use shardfeed_core::replica::Head;
 use shardfeed_core::tree::Record;
-use shardfeed_core::{DeviceId, GroupId, Hash, Topic};
+use shardfeed_core::{DeviceId, Hash, Topic};
 use shardfeed_store::{EntryFilter, EntryRange, EntryRow, LogKey, LogKind, LogRow, Order};
 
 use super::content::parse_content;
@@ -138,6 +140,7 @@ impl App {
     /// it in its log, and only the primary device can.
     pub fn keep_late_entries(&mut self, entry_ids: &[Hash]) -> Result<()> {
         let (items, settings) = self.find_late_entries(entry_ids)?;
+        let items = self.decide_retained_items(items, true)?;
         let mut heads_by_device = BTreeMap::<_, BTreeMap<_, _>>::new();
         let (deletions, items): (Vec<_>, Vec<_>) =
             items.iter().partition(|item| item.target.is_some());
@@ -189,7 +192,8 @@ impl App {
     /// Undoes the late `entry_ids` on every peer. Some peers have erased the target of a late
     /// deletion, so it is published again under a new id.
     pub fn delete_late_entries(&mut self, entry_ids: &[Hash]) -> Result<()> {
-        let (mut items, settings) = self.find_late_entries(entry_ids)?;
+        let (items, settings) = self.find_late_entries(entry_ids)?;
+        let mut items = self.decide_retained_items(items, false)?;
         // A late entry that is deleted together with its late deletion is not published again.
         items.sort_by_key(|item| item.target.is_some());
         let mut subjects = BTreeSet::new();
@@ -203,33 +207,6 @@ impl App {
             self.delete_subject(item)?;
         }
         self.discard_late_settings(settings)
-    }
-
-    /// Undoes the undecided late deletions of valid messages in `group_id`. Members apply those once the
-    /// user has left, because nobody can decide then.
-    pub(crate) fn undo_late_deletions(&mut self, group_id: GroupId) -> Result<()> {
-        let topic = Topic::Group(group_id);
-        let mut logs = self.store.list_author_logs(&topic, &self.get_user_id())?;
-        logs.retain(|log| log.kind == LogKind::Group);
-        let mut items = self.list_late_items(&logs)?;
-        if items.is_empty()
-            || self.require_active_device().is_err()
-            || self.require_posting_right(group_id).is_err()
-        {
-            return Ok(());
-        }
-        items.sort_by_key(PublicItem::get_subject);
-        for item in items {
-            let subject = item.get_subject();
-            if let Some(log) = logs.iter().find(|log| log.head.log_id == subject.log_id)
-                && !self.store.is_late(log, subject.sequence)?
-                && self.read_subject(&item)?.is_some()
-            {
-                self.republish_subject(&item)?;
-                self.delete_subject(&item)?;
-            }
-        }
-        Ok(())
     }
 
     fn delete_subject(&mut self, item: &PublicItem) -> Result<()> {
@@ -367,11 +344,13 @@ impl App {
         let logs = self.store.list_logs_of_kind(&topic, LogKind::Public)?;
         let mut items = self.list_late_items(&logs)?;
         for group_id in self.list_reviewable_group_ids() {
-            let mut logs = self
-                .store
-                .list_author_logs(&Topic::Group(group_id), &self.get_user_id())?;
-            logs.retain(|log| log.kind == LogKind::Group);
+            let logs = self.list_message_logs(group_id, self.get_user_id())?;
             items.extend(self.list_late_items(&logs)?);
+        }
+        for group_id in self.list_known_group_ids() {
+            if self.is_purge_requested(group_id)? {
+                items.extend(self.list_retained_items(group_id)?);
+            }
         }
         items.sort_by_key(|item| (item.log_key, item.source.sequence));
         Ok(items)
@@ -456,11 +435,21 @@ impl App {
     fn collect_valid_deletions(&mut self, logs: &[LogRow]) -> Result<BTreeSet<Tombstone>> {
         let mut targets = BTreeSet::new();
         for log in logs.iter().filter(|log| get_audience(log).is_some()) {
-            let length = self.find_review_cut_off(log)?.unwrap_or(log.head.sequence);
-            self.store.visit_entries(log.key, 1..=length, |entry| {
+            let cut_off = self.find_review_cut_off(log)?;
+            let mut insert_target = |entry: EntryRow| {
                 targets.extend(parse_entry(&entry).and_then(|(_, target)| target));
                 ControlFlow::Continue(())
-            })?;
+            };
+            let length = cut_off.unwrap_or(log.head.sequence);
+            (self.store).visit_entries(log.key, 1..=length, &mut insert_target)?;
+            if cut_off.is_none() {
+                for branch in self.store.list_branches(log)? {
+                    (self.store).visit_entries(branch.key, 1..=u64::MAX, &mut insert_target)?;
+                }
+                for (_, entry) in self.store.list_orphans(log)? {
+                    let _ = insert_target(entry);
+                }
+            }
         }
         Ok(targets)
     }

@@ -48,7 +48,6 @@ impl App {
         self.get_listed_record(group_id)?;
         for group_id in self.list_merged_groups(group_id) {
             if is_selected(self.get_record(group_id)?.state) {
-                self.undo_late_deletions(group_id)?;
                 self.leave_single_group(group_id)?;
             }
         }

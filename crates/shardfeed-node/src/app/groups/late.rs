@@ -7,7 +7,7 @@ use std::ops::ControlFlow;
 use std::time::Duration;
 
 use rand::RngExt;
-use shardfeed_core::group::{Author, CutOff, OperationBody, Role, Roster, Standing, Visibility};
+use shardfeed_core::group::{Author, CutOff, OperationBody, Role, Roster, Visibility};
 use shardfeed_core::log::{EntryKind, PayloadHeader};
 use shardfeed_core::{GroupId, Topic};
 use shardfeed_store::{LogKind, LogRow, Store};
@@ -116,9 +116,8 @@ impl App {
         let accepted = previous.max(prefixes.agreed.min(log.head.sequence));
         // A device may have got a message in its erased form only, or the proof before the cut-off. It
         // cannot show that message, so all members must apply the deletion. A thief's awaits a decision
-        // while its user is a member and can make one.
-        let standing = roster.get_user_standing(&log.author);
-        if !is_device_revoked(roster, author) || !matches!(standing, Standing::Active(..)) {
+        // of its user, or becomes void.
+        if !is_device_revoked(roster, author) {
             self.store.apply_late_tombstones(log)?;
         }
         if stored != Some(accepted) {

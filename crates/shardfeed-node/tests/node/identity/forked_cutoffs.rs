@@ -100,6 +100,37 @@ fn cutoff_selects_its_branch_in_any_order_of_arrival() {
 }
 
 #[test]
+fn entry_on_an_overruled_branch_can_be_deleted() {
+    let mut fixture = Fixture::new(4);
+    let [phone, tablet] = [(); 2].map(|()| fixture.pair_device());
+    fixture.publish_post(phone, "a");
+    fixture.run_sync();
+    let snapshot = fixture.copy_store(phone);
+    fixture.publish_post(phone, "b");
+    fixture.sync_and_disconnect(&[PRIMARY]);
+    fixture.revoke_device(PRIMARY, phone);
+    fixture.replace_store(phone, snapshot);
+    fixture.publish_post(phone, "x");
+    fixture.sync_and_disconnect(&[phone]);
+    fixture.connect_and_sync(PRIMARY, RELAY);
+    for node in [tablet, FOLLOWER, RELAY] {
+        assert_eq!(list_branch_texts(&mut fixture, node), ["x"], "{node:?}");
+    }
+
+    let page = PageRequest::default();
+    let log_id = fixture.call(FOLLOWER, |app| app.list_forks(&page)).forks[0].log_id;
+    let list = fixture.call(FOLLOWER, |app| app.list_branch_entries(log_id, &page));
+    fixture.call(tablet, |app| {
+        app.delete_entry(list.entries[0].entry.entry_id)
+    });
+    fixture.run_sync();
+    for node in [tablet, FOLLOWER, RELAY] {
+        assert_eq!(list_branch_texts(&mut fixture, node), [""; 0], "{node:?}");
+    }
+    fixture.assert_view(&[PRIMARY, FOLLOWER], &["a", "b"], &[LogKind::Public]);
+}
+
+#[test]
 fn cutoff_selects_its_branch_of_a_message_log() {
     for is_fork_first in [false, true] {
         let mut fixture = Fixture::new(3);

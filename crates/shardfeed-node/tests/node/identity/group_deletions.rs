@@ -1,8 +1,10 @@
 //! Deletions of group messages by a revoked device.
 
-use shardfeed_core::Topic;
 use shardfeed_core::replica::{LogRequest, Origin, Replica};
+use shardfeed_core::{GroupId, Hash, Topic};
+use shardfeed_node::app::feed::{EntryQuery, PageRequest};
 use shardfeed_node::app::identity::LateKind;
+use shardfeed_node::testing::NodeIndex;
 use shardfeed_store::LogKind;
 
 use super::fixture::{FOLLOWER, Fixture, PRIMARY, RELAY};
@@ -98,26 +100,123 @@ fn late_deletion_in_a_log_that_arrives_after_the_revocation_erases_nothing() {
     assert_eq!(fixture.list_messages(PRIMARY, group_id), [""; 0]);
 }
 
-#[test]
-fn departure_undoes_the_undecided_deletions_of_a_revoked_device() {
-    let mut fixture = Fixture::new(3);
+/// A revoked phone deletes "first", which `FOLLOWER` erases. The admin does so too unless
+/// `is_admin_holder`. Returns the admin, the group and the id of that message.
+fn delete_on_revoked_phone(
+    fixture: &mut Fixture,
+    is_admin_holder: bool,
+) -> (NodeIndex, GroupId, Hash) {
     let (phone, admin) = (fixture.pair_device(), fixture.network.add_device());
     fixture.network.connect(admin, RELAY);
     let group_id = fixture.create_group(admin, &[FOLLOWER, PRIMARY]);
-    let entry_id = fixture.send_message(PRIMARY, group_id, "message");
-    fixture.sync_and_disconnect(&[PRIMARY, admin]);
-    fixture.revoke_device(PRIMARY, phone);
-    let forged_id = fixture.send_message(phone, group_id, "forged");
-    for entry_id in [entry_id, forged_id] {
-        fixture.call(phone, |app| app.delete_entry(entry_id));
-    }
-    fixture.sync_and_disconnect(&[phone]);
-    for node in [PRIMARY, admin] {
-        fixture.connect_and_sync(node, RELAY);
-    }
-    fixture.call(PRIMARY, |app| app.leave_group(group_id));
+    let entry_id = fixture.send_message(PRIMARY, group_id, "first");
     fixture.run_sync();
-    for node in [admin, FOLLOWER] {
-        assert_eq!(fixture.list_messages(node, group_id), ["message"]);
+    fixture.send_message(admin, group_id, "second");
+    fixture.run_sync();
+    fixture.send_message(PRIMARY, group_id, "third");
+    fixture.sync_and_disconnect(&[PRIMARY]);
+    if is_admin_holder {
+        fixture.sync_and_disconnect(&[admin]);
+    }
+    fixture.revoke_device(PRIMARY, phone);
+    fixture.call(phone, |app| app.delete_entry(entry_id));
+    fixture.sync_and_disconnect(&[phone]);
+    fixture.connect_and_sync(PRIMARY, RELAY);
+    if is_admin_holder {
+        fixture.connect_and_sync(admin, RELAY);
+    }
+    assert_eq!(
+        list_ordered_messages(fixture, FOLLOWER, group_id),
+        WITHOUT_FIRST
+    );
+    (admin, group_id, entry_id)
+}
+
+const ALL_MESSAGES: [&str; 3] = ["first", "second", "third"];
+const WITHOUT_FIRST: [&str; 2] = ["second", "third"];
+
+/// Lists the texts of the group's messages, in the order of the chat.
+fn list_ordered_messages(fixture: &mut Fixture, node: NodeIndex, group_id: GroupId) -> Vec<String> {
+    let query = EntryQuery {
+        group_id: Some(group_id),
+        ..EntryQuery::default()
+    };
+    let page = fixture.call(node, |app| {
+        app.list_entries(&query, &PageRequest::default())
+    });
+    let contents = page.entries.iter().map(|entry| entry.parse_content());
+    Vec::from_iter(contents.map(|content| content["text"].as_str().unwrap().to_owned()))
+}
+
+fn count_message_logs(fixture: &mut Fixture, node: NodeIndex, group_id: GroupId) -> usize {
+    let store = fixture.network.get_store(node);
+    let logs = store.list_logs_of_kind(&Topic::Group(group_id), LogKind::Group);
+    logs.unwrap().len()
+}
+
+#[test]
+fn removal_of_the_user_restores_the_target_of_a_late_deletion_in_place() {
+    for is_exclusion in [false, true] {
+        let mut fixture = Fixture::new(3);
+        let (admin, group_id, entry_id) = delete_on_revoked_phone(&mut fixture, true);
+        let author = fixture.author;
+        match is_exclusion {
+            true => fixture.call(admin, |app| app.exclude_member(group_id, author)),
+            false => fixture.call(PRIMARY, |app| app.leave_group(group_id)),
+        }
+        fixture.run_sync();
+        let newcomer = fixture.network.add_device();
+        fixture.network.connect(newcomer, RELAY);
+        fixture.add_member(group_id, admin, newcomer);
+        for node in [admin, FOLLOWER, newcomer] {
+            assert_eq!(
+                list_ordered_messages(&mut fixture, node, group_id),
+                ALL_MESSAGES
+            );
+            fixture.call(node, |app| app.get_entry(entry_id));
+        }
+
+        // The user can decide again after a new admission.
+        fixture.add_member(group_id, admin, PRIMARY);
+        assert_eq!(fixture.list_late_entries(PRIMARY).len(), 1);
+        fixture.decide_late_entries(PRIMARY, true);
+        for node in [admin, FOLLOWER, newcomer, PRIMARY] {
+            assert_eq!(
+                list_ordered_messages(&mut fixture, node, group_id),
+                WITHOUT_FIRST
+            );
+        }
+    }
+}
+
+#[test]
+fn leaver_retains_the_last_copy_of_a_late_deletion_until_the_user_decides() {
+    for is_kept in [false, true] {
+        let mut fixture = Fixture::new(4);
+        let (admin, group_id, _) = delete_on_revoked_phone(&mut fixture, false);
+        fixture.call(PRIMARY, |app| app.leave_group(group_id));
+        fixture.run_sync();
+        for node in [admin, FOLLOWER] {
+            assert_eq!(
+                list_ordered_messages(&mut fixture, node, group_id),
+                WITHOUT_FIRST
+            );
+        }
+        let store = fixture.network.stop_node(PRIMARY);
+        fixture.network.start_node(PRIMARY, store).unwrap();
+        fixture.connect_and_sync(PRIMARY, RELAY);
+        let late = fixture.list_late_entries(PRIMARY);
+        assert_eq!(late[0].entry.parse_content()["text"], "first");
+
+        fixture.decide_late_entries(PRIMARY, is_kept);
+        let expected = &ALL_MESSAGES[usize::from(is_kept)..];
+        for node in [admin, FOLLOWER] {
+            assert_eq!(
+                list_ordered_messages(&mut fixture, node, group_id),
+                expected
+            );
+        }
+        assert!(fixture.list_late_entries(PRIMARY).is_empty());
+        assert_eq!(count_message_logs(&mut fixture, PRIMARY, group_id), 0);
     }
 }

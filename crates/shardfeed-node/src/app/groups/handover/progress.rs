@@ -39,6 +39,7 @@ impl App {
             )));
         }
         group_ids.into_iter().try_for_each(|group_id| {
+            self.apply_retained_deletions(group_id)?;
             self.update_progress(group_id, |progress| {
                 (progress.is_purge_requested, progress.is_complete) = (true, true)
             })?;
@@ -123,13 +124,30 @@ impl App {
         {
             return Ok(());
         }
-        if !self.is_handing_over(group_id)? {
+        // Without another member, the user's departure ends the group and all of its messages.
+        let has_members = !is_last_member && !self.read_progress(group_id)?.is_group_empty;
+        let is_retained = has_members && self.has_retained_deletions(group_id)?;
+        if !is_retained && !self.is_handing_over(group_id)? {
             return self.purge_unselected(topic, Some(&Selection::Membership));
         }
         for mut log in self.store.list_logs_of_kind(&topic, LogKind::Group)? {
             self.store.set_visible_limit(&mut log, Some(0))?;
         }
         Ok(())
+    }
+
+    /// Continues after a decision on late deletions. With `has_new_offer`, earlier receipts do not count.
+    pub(in crate::app) fn resume_handover(
+        &mut self,
+        group_id: GroupId,
+        has_new_offer: bool,
+    ) -> Result<()> {
+        if has_new_offer {
+            self.update_progress(group_id, |progress| {
+                (progress.is_complete, progress.first_holder) = (false, None)
+            })?;
+        }
+        self.review_group(group_id)
     }
 
     /// Makes a handover that is offered again outlast the removal check that started it.
