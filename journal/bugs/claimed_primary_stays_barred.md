@@ -1,6 +1,6 @@
-# A new primary stayed barred after a concurrent retirement
+# A new primary stayed barred after a concurrent removal
 
-**Status:** open for a claim that raced with a revocation.
+**Status:** fixed.
 
 **Found by** an independent check of devices, recovery and forks at fc745e9, by a model that wrote none of the code.
 
@@ -8,8 +8,12 @@
 
 **Cause.** The root ignores a removal of the present primary, but `ResumeDevice` ended only suspensions.
 
-**Fix.** The primary's own certificate under a later delegation ends a retirement, and the device presents that certificate:
-`select_certificate` fell back to a former one whenever the retirement arrived before the first control session. A concurrent revocation still bars it from groups until it revokes
-the signer, because the claiming device may be the stolen one.
+**Fix.** The primary's own certificate under a later delegation ends a retirement or a revocation, and the device presents that certificate:
+`select_certificate` fell back to a former one whenever the removal arrived before the first control session.
 
-**Test.** `claim_of_the_primary_role_ends_a_concurrent_retirement_in_groups` in `crates/shardfeed-node/tests/node/identity/replaced_primaries.rs`. `claim_of_the_primary_role_ends_a_concurrent_revocation_in_groups` in the same file is expected to fail.
+An earlier fix kept the bar after a revocation, because the claiming device may be the stolen one. That protected nothing against its holder, who is the
+primary by the root and ends the bar by revoking the signer. The user shuts such a device out by claiming the role again and revoking it. Members with release 0.4.0
+keep refusing the device.
+
+**Test.** `claim_of_the_primary_role_ends_a_concurrent_retirement_in_groups` and `claim_of_the_primary_role_ends_a_concurrent_revocation_in_groups` in
+`crates/shardfeed-node/tests/node/identity/replaced_primaries.rs`.

@@ -158,7 +158,7 @@ impl Confirmations {
     }
 
     /// Whether `resumption` ends `revocation`. Besides a suspension, it ends the removals under earlier
-    /// delegations that the root ignores: those by a revoked primary, and a retirement of the primary.
+    /// delegations that the root ignores: those by a revoked primary, and any of the present primary.
     pub(super) fn ends_suspension(&self, resumption: &Resumption, revocation: &Revocation) -> bool {
         let is_trusted = |certifier| self.is_trusted(resumption.user_id, certifier, u32::MAX);
         let is_outranked = if revocation.is_suspension {
@@ -167,7 +167,7 @@ impl Confirmations {
             let is_primary = resumption.device_id == resumption.certifier.device_id;
             !resumption.is_legacy
                 && resumption.delegation > revocation.certifier.delegation
-                && (revocation.is_retirement && is_primary || !is_trusted(revocation.certifier))
+                && (is_primary || !is_trusted(revocation.certifier))
         };
         resumption.device_id == revocation.device_id
             && is_outranked

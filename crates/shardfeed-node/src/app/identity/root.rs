@@ -149,7 +149,12 @@ impl App {
         &self,
         current: &VerifiedCertificate,
     ) -> Result<DeviceCertificate> {
-        if current.authority().delegation_number > 0 && self.store.is_signer_removed(current)? {
+        // The primary's own certificate ends its removals by earlier primaries.
+        let is_self_signed = current.root_entry().delegation.primary == self.get_device_id();
+        if current.authority().delegation_number > 0
+            && !is_self_signed
+            && self.store.is_signer_removed(current)?
+        {
             let former = self
                 .store
                 .list_values::<DeviceCertificate>(FORMER_CERTIFICATE_NAMESPACE, &[])?;

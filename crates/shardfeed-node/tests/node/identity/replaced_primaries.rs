@@ -155,9 +155,12 @@ fn new_chain_does_not_send_every_device_to_followers() {
 }
 
 #[test]
-#[should_panic(expected = "the live primary is barred from the group")]
 fn claim_of_the_primary_role_ends_a_concurrent_revocation_in_groups() {
-    let mut fixture = Fixture::new(1);
+    (1..=5).for_each(assert_claim_ends_revocation);
+}
+
+fn assert_claim_ends_revocation(seed: u64) {
+    let mut fixture = Fixture::new(seed);
     let laptop = fixture.pair_device();
     let laptop_id = fixture.get_device_id(laptop);
     let group_id = fixture.create_group(FOLLOWER, &[PRIMARY]);
@@ -176,5 +179,17 @@ fn claim_of_the_primary_role_ends_a_concurrent_revocation_in_groups() {
         fixture.list_messages(laptop, group_id),
         ["member"],
         "the live primary is barred from the group"
+    );
+
+    // The holder of the phrase can still shut the laptop out.
+    claim_primary(&mut fixture, PRIMARY);
+    fixture.revoke_device(PRIMARY, laptop);
+    fixture.run_sync();
+    fixture.send_message(FOLLOWER, group_id, "secret");
+    fixture.run_sync();
+    assert_eq!(fixture.list_messages(laptop, group_id), ["member"]);
+    assert_eq!(
+        fixture.list_messages(PRIMARY, group_id),
+        ["member", "secret"]
     );
 }
