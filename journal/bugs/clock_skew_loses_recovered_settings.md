@@ -8,6 +8,6 @@
 
 **Cause.** A regression from the fix of `revoked_phone_changes_settings`, which compared the phone's timestamps with the replacement's clock.
 
-**Fix.** The limit is at least the timestamp of the phone's last valid public entry. Later entries cannot be told from a thief's. Undoing the earlier fix was rejected, because a thief's departure deletes messages.
+**Fix.** The limit is at least the timestamp of the phone's last valid public entry. Later entries cannot be told from a thief's. Undoing the earlier fix was rejected, because a thief's departure deletes messages. `revoked_phone_changes_settings` shows why no rule without clocks decides both cases.
 
 **Test.** `recovery_restores_the_settings_before_the_last_post_of_a_fast_clock` in `crates/shardfeed-node/tests/node/identity/revoked_settings.rs`. `recovery_restores_the_settings_after_the_last_post_of_a_fast_clock` is expected to fail.

@@ -1,8 +1,11 @@
 //! The settings that a revoked device writes or reads.
 
+use shardfeed_core::Topic;
+use shardfeed_core::replica::{LogRequest, Origin, Replica};
 use shardfeed_node::app::groups::GroupState;
 use shardfeed_node::app::identity::LateKind;
 use shardfeed_node::testing::NodeIndex;
+use shardfeed_store::LogKind;
 
 use super::fixture::{FOLLOWER, Fixture, PRIMARY, RELAY};
 
@@ -87,6 +90,48 @@ fn recovered_device_reads_no_setting_after_its_removal() {
         assert_eq!(fixture.list_follows(stolen), []);
         assert_eq!(fixture.get_group_state(stolen, group_id), None);
     }
+}
+
+#[test]
+#[should_panic(expected = "the copy reads a setting from after the revocation")]
+fn copy_of_a_recovered_device_reads_no_setting_after_its_revocation() {
+    let mut fixture = Fixture::new(3);
+    let [stolen, replacement] = [(); 2].map(|()| fixture.start_recovery());
+    for node in [stolen, replacement] {
+        fixture.connect_and_sync(node, RELAY);
+    }
+    fixture.sync_and_disconnect(&[stolen]);
+    let backup = fixture.create_backup(stolen);
+    fixture.replace_store(stolen, backup);
+    fixture.revoke_device(replacement, stolen);
+    fixture.follow_new_user(replacement);
+    fixture.run_sync();
+
+    // The copy gets the public logs that the relay serves, but not the root with its revocation.
+    let (topic, copy) = (
+        Topic::User(fixture.author),
+        fixture.network.get_store(stolen),
+    );
+    let logs = copy.list_logs_of_kind(&topic, LogKind::Public).unwrap();
+    let requests = logs.iter().map(|log| LogRequest {
+        log_id: log.head.log_id,
+        remote_sequence: Some(log.head.sequence),
+    });
+    let relay = fixture.network.get_store(RELAY);
+    let mut export = (relay.start_export(&topic.into(), requests.collect(), true)).unwrap();
+    let batch = relay
+        .export_batch(&mut export, usize::MAX)
+        .unwrap()
+        .unwrap();
+    fixture.call(stolen, |app| {
+        Ok((app.get_store()).import_batch(&topic.into(), &batch, Origin::Bundle)?)
+    });
+    fixture.run_sync();
+    assert_eq!(
+        fixture.list_follows(stolen),
+        [],
+        "the copy reads a setting from after the revocation"
+    );
 }
 
 #[test]
@@ -211,4 +256,20 @@ fn backdated_setting_before_the_first_keyring_sync_is_late() {
         [followed],
         "the revoked device's unfollow is applied"
     );
+}
+
+#[test]
+fn recovery_from_an_outdated_root_reads_the_settings_of_an_unknown_primary() {
+    let mut fixture = Fixture::new(9);
+    fixture.publish_post(PRIMARY, "post");
+    fixture.sync_and_disconnect(&[PRIMARY, FOLLOWER]);
+    let lost = fixture.start_recovery();
+    fixture.connect_and_sync(lost, RELAY);
+    let followed = fixture.follow_new_user(lost);
+    fixture.sync_and_disconnect(&[lost]);
+    let recovered = fixture.start_recovery();
+    for peer in [FOLLOWER, RELAY] {
+        fixture.connect_and_sync(recovered, peer);
+    }
+    assert_eq!(fixture.list_follows(recovered), [followed]);
 }
