@@ -36,6 +36,8 @@ enum LateKind {
     DeviceName,
     DefaultMirrors,
     Departure,
+    GroupName,
+    PostingRestriction,
 }
 
 #[uniffi::remote(Record)]

@@ -463,7 +463,7 @@ impl OperationGraph {
     }
 
     /// Collects the ids in the causal past of `operation`.
-    pub(super) fn collect_ancestors(&self, operation: &VerifiedOperation) -> BTreeSet<Hash> {
+    pub fn collect_ancestors(&self, operation: &VerifiedOperation) -> BTreeSet<Hash> {
         let mut ancestors = BTreeSet::new();
         let mut stack = operation.predecessors.clone();
         while let Some(id) = stack.pop() {

@@ -3,12 +3,15 @@
 //! A late setting is in force on all of the user's devices if one of them applied it before the
 //! revocation arrived, and otherwise on none. A decision is a register that outranks it.
 
+mod group_settings;
+
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use shardfeed_core::codec::{decode_value, encode_value};
 use shardfeed_core::crypto::compute_hash;
+use shardfeed_core::group::VerifiedOperation;
 use shardfeed_core::{DeviceId, GroupId, Hash, LogId};
 
 use super::GroupState;
@@ -28,6 +31,17 @@ pub(crate) struct LateSource {
     pub(crate) timestamp_ms: u64,
 }
 
+impl From<&VerifiedOperation> for LateSource {
+    fn from(VerifiedOperation { source, .. }: &VerifiedOperation) -> Self {
+        Self {
+            device_id: source.author.device_id,
+            log_id: source.log_id,
+            sequence: source.sequence,
+            timestamp_ms: source.header.timestamp_ms,
+        }
+    }
+}
+
 /// A late change that awaits the user's decision.
 pub(crate) struct LateSetting {
     /// The same on all of the user's devices.
@@ -35,7 +49,7 @@ pub(crate) struct LateSetting {
     pub(crate) source: LateSource,
     pub(crate) kind: LateKind,
     pub(crate) content: Value,
-    /// For a departure, the register that discards it.
+    /// For a departure, the register that discards it. For a setting of a group, its values.
     register: Register,
 }
 
@@ -98,7 +112,10 @@ impl App {
         let mut changes = self.list_void_departures()?;
         changes.extend(self.list_keyring_changes()?);
         changes.extend(self.list_shared_changes()?);
-        Ok(select_last_changes(changes))
+        let mut changes = select_last_changes(changes);
+        changes.extend(self.list_late_group_settings()?);
+        changes.sort_by_key(|change| change.id);
+        Ok(changes)
     }
 
     /// Passes the undecided changes in the keyring on to the devices that their writer did not know.
@@ -220,16 +237,9 @@ impl App {
         for group_id in self.list_active_group_ids() {
             let membership = self.get_record(group_id)?.membership;
             for operation in self.read_device_operations(group_id, &inactive_ids)?.iter() {
-                let source = operation.source;
-                if operation.is_departure() && source.author.membership == membership {
-                    let source = LateSource {
-                        device_id: source.author.device_id,
-                        log_id: source.log_id,
-                        sequence: source.sequence,
-                        timestamp_ms: source.header.timestamp_ms,
-                    };
+                if operation.is_departure() && operation.source.author.membership == membership {
                     departures.extend(self.describe_departure(
-                        source,
+                        LateSource::from(operation),
                         group_id,
                         membership.admission,
                     )?);
@@ -267,12 +277,17 @@ impl App {
 
     /// Puts `changes` in force on all of the user's devices.
     pub(crate) fn keep_late_settings(&mut self, changes: Vec<LateSetting>) -> Result<()> {
-        changes
-            .into_iter()
-            .try_for_each(|change| match change.register.setting {
-                Setting::DiscardedDeparture(group_id, _) => self.leave_group(group_id),
-                setting => self.publish_decision(setting),
-            })
+        let mut departed_ids = Vec::new();
+        for change in changes {
+            if !self.decide_group_setting(&change, true)? {
+                match change.register.setting {
+                    Setting::DiscardedDeparture(group_id, _) => departed_ids.push(group_id),
+                    setting => self.publish_decision(setting)?,
+                }
+            }
+        }
+        // A user who has left can change no setting of the group.
+        (departed_ids.into_iter()).try_for_each(|group_id| self.leave_group(group_id))
     }
 
     /// Restores on all of the user's devices the values that `changes` replace.
@@ -281,12 +296,11 @@ impl App {
             return Ok(());
         }
         let entries = self.read_keyring_settings(false)?;
-        for LateSetting {
-            register: late,
-            kind,
-            ..
-        } in changes
-        {
+        for change in changes {
+            if self.decide_group_setting(&change, false)? {
+                continue;
+            }
+            let (late, kind) = (change.register, change.kind);
             if kind == LateKind::Departure {
                 self.publish_registers(vec![late])?;
                 continue;

@@ -50,6 +50,10 @@ pub enum LateKind {
     DefaultMirrors,
     /// It left the group `content.group_id`, whose name is `content.name`.
     Departure,
+    /// It gave the group `content.group_id` the name `content.name`.
+    GroupName,
+    /// It set `content.only_admins_post` in the group `content.group_id`, whose name is `content.name`.
+    PostingRestriction,
 }
 
 /// Maps a device to the primary that linked it.

@@ -1,8 +1,9 @@
 //! A revocation by a device that has not synced the group reverts none of its settings.
 
 use shardfeed_node::App;
+use shardfeed_node::app::feed::{LateEntry, PageRequest};
 use shardfeed_node::app::groups::{GroupState, RefusalReason};
-use shardfeed_node::app::identity::IdentitySource;
+use shardfeed_node::app::identity::{IdentitySource, LateKind};
 use shardfeed_node::testing::NodeIndex;
 
 use super::devices::revoke_device;
@@ -52,15 +53,59 @@ fn settings_by_a_lost_device_outlast_its_revocation() {
     );
 }
 
+fn list_late_entries(fixture: &mut Fixture, node: NodeIndex) -> Vec<LateEntry> {
+    let page = PageRequest::default();
+    let mut list = fixture.call(node, |app, _| app.list_late_entries(&page));
+    list.entries.sort_by_key(|late| late.kind as u8);
+    list.entries
+}
+
+#[test]
+fn settings_by_a_lost_device_await_the_decision_of_its_user() {
+    for is_kept in [false, true] {
+        let (mut fixture, member, _) = revoke_phone_after_settings();
+        let tablet = fixture.link_device(FOUNDER, LEFT_RELAY);
+        let previous_name = fixture.get_view(member).unwrap().name;
+        let late = list_late_entries(&mut fixture, tablet);
+        assert_eq!(
+            Vec::from_iter(late.iter().map(|late| late.kind)),
+            [LateKind::GroupName, LateKind::PostingRestriction]
+        );
+        assert_eq!(late[0].entry.parse_content()["name"], "Announcements");
+        let entry_ids = Vec::from_iter(late.iter().map(|late| late.entry.entry_id));
+        fixture.call(tablet, |app, _| match is_kept {
+            true => app.keep_late_entries(&entry_ids),
+            false => app.delete_late_entries(&entry_ids),
+        });
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        let expected_name = if is_kept {
+            "Announcements"
+        } else {
+            &previous_name
+        };
+        for node in [FOUNDER, tablet, member] {
+            let view = fixture.get_view(node).unwrap();
+            assert_eq!(
+                (&*view.name, view.only_admins_post),
+                (expected_name, is_kept)
+            );
+            assert!(list_late_entries(&mut fixture, node).is_empty());
+        }
+    }
+}
+
 #[test]
 fn link_reset_by_a_lost_device_outlasts_its_revocation() {
     let (mut fixture, member, code) = revoke_phone_after_settings();
     assert_link_invalid(&mut fixture, &code);
 
-    restrict_posting(&mut fixture, false);
-    fixture.wait_for_value(false, |fixture| {
-        fixture.get_view(member).unwrap().only_admins_post
-    });
+    // Later operations of the user's live device apply, and leave the reset in force.
+    for is_restricted in [true, false] {
+        restrict_posting(&mut fixture, is_restricted);
+        fixture.wait_for_value(is_restricted, |fixture| {
+            fixture.get_view(member).unwrap().only_admins_post
+        });
+    }
     fixture.call_with_user(FOUNDER, App::lift_suspensions, FOUNDER);
     assert_link_invalid(&mut fixture, &code);
 }

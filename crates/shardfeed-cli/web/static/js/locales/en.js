@@ -245,6 +245,8 @@ export default {
   lateKind_departure: "Left the chat {name}",
   lateKind_device_name: "Renamed a device: {name}",
   lateKind_follow: "Followed {name}",
+  lateKind_group_name: "Renamed a chat: {name}",
+  lateKind_posting_restriction: "Changed who may write in the chat {name}",
   lateKind_unblock: "Unblocked {name}",
   lateKind_unfollow: "Unfollowed {name}",
   lateMessage: "The sender or their device was removed around the time of this message.",

@@ -214,6 +214,8 @@ const messages = {
   lateKind_departure: "退出了聊天{name}",
   lateKind_device_name: "重命名了设备：{name}",
   lateKind_follow: "关注了{name}",
+  lateKind_group_name: "重命名了聊天：{name}",
+  lateKind_posting_restriction: "更改了谁可以在聊天{name}中发言",
   lateKind_unblock: "取消屏蔽了{name}",
   lateKind_unfollow: "取消关注了{name}",
   lateMessage: "发送者或其设备在这条消息前后被移除。",

@@ -23,7 +23,7 @@ import { fetchProfile } from "../users.js";
 import { addTitle, formatTitle } from "./chats.js";
 
 /**
- * @typedef {"follow" | "unfollow" | "block" | "unblock" | "device_name" | "default_mirrors"} SettingKind
+ * @typedef {"follow" | "unfollow" | "block" | "unblock" | "device_name" | "default_mirrors" | "group_name" | "posting_restriction"} SettingKind
  * @typedef {Entry & {kind: "entry" | "deletion" | "departure" | SettingKind, subject: string}} LateEntry
  */
 
@@ -131,6 +131,7 @@ async function fetchSubject(entry) {
       .slice(0, 200);
   if (kind === "entry" || kind === "deletion")
     return summarizeEntry(entry) || JSON.stringify(content).slice(0, 200);
+  if (kind === "group_name") return name;
   const [userId, groupId] = [readId(content.user_id), readId(content.group_id)];
   if (userId) return formatUser(await fetchProfile(userId));
   const group = groupId && (await fetchJson(`/v1/groups/${groupId}`).catch(ignoreNotFound));
