@@ -7,6 +7,7 @@ use shardfeed_node::app::identity::{IdentitySource, LateKind};
 use shardfeed_node::testing::NodeIndex;
 
 use super::devices::revoke_device;
+use super::files::Visibility;
 use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY};
 use super::mirrors::create_mirrored_group;
 use super::settings::{rename_group, restrict_posting};
@@ -187,5 +188,44 @@ fn revoked_device_overrides_no_group_setting() {
             let view = fixture.get_view(node).unwrap();
             assert_eq!((view.name, view.only_admins_post), expected);
         }
+    }
+}
+
+#[test]
+fn restored_message_and_its_file_reach_members_through_a_mirror() {
+    for is_mirror_holder in [false, true] {
+        let mut fixture = Fixture::new(2);
+        fixture.add_left_mirror();
+        let [author, member] = [(); 2].map(|()| fixture.add_member(LEFT_RELAY));
+        let phone = fixture.link_device(author, LEFT_RELAY);
+        let file = fixture.attach_file(author, Visibility::Group, 10_000);
+        fixture.wait_until_stored(author, &file);
+        fixture.assert_readable(FOUNDER, &file);
+        fixture.disconnect_nodes(&[FOUNDER, author, member, phone]);
+        revoke_device(&mut fixture, author, phone);
+        fixture.call(phone, |app, _| app.delete_entry(file.entry_id));
+        fixture.network.connect(phone, member);
+        fixture.wait_for_texts(member, &[]);
+        fixture.network.stop_node(phone);
+        let order = match is_mirror_holder {
+            true => [author, member],
+            false => [member, author],
+        };
+        for node in order {
+            fixture.reconnect_nodes(&[node]);
+            fixture.disconnect_nodes(&[node]);
+        }
+        fixture.reconnect_nodes(&[FOUNDER]);
+        fixture.call_with_user(FOUNDER, App::exclude_member, author);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        fixture.disconnect_nodes(&[FOUNDER]);
+
+        fixture.reconnect_nodes(&[member]);
+        assert_eq!(fixture.list_texts(member), ["photo".to_owned()].into());
+        // A mirror that erased the message has deleted its file, which a member then supplies.
+        if !is_mirror_holder {
+            fixture.reconnect_nodes(&[FOUNDER]);
+        }
+        fixture.assert_readable(member, &file);
     }
 }
