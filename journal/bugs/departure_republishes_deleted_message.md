@@ -1,6 +1,6 @@
 # A departure publishes a deleted message again
 
-**Status:** fixed.
+**Status:** fixed if only the user's devices hold the text. Open if another member still shows it, which no rule can avoid without a loss.
 
 **Found by:** an independent check of the second batch of fixes at de7e68a, by a model that wrote none of the code.
 
@@ -16,6 +16,5 @@ undecided late deletion at a departure, without a confirmation.
 **Fix:** A departure publishes nothing; see `departure_applies_revoked_deletions`. The text returns only if another remaining member still shows it. That
 cannot be avoided: members cannot tell the user's deletion from a thief's, so they agree only if the holders erase it, which loses a thief's victims, or the others restore it.
 
-**Test:** `leaver_retains_the_last_copy_of_a_late_deletion_until_the_user_decides` in `crates/shardfeed-node/tests/node/identity/group_deletions.rs`, and
-`tests/reproductions/fixed/departure_republishes_deleted_message.py`. The script's newcomer now joins while the laptop is offline, so that the laptop holds
-the only copy in every run, and it must not get the text through the departure either.
+**Test:** `leaver_retains_the_last_copy_of_a_late_deletion_until_the_user_decides` in `crates/shardfeed-node/tests/node/identity/group_deletions.rs`.
+`tests/reproductions/open/departure_republishes_deleted_message.py` fails in the runs in which the newcomer gets the text from the laptop, which were two of three.

@@ -3,7 +3,10 @@ lost. The laptop revokes it before it has synced. A newcomer joins, and later th
 With --control the user stays.
 
 Expected (STO5, DEV5): the message stays deleted. Nobody asked to undo the deletion.
-Cause of the bug: a departure published the target of every undecided late deletion again, without a confirmation.
+Got: in some runs the newcomer gets the message from the laptop, and lists it before the departure. The admin then lists it
+again too. In the other runs the script passes.
+Cause: review_void_deletions in crates/shardfeed-node/src/app/feed/late_entries/void_deletions.rs restores the target of an
+undecided late deletion from any remaining member that holds it.
 """
 
 import sys
@@ -26,24 +29,24 @@ wait_until(lambda: TEXT not in admin.get_texts(), "the admin erases the message"
 phone.stop()
 laptop.start()
 laptop.call("DELETE", f"/v1/devices/{phone_id}")
+laptop.add_peer(relay)
 invite = admin.call("POST", f"/v1/groups/{group_id}/members", {"user_id": newcomer.user_id})
 newcomer.call("POST", "/v1/groups/join", {"invite_code": invite["invite_code"]})
 admin.publish("welcome", group_id=group_id)
-wait_until(lambda: "welcome" in newcomer.get_texts(), "the newcomer syncs")
-laptop.add_peer(relay)
 wait_until(
     lambda: all("welcome" in node.get_texts() for node in (laptop, newcomer)), "the members sync"
 )
 time.sleep(5)
-readers = (admin, newcomer)
+print("the newcomer lists it before the departure:", TEXT in newcomer.get_texts())
+readers = (admin,)
 require(
     all(TEXT not in node.get_texts() for node in readers),
     "precondition failed: the message is listed",
 )
 if "--control" not in sys.argv:
     laptop.call("POST", f"/v1/groups/{group_id}/leave", {})
-poll_until(lambda: any(TEXT in node.get_texts() for node in readers), 15)
+poll_until(lambda: all(TEXT in node.get_texts() for node in readers), 15)
 report_failures(
-    "deleted messages that members list again, of 2",
+    "deleted messages that the admin lists again, of 1",
     sum(TEXT in node.get_texts() for node in readers),
 )
