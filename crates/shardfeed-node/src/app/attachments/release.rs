@@ -22,6 +22,8 @@ pub(super) enum Release {
     Copy(BlobId),
     /// The user left the group.
     Group(GroupId),
+    /// The device has discarded its user. The retained databases go too if it has joined another one.
+    User { has_other_user: bool },
 }
 
 impl App {
@@ -46,6 +48,7 @@ impl App {
             if previous_topic.replace(log.topic) != Some(log.topic) {
                 self.emit_entries_event(log.topic);
             }
+            self.review_notified_log(&log);
             self.release_log_references(&log)?;
             if let Some(group_id) = log.get_group_id() {
                 self.release_group_if_purged(group_id)?;
@@ -83,6 +86,20 @@ impl App {
             }
         }
         Ok(())
+    }
+
+    /// Deletes every file once the open transaction, which discards the user, is committed.
+    pub(crate) fn release_all_files(&mut self, has_other_user: bool) -> Result<()> {
+        let blobs = self.store.get_blobs().clone();
+        blobs.require_complete_index()?;
+        for blob_id in BlobArea::READABLE
+            .into_iter()
+            .flat_map(|area| blobs.list_area_files(area))
+        {
+            blobs.set_unattached(blob_id, false);
+            self.record_release(Release::Upload(blob_id))?;
+        }
+        self.record_release(Release::User { has_other_user })
     }
 
     pub(super) fn record_release(&mut self, release: Release) -> Result<()> {
@@ -175,10 +192,23 @@ impl App {
         if self.attachments.releases.is_empty() || !self.are_scans_complete() {
             return Ok(unused_ids);
         }
+        // A call has recorded these releases, and its commit may still fail.
+        if matches!(self.attachments.releases.last(), Some(Release::User { .. }))
+            && self.store.has_uncommitted_writes()
+        {
+            return Ok(unused_ids);
+        }
         let blobs = self.store.get_blobs().clone();
         for release in std::mem::take(&mut self.attachments.releases) {
             match release {
                 Release::Group(group_id) => unused_ids.extend(self.delete_group_files(group_id)?),
+                Release::User { has_other_user } => {
+                    if has_other_user {
+                        self.store.delete_retained_stores()?;
+                    }
+                    self.store
+                        .delete_value(NAMESPACE, &encode_value(&release))?;
+                }
                 Release::Upload(blob_id) | Release::Copy(blob_id) => {
                     let references = self.list_blob_references(blob_id)?;
                     if release == Release::Upload(blob_id)

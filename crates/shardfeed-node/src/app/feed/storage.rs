@@ -203,8 +203,22 @@ impl App {
             return Ok(());
         }
         self.save_blocked_name(user_id)?;
+        let mut listings = Vec::new();
+        for group_id in self
+            .list_known_group_ids()
+            .into_iter()
+            .filter(|_| !self.config.is_relay)
+        {
+            listings.push((group_id, self.is_listed(group_id)?));
+        }
         self.store
             .set_listed(UserList::Blocked, &user_id, is_blocked)?;
+        // A block hides the user's invitations.
+        for (group_id, was_listed) in listings {
+            if self.is_listed(group_id)? != was_listed {
+                self.push_action(Action::Emit(Event::Group { group_id }));
+            }
+        }
         if is_blocked {
             self.block_contact(user_id)?;
             if self.is_followed(&user_id) {

@@ -238,7 +238,7 @@ impl App {
 
     /// Omits the group of own devices, deleted chats and the unanswered invitations of blocked
     /// users. Those are not declined, because that would tell the inviter.
-    pub(super) fn is_listed(&self, group_id: GroupId) -> Result<bool> {
+    pub(crate) fn is_listed(&self, group_id: GroupId) -> Result<bool> {
         let record = self.get_record(group_id)?;
         Ok(match &record.invitation {
             Some(invitation) if record.state == GroupState::Invited => {

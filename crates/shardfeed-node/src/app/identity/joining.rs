@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use shardfeed_core::Topic;
-use shardfeed_store::{BlobArea, LogFilter, LogKind, UserList};
+use shardfeed_store::{LogFilter, LogKind, UserList};
 
 use super::{IdentityRecord, IdentitySource};
 use crate::app::feed::{PROFILE_PURPOSE, PageRequest};
@@ -75,12 +75,9 @@ impl App {
         // Peers may have pinned the key.
         record.transport_secret = self.identity.get_transport_secret();
         self.config.identity = IdentitySource::default();
-        if discard && record.user_id != user_id {
-            self.store.delete_retained_stores()?;
-        }
         record.save(&mut self.store)?;
-        for area in BlobArea::READABLE.into_iter().filter(|_| discard) {
-            self.store.get_blobs().evict_files(area, 0, &[])?;
+        if discard {
+            self.release_all_files(record.user_id != user_id)?;
         }
         Ok(())
     }

@@ -229,6 +229,21 @@ impl App {
         })
     }
 
+    /// Emits an event if a notification may refer to an entry that `log` has lost.
+    pub(crate) fn review_notified_log(&mut self, log: &shardfeed_store::LogRow) {
+        let (is_own, records) = (
+            log.author == self.get_user_id(),
+            &self.social.notifications.records,
+        );
+        if log.topic.is_public()
+            && (records.values()).any(|record| {
+                record.entry_ids.is_some() && (is_own || record.user_id == log.author)
+            })
+        {
+            self.push_action(Action::Emit(Event::Notifications));
+        }
+    }
+
     /// Marks every notification as read, on all of the user's devices.
     pub fn mark_notifications_read(&mut self) -> Result<()> {
         self.push_action(Action::Emit(Event::Notifications));
