@@ -6,6 +6,6 @@
 
 **Cause.** The migration did not record which entries had been visible before the block.
 
-**Fix.** The first start finds each block's entry in the own-devices group, and takes the entries before its position as shown. Taking all stored entries as shown would have skipped those that arrived during the block; that remains the fallback for a block without such an entry. By reading, the messages of an author whom an admin hid under 0.3.0 still repeat once when they are shown.
+**Fix.** The first start finds each block's entry in the own-devices group, and takes the entries before its position as shown. Taking all stored entries as shown would have skipped those that arrived during the block; that remains the fallback for a block without such an entry.
 
 **Test.** `tests/reproductions/fixed/upgrade_unblock_repeats_messages.py`, extended by a message during the block. It runs release 0.3.0, because the fixture has no blocked author of messages.

@@ -200,6 +200,36 @@ impl Store {
         })
     }
 
+    /// Returns the last position from before store version 4, if `log` has an entry up to it and no
+    /// record of what was shown.
+    pub fn find_unrecorded_history(&self, log: &LogRow) -> Result<Option<u64>, StoreError> {
+        let sql = "SELECT starts.position FROM starts, entries WHERE log = ? AND sequence = 1
+                       AND starts.key = (SELECT min(key) FROM starts) AND entries.position <= starts.position";
+        match self.database.query_value(sql, [log.key.0])? {
+            Some(position) if self.read_shown_length(log.key)? == 0 => Ok(Some(position)),
+            _ => Ok(None),
+        }
+    }
+
+    /// Returns the arrival position of the entry of `log` at `sequence`.
+    pub fn find_arrival_position(
+        &self,
+        log: LogKey,
+        sequence: u64,
+    ) -> Result<Option<u64>, StoreError> {
+        let sql = "SELECT position FROM entries WHERE log = ? AND sequence = ?";
+        self.database.query_value(sql, (log.0, sequence))
+    }
+
+    /// Records that clients may have read the entries of the hidden `log` up to `position`.
+    pub fn record_hiding_position(
+        &mut self,
+        log: &LogRow,
+        position: u64,
+    ) -> Result<(), StoreError> {
+        self.record_shown_length(log.key, 0, log.head.sequence, position)
+    }
+
     fn list_application_logs(&self, author: &UserId) -> Result<Vec<LogRow>, StoreError> {
         let mut logs = self.select_logs("author = ?", [self.find_author_key(author)?])?;
         logs.retain(LogRow::has_application_entries);
@@ -229,7 +259,7 @@ impl Store {
         })
     }
 
-    fn read_shown_length(&self, log: LogKey) -> Result<u64, StoreError> {
+    pub(super) fn read_shown_length(&self, log: LogKey) -> Result<u64, StoreError> {
         let record = self.get_record(RecordOwner::Log(log), SHOWN_LENGTH_RECORD)?;
         Ok(record.map_or(Ok(0), |bytes| decode_value(&bytes))?)
     }

@@ -85,15 +85,17 @@ impl Store {
     }
 
     /// Returns the sequence of the last visible entry of `log`, excerpts included, that sorts up to
-    /// `cursor`, or 0. Without a `cursor` every entry qualifies.
+    /// `cursor`, or 0. Without a `cursor` every entry qualifies. So does one that was visible before a
+    /// block or a limit hid it, because [`ReadState::position`] covers it too.
     pub fn find_sequence_through(
         &self,
         log: &LogRow,
         cursor: Option<EntryCursor>,
     ) -> Result<u64, StoreError> {
-        if self.is_blocked(&log.author)? {
-            return Ok(0);
-        }
+        let listed_sequence = match self.is_blocked(&log.author)? {
+            true => 0,
+            false => log.get_last_listed_sequence(true),
+        };
         let sql = "SELECT sequence FROM entries WHERE log = ? AND sequence <= ? AND (order_ms, ? + sequence) <= (?, ?)
                    ORDER BY sequence DESC LIMIT 1";
         let (order_ms, rank) =
@@ -101,7 +103,7 @@ impl Store {
         let first_rank = compute_rank(&log.head.log_id, 0);
         let parameters = (
             log.key.0,
-            log.get_last_listed_sequence(true),
+            listed_sequence.max(self.read_shown_length(log.key)?),
             first_rank,
             order_ms,
             rank,

@@ -1,11 +1,13 @@
-//! The arrival position of each block from before store version 4, so that an unblock delivers only
-//! the messages that arrived after it.
+//! The arrival position of each block and hiding from before store version 4, so that its end delivers
+//! only the messages that arrived after it.
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
+use shardfeed_core::group::{AdminAction, HiddenContent, Operation, OperationBody};
 use shardfeed_core::log::{EntryKind, PayloadHeader};
 use shardfeed_core::{Topic, UserId};
+use shardfeed_store::{LogKind, LogRow};
 
 use super::register::{Setting, Settings};
 use crate::{App, Result};
@@ -23,6 +25,45 @@ impl App {
                 .copied()
                 .unwrap_or(self.store.get_last_position());
             self.store.record_block_position(&user_id, position)?;
+        }
+        Ok(())
+    }
+
+    /// Called before the message `log` becomes visible. If its author was hidden at the upgrade, this
+    /// records which of its entries had been shown before.
+    pub(super) fn migrate_hidden_log(&mut self, log: &LogRow) -> Result<()> {
+        let Some(upgrade_position) = self.store.find_unrecorded_history(log)? else {
+            return Ok(());
+        };
+        let mut changes = BTreeMap::new();
+        for membership_log in self
+            .store
+            .list_logs_of_kind(&log.topic, LogKind::Membership)?
+        {
+            for entry in self
+                .store
+                .read_entries(membership_log.key, 1..=membership_log.head.sequence)?
+            {
+                if let Ok((_, bytes)) = PayloadHeader::split_payload(&entry.payload)
+                    && let Ok(Operation {
+                        body: OperationBody::Administer(action),
+                        ..
+                    }) = Operation::decode(bytes)
+                    && let AdminAction::SetHidden(HiddenContent::Author(user_id), is_hidden) =
+                        action
+                    && user_id == log.author
+                    && let Some(position) = self
+                        .store
+                        .find_arrival_position(membership_log.key, entry.sequence)?
+                {
+                    changes.insert(position, is_hidden);
+                }
+            }
+        }
+        let hidings =
+            (changes.range(..=upgrade_position).rev()).take_while(|(_, is_hidden)| **is_hidden);
+        if let Some((&position, _)) = hidings.last() {
+            self.store.record_hiding_position(log, position)?;
         }
         Ok(())
     }

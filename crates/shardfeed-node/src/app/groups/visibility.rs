@@ -64,6 +64,9 @@ impl App {
         let sequences = first_sequence..=limit.unwrap_or(u64::MAX).min(log.head.sequence);
         let unreadable_sequence = self.apply_entries(group_id, log, sequences)?;
         let limit = unreadable_sequence.map(|sequence| sequence - 1).or(limit);
+        if log.visible_limit == Some(0) && limit != Some(0) {
+            self.migrate_hidden_log(log)?;
+        }
         self.store.set_visible_limit(log, limit)?;
         // Neither hiding nor a missing key suspends a deletion.
         if limit.is_some() && !roster.is_device_barred(&author) {
