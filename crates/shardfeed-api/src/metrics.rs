@@ -86,7 +86,8 @@ fn register_gauges(registry: &mut Registry, status: &Status, file_cache_bytes: u
         "peers_refused_for_space",
         "Connected peers with data that this node refuses because of its size limit or a quota",
         count_peers(|peer| {
-            peer.refused_from_peer.store_full + peer.refused_from_peer.author_quota > 0
+            let refused = &peer.refused_from_peer;
+            refused.store_full + refused.author_quota + refused.mirror_full > 0
         }),
     );
     add_gauge(
