@@ -84,6 +84,8 @@ pub struct Store {
     full_disk_free_bytes: Option<u64>,
     /// Replaces the table `entries` in the source of a rebuild.
     damaged_entries: Option<recovery::DamagedEntries>,
+    /// Set while a rebuild imports logs whose limits it has yet to copy. No tombstone is applied meanwhile.
+    is_salvaging: bool,
     redaction: recovery::Redaction,
     /// Set until a commit has recorded that the store was opened.
     pending_start: Option<starts::Start>,

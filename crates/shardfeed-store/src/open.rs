@@ -211,6 +211,7 @@ impl Store {
             is_file_refused: false,
             full_disk_free_bytes: None,
             damaged_entries: None,
+            is_salvaging: false,
             redaction: Default::default(),
             pending_start: None,
             is_hosted: false,

@@ -550,3 +550,67 @@ fn damaged_database_keeps_only_the_entries_that_were_not_recovered() {
         });
     }
 }
+
+#[test]
+fn entries_after_a_deleted_one_survive_the_loss_of_its_proof() {
+    let mut original = TestNode::start(&[]);
+    let group_id = original.create_group("notes");
+    for entry in [
+        original.publish_post("deleted"),
+        original.send_message(&group_id, "deleted"),
+    ] {
+        original.delete(&format!("/v1/entries/{}", get_string(&entry, "entry_id")));
+    }
+    original.publish_post("post");
+    original.send_message(&group_id, "message");
+    original.stop();
+    for condition in ["substr(name, 1, 1) = x'74'", "true"] {
+        let mut node = copy_node(&original);
+        let sql = format!("UPDATE records SET checksum = checksum + 1 WHERE {condition}");
+        open_database(&node).execute_batch(&sql).unwrap();
+        start_with_rebuild(&mut node);
+        let mut texts = node.list_texts("");
+        texts.sort();
+        assert_eq!(texts, ["message", "post"], "{condition}");
+    }
+}
+
+#[test]
+fn rebuild_leaves_the_deletions_of_a_revoked_device_undecided() {
+    let mut primary = TestNode::start(&[]);
+    let group_id = primary.create_group("notes");
+    let code = get_string(&primary.run_json_command(&["device", "link-code"]), "code");
+    let mut phone = TestNode::start_with_peers(&["--link", &code], &[&primary]);
+    phone.wait_for_group_state(&group_id, "member");
+    let entries = [
+        phone.publish_post("post"),
+        phone.send_message(&group_id, "message"),
+    ];
+    let expected_texts = [
+        ("purpose=posts".to_owned(), "post"),
+        (format!("group_id={group_id}"), "message"),
+    ];
+    for (query, text) in &expected_texts {
+        primary.wait_for_texts(query, &[text]);
+    }
+    let device_id = phone.get_device_id();
+    phone.stop();
+    primary.delete(&format!("/v1/devices/{device_id}"));
+    primary.stop();
+    phone.restart();
+    for entry in &entries {
+        phone.delete(&format!("/v1/entries/{}", get_string(entry, "entry_id")));
+    }
+    primary.restart();
+    let list_late_entries = |node: &TestNode| node.list_all("/v1/late-entries", "entries");
+    wait_until("a deletion is late", || {
+        !list_late_entries(&primary).is_empty()
+    });
+    phone.stop();
+    let expected_count = list_late_entries(&primary).len();
+    rebuild_store(&mut primary);
+    for (query, text) in &expected_texts {
+        assert_eq!(primary.list_texts(query), [*text]);
+    }
+    assert_eq!(list_late_entries(&primary).len(), expected_count);
+}

@@ -218,7 +218,13 @@ fn damaged_store_is_kept_aside_and_refilled() {
         let kept_path = node
             .data_directory()
             .join(format!("damaged-{number}/{DATABASE_FILE_NAME}"));
-        assert!(fs::read(kept_path).unwrap() == damaged_content);
+        // Only recovered payloads and the search index may differ, which the node overwrites with zeros.
+        let kept_content = fs::read(kept_path).unwrap();
+        assert_eq!(kept_content.len(), damaged_content.len());
+        let changed_bytes = Vec::from_iter(
+            (kept_content.iter().zip(&damaged_content)).filter(|(kept, damaged)| kept != damaged),
+        );
+        assert!(changed_bytes.iter().all(|(kept, _)| **kept == 0));
     }
     node.publish_post("later post");
     relay.wait_for_texts("purpose=posts", &["original post", "later post"]);

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::fs::File;
-use std::io::{self, Cursor, Read, Take};
+use std::io::{self, Cursor, Read, Seek, SeekFrom, Take};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, MutexGuard};
 
@@ -17,6 +17,8 @@ use crate::blobs::DirectoryStorage;
 use crate::directory::{LockedDirectory, WAL_FILE_NAME};
 use crate::recovery::KEY_COPY_FILE_NAME;
 use crate::{BlobPath, DATABASE_FILE_NAME, Store, StoreError};
+
+const SECTOR_BYTES: u64 = 4096;
 
 /// What a store and its files must know of its snapshot.
 #[derive(Debug, Default)]
@@ -79,6 +81,26 @@ impl Read for SnapshotHandle {
     }
 }
 
+/// Reads a file that is known to be damaged. An unreadable sector yields zeros.
+struct DamagedFileReader {
+    file: File,
+    offset: u64,
+}
+
+impl Read for DamagedFileReader {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let length = (buffer.len()).min((SECTOR_BYTES - self.offset % SECTOR_BYTES) as usize);
+        let buffer = &mut buffer[..length];
+        self.file.seek(SeekFrom::Start(self.offset))?;
+        let byte_count = self.file.read(buffer).unwrap_or_else(|_| {
+            buffer.fill(0);
+            length
+        });
+        self.offset += byte_count as u64;
+        Ok(byte_count)
+    }
+}
+
 struct BackupFile {
     name: String,
     content: Take<Box<dyn Read + Send>>,
@@ -115,6 +137,8 @@ pub struct Snapshot {
     /// The files that precede `blob_paths`.
     files: VecDeque<BackupFile>,
     blob_paths: Vec<BlobPath>,
+    /// Those of `blob_paths` that are known to be damaged. A read error in any other fails the backup.
+    damaged_paths: BTreeSet<BlobPath>,
     handle: SnapshotHandle,
 }
 
@@ -152,6 +176,10 @@ impl Store {
         let database_bytes = pages.unread_range.end;
         self.suspend_checkpoints(true)?;
         let blob_paths = self.blobs.list_durable_files();
+        let damaged_paths = blob_paths
+            .iter()
+            .filter(|path| !self.blobs.is_intact(**path));
+        let damaged_paths = damaged_paths.copied().collect();
         let mut state = directory.lock_snapshot_state();
         (state.has_snapshot, state.needs_database) = (true, true);
         state.blob_ids = blob_paths.iter().map(|(_, blob_id)| *blob_id).collect();
@@ -166,6 +194,7 @@ impl Store {
             current: database,
             files,
             blob_paths,
+            damaged_paths,
             handle,
         }))
     }
@@ -243,7 +272,16 @@ impl Snapshot {
         let storage = DirectoryStorage::new(&self.handle.directory.path);
         while let Some(path) = self.blob_paths.pop() {
             if let Some(file) = storage.open_snapshot_file(path)? {
-                return BackupFile::from_file(&DirectoryStorage::format_relative_path(path), file);
+                let name = DirectoryStorage::format_relative_path(path);
+                if !self.damaged_paths.contains(&path) {
+                    return BackupFile::from_file(&name, file);
+                }
+                let byte_count = file.metadata()?.len();
+                return Ok(BackupFile::new(
+                    &name,
+                    DamagedFileReader { file, offset: 0 },
+                    byte_count,
+                ));
             }
         }
         Ok(BackupFile::new("", io::empty(), 0))

@@ -3,6 +3,7 @@
 
 use std::path::Path;
 
+use shardfeed_core::batch::BatchWriter;
 use shardfeed_core::replica::{LogRequest, Origin, Replica};
 use shardfeed_core::tree::MetafeedEntry;
 use shardfeed_core::{Subscription, Topic, UserId};
@@ -94,29 +95,59 @@ impl Salvage<'_> {
 
     fn copy_topic(&mut self, source: &mut Store, topic: Topic) -> Result<(), StoreError> {
         let logs = source.list_topic_logs(&topic).unwrap_or_default();
-        if !self.transfer_logs(source, topic, &logs, BATCH_BYTES)? {
+        self.store.is_salvaging = true;
+        let result = self.copy_logs(source, topic, &logs);
+        let result = result.and_then(|()| self.copy_limits(source, topic, &logs));
+        self.store.is_salvaging = false;
+        result?;
+        for log in self.store.list_topic_logs(&topic)? {
+            // Without its cut-off, a limit does not tell which deletions are late.
+            if log.visible_limit.is_none() || self.store.get_late_cut_off(&log)?.is_some() {
+                self.store.resume_tombstones(&log)?;
+            }
+        }
+        self.copy_application_records(source, topic)
+    }
+
+    fn copy_logs(
+        &mut self,
+        source: &mut Store,
+        topic: Topic,
+        logs: &[LogRow],
+    ) -> Result<(), StoreError> {
+        let is_transferred = self.transfer_logs(source, topic, logs, BATCH_BYTES)?;
+        if !is_transferred {
             for log in logs.chunks(1) {
                 self.transfer_logs(source, topic, log, 1)?;
             }
-            self.copy_logs_without_certificate(source, topic, &logs)?;
-        } else if logs
-            .iter()
-            .any(|log| matches!(log.scope, Scope::Withheld(_) | Scope::Unlisted))
-        {
-            // The transfer has not read the certificates of those.
-            self.copy_logs_without_certificate(source, topic, &logs)?;
         }
-        for log in &logs {
+        // No transfer reads the certificate of a withheld log.
+        let is_withheld = |log: &LogRow| matches!(log.scope, Scope::Withheld(_) | Scope::Unlisted);
+        if !is_transferred || logs.iter().any(is_withheld) {
+            self.copy_logs_without_certificate(source, topic, logs)?;
+        }
+        self.copy_logs_without_deletion_proofs(source, topic, logs)?;
+        for log in logs {
             if Some(log.author) == self.store.owner
                 && (LogKind::Membership..=LogKind::Group).contains(&log.kind)
             {
-                if matches!(log.scope, Scope::Withheld(_) | Scope::Unlisted) {
+                if is_withheld(log) {
                     self.copy_withheld_log(source, log.clone())?;
                 }
                 self.store.save_unsigned_entries(source, log)?;
                 self.store.save_detached_entries(source, log)?;
             }
         }
+        Ok(())
+    }
+
+    /// Copies how much of each of `logs` is shown, and where its late entries start.
+    fn copy_limits(
+        &mut self,
+        source: &Store,
+        topic: Topic,
+        logs: &[LogRow],
+    ) -> Result<(), StoreError> {
         for log in logs
             .iter()
             .filter(|log| log.kind == LogKind::Group || log.visible_limit.is_some())
@@ -124,13 +155,57 @@ impl Salvage<'_> {
             if let Some(mut salvaged) = self.store.get_log(&topic, &log.head.log_id)? {
                 self.store
                     .set_visible_limit(&mut salvaged, log.visible_limit)?;
-                self.store.set_late_cut_off(
-                    &salvaged,
-                    source.get_late_cut_off(log).unwrap_or_default(),
-                )?;
+                if let Ok(cut_off @ Some(_)) = source.get_late_cut_off(log) {
+                    self.store.set_late_cut_off(&salvaged, cut_off)?;
+                }
             }
         }
-        self.copy_application_records(source, topic)
+        Ok(())
+    }
+
+    /// A leaf log ends before a deleted entry whose stored proof is damaged. This derives the proofs
+    /// from the tombstones in `logs`, and copies the rest of each incomplete log.
+    fn copy_logs_without_deletion_proofs(
+        &mut self,
+        source: &mut Store,
+        topic: Topic,
+        logs: &[LogRow],
+    ) -> Result<(), StoreError> {
+        let leaves =
+            || (logs.iter()).filter(|log| matches!(log.kind, LogKind::Public | LogKind::Group));
+        let mut incomplete_logs = Vec::new();
+        for log in leaves() {
+            let salvaged = self.store.get_log(&topic, &log.head.log_id)?;
+            if salvaged.is_some_and(|salvaged| salvaged.head.sequence < log.head.sequence) {
+                incomplete_logs.push(log.clone());
+            }
+        }
+        let has_incomplete_log = |log: &&LogRow| {
+            incomplete_logs
+                .iter()
+                .any(|other| other.author == log.author)
+        };
+        let mut has_proofs = false;
+        for log in leaves().filter(has_incomplete_log) {
+            source.database.clear_failure();
+            for proof in source.derive_deletion_proofs(log).unwrap_or_default() {
+                let mut writer = BatchWriter::default();
+                writer.write_tombstone(&proof);
+                let batch = writer.into_bytes();
+                has_proofs |= (self
+                    .store
+                    .import_batch(&topic.into(), &batch, Origin::Local))
+                .is_ok();
+                self.store.database.check_failure()?;
+                self.count_copied_bytes(batch.len())?;
+            }
+        }
+        for log in incomplete_logs.chunks(1).filter(|_| has_proofs) {
+            if !self.transfer_logs(source, topic, log, BATCH_BYTES)? {
+                self.transfer_logs(source, topic, log, 1)?;
+            }
+        }
+        Ok(())
     }
 
     /// Copies those of the user's leaf `logs` whose certificate is damaged, with one from the salvaged shards.
@@ -186,7 +261,9 @@ impl Salvage<'_> {
             source.database.clear_failure();
             source.set_scope(&mut log, scope.clone(), Origin::Local)?;
             self.store.set_scope(&mut copy, scope, Origin::Local)?;
-            self.transfer_logs(source, topic, &[log], BATCH_BYTES)?;
+            let logs = [log];
+            self.transfer_logs(source, topic, &logs, BATCH_BYTES)?;
+            self.copy_logs_without_deletion_proofs(source, topic, &logs)?;
             self.store
                 .set_scope(&mut copy, withheld_scope, Origin::Local)?;
         }

@@ -139,7 +139,7 @@ impl Store {
                 self.apply_cutoff(log, &status)?;
             }
             // A device whose linker is revoked writes until it learns of its suspension.
-            if origin == Origin::Local && log.visible_limit.is_some() {
+            if origin == Origin::Local && !self.is_salvaging && log.visible_limit.is_some() {
                 self.set_visible_limit(log, Some(log.head.sequence))?;
             }
         }

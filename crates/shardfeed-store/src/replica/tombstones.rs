@@ -5,7 +5,7 @@
 //! It erases the target once both are stored and the tombstone is within its log's visible limit
 //! and, in a group, within its cut-off.
 
-use std::ops::RangeInclusive;
+use std::ops::{ControlFlow, RangeInclusive};
 
 use shardfeed_core::LogId;
 use shardfeed_core::crypto::compute_hash;
@@ -112,6 +112,30 @@ impl Store {
         Ok(())
     }
 
+    /// Builds the proof of each tombstone in the prefix of `log` from its entries.
+    pub(crate) fn derive_deletion_proofs(&self, log: &LogRow) -> Result<Vec<Run>, StoreError> {
+        let (mut sequences, mut last_sequence) = (Vec::new(), 0);
+        // In a damaged store, each visit ends at the next damaged entry.
+        loop {
+            let previous_sequence = last_sequence;
+            self.visit_entries(
+                log.key,
+                previous_sequence + 1..=log.head.sequence,
+                |entry| {
+                    last_sequence = entry.sequence;
+                    sequences.extend(parse_tombstone(&entry).map(|_| entry.sequence));
+                    ControlFlow::Continue(())
+                },
+            )?;
+            if last_sequence == previous_sequence || last_sequence >= log.head.sequence {
+                break;
+            }
+        }
+        (sequences.into_iter())
+            .filter_map(|sequence| self.read_run(log, None, sequence, 0).transpose())
+            .collect()
+    }
+
     /// Stores the proofs of the tombstones at the ascending `sequences` of `run`, and applies them.
     pub(super) fn insert_deletion_proofs(
         &mut self,
@@ -173,7 +197,8 @@ impl Store {
 
     /// A member's witness extends the visible limit, but must not let a revoked device erase messages.
     fn is_tombstone_in_force(&self, log: &LogRow, sequence: u64) -> Result<bool, StoreError> {
-        Ok(log.visible_limit.is_none_or(|limit| sequence <= limit)
+        Ok(!self.is_salvaging
+            && log.visible_limit.is_none_or(|limit| sequence <= limit)
             && !(log.kind == LogKind::Group && self.is_late(log, sequence)?))
     }
 
