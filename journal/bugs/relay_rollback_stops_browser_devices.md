@@ -8,8 +8,9 @@
 
 **Fix:** The path names the store version, and a relay serves only those that it can open. The device keeps the newer release and
 its data, and says that the relay must upgrade. If the relay was rolled back before the store is migrated, the device returns to
-the relay's release. A copy of the old store was rejected, because it would hide entries written since. Left: a device that first
-starts the new release offline, and next connects after the rollback, still installs the earlier one.
+the relay's release. A copy of the old store was rejected, because it would hide entries written since. A device that first
+started the new release offline still had it under the earlier path, and installed the earlier one after a rollback. A worker under an earlier
+path now serves the earlier release until the page has registered the new path, which costs one more reload per upgrade.
 
 **Test:** `tests/reproductions/fixed/relay_rollback_stops_browser_devices.mjs`. `early_relay_rollback_stops_browser_devices.mjs`
-beside it has the other order.
+and `offline_start_before_relay_rollback_stops_browser_devices.mjs` beside it have the other orders.

@@ -4,35 +4,23 @@ import { isIosBrowserTab, waitForAdmission } from "./admission.js";
 import { LIVENESS_CHANNEL } from "./channels.js";
 import { NodeClient } from "./client.js";
 import { showNotice, showProgress } from "./notices.js";
+import {
+  applyUpdate,
+  followRollback,
+  installServiceWorker,
+  retryFailedUpdates,
+  trustScriptUrl,
+} from "./updates.js";
 
 const APP_URL = "/app/js/main.js";
 const WORKER_URL = "/host/worker.js";
-/** The relay replaces this by the version to which the engine migrates the store. */
-const STORE_VERSION = "%STORE_VERSION%";
-/** A relay whose release would refuse the store lacks this path, so the browser never installs that release. */
-const SERVICE_WORKER_URL = `/service-worker-${STORE_VERSION}.js`;
-/** Every release has this path. */
-const LEGACY_SERVICE_WORKER_URL = "/service-worker.js";
-const STORE_VERSION_KEY = "shardfeed.storeVersion";
 const API_PATH_PATTERN = /^\/(v1\/|app\/qr\/|metrics$)/;
 const DISMISSED_KEY = "shardfeed.storageNoticeDismissed";
 /** The store's files stay locked for a moment after the previous worker has ended. */
 const RESTART_DELAY_MS = 200;
 const MAX_FAILURE_COUNT = 8;
-const UPDATE_TIMEOUT_MS = 2000;
-const UPDATE_RETRY_DELAY_MS = 5000;
 const PING_INTERVAL_MS = 2000;
 const MAX_MISSED_PING_COUNT = 3;
-
-/** The page's policy requires Trusted Types, which not every browser has. */
-const scriptPolicy = /** @type {any} */ (globalThis).trustedTypes?.createPolicy("host", {
-  createScriptURL: String,
-});
-
-/** @param {typeof WORKER_URL | typeof SERVICE_WORKER_URL} url */
-function trustScriptUrl(url) {
-  return scriptPolicy?.createScriptURL(url) ?? url;
-}
 
 /**
  * Tells the user and the app while the tab that has the node does not answer. A suspended tab keeps
@@ -73,6 +61,7 @@ function startNode() {
     if (downloadShare) showProgress(downloadShare);
     if (!nodeId) return;
     failureCount = 0;
+    // The engine has loaded, so the browser's cache already holds it.
     installServiceWorker();
   });
 
@@ -138,66 +127,6 @@ function routeRequests(client) {
     const body = options?.body instanceof Blob ? options.body : await request.blob();
     return client.sendRequest(request, body);
   };
-}
-
-/** Called once the engine has loaded, so that the browser's cache already holds it. */
-function installServiceWorker() {
-  navigator.serviceWorker
-    .register(trustScriptUrl(SERVICE_WORKER_URL))
-    .catch((error) => console.info("cannot check for an update", error));
-}
-
-/**
- * Activates a downloaded update if this is the only page. Every page then reloads, so none mixes
- * the files of two releases.
- */
-async function applyUpdate() {
-  const isControlled = navigator.serviceWorker.controller !== null;
-  navigator.serviceWorker.oncontrollerchange = () => isControlled && location.reload();
-  const update = (await navigator.serviceWorker.getRegistration())?.waiting;
-  update?.postMessage("activate");
-  // The browser activates it only while the old service worker has no request to answer.
-  if (update) await new Promise((resolve) => setTimeout(resolve, UPDATE_TIMEOUT_MS));
-}
-
-/** Continues each download of a release that fails. Chromium ends one after five minutes. */
-async function retryFailedUpdates() {
-  const registration = await navigator.serviceWorker.ready;
-  let failureCount = 0;
-  function watchInstallation() {
-    const worker = registration.installing;
-    const retryIfFailed = () => {
-      if (worker?.state !== "redundant") return;
-      const update = () =>
-        registration.update().catch((error) => console.info("cannot check for an update", error));
-      setTimeout(update, UPDATE_RETRY_DELAY_MS * 2 ** failureCount++);
-    };
-    worker?.addEventListener("statechange", retryIfFailed, { once: true });
-  }
-  registration.addEventListener("updatefound", watchInstallation);
-  watchInstallation();
-}
-
-/** Returns to the relay's release if the relay was rolled back before this one migrated the store. */
-async function followRollback() {
-  const timeout = new AbortController();
-  setTimeout(() => timeout.abort(), 2 * UPDATE_TIMEOUT_MS);
-  const fetchStatus = (/** @type {string} */ url) =>
-    fetch(url, { method: "HEAD", signal: timeout.signal }).then(
-      ({ status }) => status,
-      () => 0,
-    );
-  if (
-    localStorage.getItem(STORE_VERSION_KEY) !== STORE_VERSION &&
-    navigator.serviceWorker.controller?.scriptURL.endsWith(SERVICE_WORKER_URL) === false &&
-    (await fetchStatus(SERVICE_WORKER_URL)) === 404 &&
-    (await fetchStatus(LEGACY_SERVICE_WORKER_URL)) === 200 &&
-    (await (await navigator.serviceWorker.getRegistration())?.unregister())
-  ) {
-    location.reload();
-    await new Promise(() => {});
-  }
-  localStorage.setItem(STORE_VERSION_KEY, STORE_VERSION);
 }
 
 async function requestPersistence() {

@@ -1,6 +1,10 @@
 /**
  * Serves one release's files from a cache, so that the app opens without a network. A new release
  * is downloaded whole and used only once no page runs the old one.
+ *
+ * Under the URL of an earlier store version this worker is transitional: a relay that is rolled back
+ * could replace it, so it must not migrate the store. It serves the earlier release, with a boot
+ * script that installs this one under its own URL.
  */
 
 /** The relay replaces these placeholders. */
@@ -9,6 +13,15 @@ const PATHS = "%PATHS%".split(" ");
 const ENGINE_BYTES = Number("%ENGINE_BYTES%");
 const ENGINE_PART_BYTES = Number("%ENGINE_PART_BYTES%");
 
+const OWN_PATH = "/service-worker-%STORE_VERSION%.js";
+const BOOT_PATH = "/host/boot.js";
+const UPDATES_PATH = "/host/updates.js";
+const TRANSITIONAL_BOOT_SCRIPT = `import { prepareUpgrade } from "${UPDATES_PATH}?${VERSION}";
+await prepareUpgrade();
+await import("${BOOT_PATH}?previous");`;
+/** Chromium ends an installation after five minutes, and a page of release 0.3.0 starts no other. */
+const TRANSITIONAL_DOWNLOAD_TIMEOUT_MS = 240_000;
+
 const ENGINE_PATH = "/host/engine_bg.wasm";
 const PART_PATHS = Array.from(
   { length: Math.ceil(ENGINE_BYTES / ENGINE_PART_BYTES) },
@@ -16,10 +29,16 @@ const PART_PATHS = Array.from(
 );
 
 const scope = /** @type {ServiceWorkerGlobalScope} */ (/** @type {unknown} */ (globalThis));
+const download = new AbortController();
+
+/** Returns the cache of the release that this worker serves, which is the oldest if it is transitional. */
+async function findServedCacheName() {
+  return location.pathname === OWN_PATH ? VERSION : ((await caches.keys())[0] ?? VERSION);
+}
 
 /** @param {string} path */
 async function fetchFile(path) {
-  const response = await fetch(path, { cache: "no-cache" });
+  const response = await fetch(path, { cache: "no-cache", signal: download.signal });
   if (!response.ok || !response.headers.get("etag")?.includes(VERSION)) {
     throw new Error(`${path} is not of release ${VERSION}`);
   }
@@ -77,8 +96,20 @@ async function downloadRelease() {
   for (const path of PART_PATHS) await cache.delete(path);
 }
 
+/** A transitional worker that lacks the time takes over at once, and leaves the rest to the page. */
+async function installRelease() {
+  if ((await findServedCacheName()) === VERSION) return downloadRelease();
+  setTimeout(() => download.abort(), TRANSITIONAL_DOWNLOAD_TIMEOUT_MS);
+  await (await caches.open(VERSION)).put(UPDATES_PATH, await fetchFile(UPDATES_PATH));
+  await downloadRelease().catch((error) => {
+    if (!download.signal.aborted) throw error;
+    scope.skipWaiting();
+  });
+}
+
 async function deleteOtherReleases() {
-  for (const name of await caches.keys()) {
+  const isTransitional = (await findServedCacheName()) !== VERSION;
+  for (const name of isTransitional ? [] : await caches.keys()) {
     if (name !== VERSION && !scope.registration.installing) await caches.delete(name);
   }
   await scope.clients.claim();
@@ -89,12 +120,24 @@ async function activateIfAlone() {
   if (pages.length <= 1) await scope.skipWaiting();
 }
 
-scope.oninstall = (event) => event.waitUntil(downloadRelease());
+/** @param {Request} request */
+async function serveFile(request) {
+  const { pathname, search } = new URL(request.url);
+  const cacheName = search === `?${VERSION}` ? VERSION : await findServedCacheName();
+  if (cacheName !== VERSION && pathname === BOOT_PATH && !search) {
+    return new Response(TRANSITIONAL_BOOT_SCRIPT, {
+      headers: { "content-type": "text/javascript" },
+    });
+  }
+  return (await caches.match(pathname, { cacheName, ignoreVary: true })) ?? fetch(request);
+}
+
+scope.oninstall = (event) => event.waitUntil(installRelease());
 scope.onactivate = (event) => event.waitUntil(deleteOtherReleases());
 scope.onmessage = (event) => event.waitUntil(activateIfAlone());
 scope.onfetch = (event) => {
   const { origin, pathname } = new URL(event.request.url);
-  if (origin !== location.origin || !PATHS.includes(pathname)) return;
-  const match = caches.match(pathname, { cacheName: VERSION, ignoreVary: true });
-  event.respondWith(match.then((response) => response ?? fetch(event.request)));
+  // An earlier release may have files that this one lacks.
+  if (origin === location.origin && (PATHS.includes(pathname) || location.pathname !== OWN_PATH))
+    event.respondWith(serveFile(event.request));
 };

@@ -30,7 +30,8 @@ const HOST_TAGS: &str = r#"<link rel="manifest" href="/host/manifest.webmanifest
     <link rel="modulepreload" href="/host/admission.js" />
     <link rel="modulepreload" href="/host/client.js" />
     <link rel="modulepreload" href="/host/channels.js" />
-    <link rel="modulepreload" href="/host/notices.js" />"#;
+    <link rel="modulepreload" href="/host/notices.js" />
+    <link rel="modulepreload" href="/host/updates.js" />"#;
 const ENGINE_PATH: &str = "/host/engine_bg.wasm";
 const ENGINE_PART_PREFIX: &str = "/host/engine-parts/";
 const ENGINE_PART_BYTES: usize = 256 << 10;
@@ -125,7 +126,7 @@ fn assemble_release() -> Option<Release> {
         let get_text = || String::from_utf8_lossy(&file.data);
         let content = match path.as_str() {
             "/" => get_text().replace(APP_SCRIPT_TAG, &host_tags).into(),
-            SERVICE_WORKER_PATH | "/host/boot.js" | "/host/channels.js" | "/host/worker.js" => {
+            SERVICE_WORKER_PATH | "/host/updates.js" | "/host/channels.js" | "/host/worker.js" => {
                 get_text()
                     .replace("%ENGINE_BYTES%", &engine_bytes.to_string())
                     .replace("%ENGINE_PART_BYTES%", &ENGINE_PART_BYTES.to_string())
