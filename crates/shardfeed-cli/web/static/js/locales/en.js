@@ -125,7 +125,8 @@ export default {
   error_device_suspended:
     "This device is suspended. Confirm it under Settings, “Devices” on your primary device.",
   error_disk_full: "The disk is full, so nothing can be saved. Free some space and try again.",
-  error_excluded_from_group: "You were removed from this group. Ask an admin for a new invitation.",
+  error_excluded_from_group:
+    "You were removed from this group, or your invitation was cancelled. Ask an admin for a new invitation.",
   error_file_unavailable:
     "No device that has this file is in reach. Try again when its sender is online.",
   error_forbidden: "You are not allowed to do this. In a group, ask an admin.",
@@ -141,7 +142,8 @@ export default {
   error_join_pending:
     "This device has not reached a member of the group yet. Try again once you have joined.",
   error_last_admin: "The group would have no admin. Make another member an admin first.",
-  error_left_group: "You left this group. Ask an admin for a new invitation.",
+  error_left_group:
+    "You left this group or declined its invitation. Ask an admin for a new invitation.",
   error_limit_exceeded: "This is more than Shardfeed can hold. Try something smaller or fewer.",
   error_not_admin: "Only an admin can do this. Ask one.",
   error_not_found: "This was deleted or has not reached this device. Go back and try again later.",
