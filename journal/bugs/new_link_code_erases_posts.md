@@ -8,4 +8,5 @@
 
 **Fix:** A code of the same user replaces the pending one. The status has `is_link_code_used`, which the app shows.
 
-**Test:** "a new link code replaces a used one and keeps the post" in `crates/shardfeed-cli/web/tests/screens.spec.js`.
+**Test:** "a new link code replaces a used one and keeps the post" in `crates/shardfeed-cli/web/tests/screens.spec.js`, and
+`new_link_code_of_the_same_user_needs_no_discard_and_keeps_the_posts` in `crates/shardfeed-node/tests/node/identity/joining.rs`.

@@ -46,3 +46,26 @@ fn join_erases_the_blocks_of_the_previous_user_only_with_discard() {
     let page = fixture.call(node, |app| app.list_blocks(&PageRequest::default()));
     assert!(page.blocks.is_empty());
 }
+
+#[test]
+fn new_link_code_of_the_same_user_needs_no_discard_and_keeps_the_posts() {
+    let mut fixture = Fixture::new(3);
+    let used_code = fixture.call(PRIMARY, App::create_link_code);
+    let [first, node] =
+        [(); 2].map(|()| fixture.start_device(IdentitySource::Link(used_code.clone())));
+    fixture.connect_and_sync(first, RELAY);
+    fixture.publish_post(node, "post");
+    fixture.connect_and_sync(node, RELAY);
+    assert!(!fixture.is_linked(node));
+    fixture.network.disconnect(node, RELAY);
+
+    let foreign = IdentitySource::Link(fixture.call(FOLLOWER, App::create_link_code));
+    let result = (fixture.network).call_engine(node, |engine| engine.join_user(foreign, false));
+    assert!(
+        matches!(result, Err(Error::Refused(Reason::DeviceInUse, _))),
+        "{result:?}"
+    );
+    join_author(&mut fixture, node, false).unwrap();
+    assert!(fixture.is_linked(node));
+    fixture.assert_view(&[node, PRIMARY, FOLLOWER], &["post"], &[]);
+}
