@@ -68,3 +68,6 @@ Two followers cannot do better alone: the earlier head lies inside a peak of the
 With both changes a new follower of that root exchanges 6,255 B, against 2,786 B for a root of one entry
 (`long_root_costs_a_new_follower_at_most_4_kib_more`). A peer can replay genuine root entries as displaced heads, at most one per rank.
 Capping their number was rejected, because the same replay could then evict the evidence.
+
+Both rules have changed since: followers [keep more hashes](bugs/distant_root_fork_is_not_flagged.md), and an unchecked head
+[no longer replicates](bugs/stale_followers_inflate_root_download.md).

@@ -1,17 +1,21 @@
-# Two followers do not flag a distant root fork
+# Two followers did not flag a distant root fork
 
-**Status:** open.
+**Status:** fixed unless the follower with the later head skipped more than 256 entries at once, or the heads are over 1,024 apart.
 
 **Found by** an independent check of the known issues at fc745e9, by a model that wrote none of the code.
 
-**Symptom.** Two followers hold heads from different branches, 40 entries apart, and neither flags a fork until one of them reaches a relay or a
+**Symptom.** Two followers held heads from different branches, 40 entries apart, and neither flagged a fork until one of them reached a relay or a
 device of the author.
 
-**Cause.** A head travels with the hashes of its last 32 predecessors. An older head lies inside a peak, and neither follower has the path.
+**Cause.** A head travelled with the hashes of its last 32 predecessors, and a follower dropped those of its previous head. An older head lay inside a peak.
 
-**Fix.** None is possible while followers fetch less than the whole root. A stale head and a forked one differ only in one hash of the longer chain,
-and its holder cannot know beforehand which one it will be asked for, so it would need data for every entry. Flagging every undecided head would
-report honest authors, and a larger window only moves the limit. The undecided head is kept and replicated, so the first holder of the whole root
-flags the fork for all.
+**Fix.** A follower gets the hash of every entry that it skips, up to 256 at once, and keeps the last 1,024. That costs 34 bytes per skipped entry,
+at most 7.6 kB more per catch-up, and 32 kB of storage per user. Release 0.4.0 skips the additional records.
 
-**Test.** `tests/reproductions/open/distant_root_fork_is_not_flagged.py` is an expected failure.
+What is left cannot be fixed within the brief's limit on long roots. A stale head and a forked one differ only in one hash of the longer chain, and its holder
+cannot know beforehand which one it will be asked for, so it needs data for every entry: 160 kB for 5,000, against the 4 KiB of
+`long_root_costs_a_new_follower_at_most_4_kib_more`. Flagging every undecided head would report honest authors. Such a head is kept, and the first
+neighbour that has the path flags the fork for all.
+
+**Test.** `two_followers_tell_a_distant_fork_from_a_stale_head` in `crates/shardfeed-node/tests/node/identity/root_forks.rs`.
+`new_follower_of_a_long_root_flags_a_fork_at_its_start` beside it is an expected failure.

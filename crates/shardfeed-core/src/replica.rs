@@ -215,6 +215,15 @@ impl ImportOutcome {
     }
 }
 
+/// A former root head that the replica could not link to the current one. It is in no fingerprint.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct RootCheck {
+    /// The topic of the root's user.
+    pub topic: Topic,
+    /// The batch that asks a peer to compare it with the root.
+    pub batch: Vec<u8>,
+}
+
 /// Why a node's storage policy refuses an author's data.
 #[derive(
     Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
@@ -347,6 +356,22 @@ pub trait Replica {
                 _ => self.import_batch(subscription, batch, origin),
             })
             .collect()
+    }
+
+    /// Lists the root checks to send to peers, a few per user.
+    fn list_root_checks(&mut self) -> Result<Vec<RootCheck>, ReplicaError> {
+        Ok(Vec::new())
+    }
+
+    /// Imports a [root check](crate::batch::is_root_check) of `topic`, and returns the batch that
+    /// answers it, if any.
+    fn import_root_check(
+        &mut self,
+        _topic: &Topic,
+        _batch: &[u8],
+        _origin: Origin,
+    ) -> Result<Option<Vec<u8>>, ReplicaError> {
+        Ok(None)
     }
 
     /// Whether this replica mirrors the group `topic` and has no room for its messages.

@@ -44,7 +44,18 @@ pub fn decode_batch_with_key(
     let mut records = Vec::new();
     while !reader.is_empty() {
         match reader.read_u8()? {
-            tag::HISTORY_START => _ = (Hash::decode(&mut reader)?, reader.read_varint()?),
+            tag::HISTORY_START => {
+                let hash = Hash::decode(&mut reader)?;
+                match (reader.read_varint()?, records.last_mut()) {
+                    (0, Some(BatchRecord::RootHistory(RootHistory::Older(hashes)))) => {
+                        hashes.push(hash)
+                    }
+                    (0, _) => {
+                        records.push(BatchRecord::RootHistory(RootHistory::Older(vec![hash])))
+                    }
+                    _ => {}
+                }
+            }
             tag => records.push(read_record(
                 &mut reader,
                 tag,

@@ -109,6 +109,13 @@ impl BatchWriter {
                 write_varint(&mut self.output, hashes.len() as u64);
                 self.output.extend(hashes.iter().flat_map(|hash| hash.0));
             }
+            RootHistory::Older(hashes) => {
+                for hash in hashes {
+                    self.output.push(tag::HISTORY_START);
+                    hash.encode(&mut self.output);
+                    write_varint(&mut self.output, 0);
+                }
+            }
             RootHistory::Ancestor {
                 sequence,
                 hash,

@@ -60,7 +60,8 @@ mod tag {
     pub(super) const COMPACT_CERTIFICATE: u8 = 14;
     pub(super) const DELTA_ANNOUNCEMENT: u8 = 15;
     pub(super) const BRANCH_CERTIFICATE: u8 = 0x3b;
-    /// Only bundles of release 0.2.0 have it. It is skipped.
+    /// A hash and a varint. With the varint 0 it is an element of `RootHistory::Older`. Bundles of
+    /// release 0.2.0 have it with greater values, and those records are skipped.
     pub(super) const HISTORY_START: u8 = 0x3c;
     /// It is followed by a previous hash and a compact or packed run.
     pub(super) const DETACHED_RUN: u8 = 0x3d;
@@ -76,6 +77,11 @@ mod tag {
     pub(super) const PACKED_RUN: u8 = 0x44;
     pub(super) const PACKED_RUN_LAST: u8 = 0x47;
     pub(super) const PACKED_ENTRY: u8 = 0xc0;
+}
+
+/// Whether `batch` is a root check: a displaced head, or the ancestry proof that answers one.
+pub fn is_root_check(batch: &[u8]) -> bool {
+    matches!(batch, [tag::DISPLACED_HEAD | tag::ANCESTOR, ..])
 }
 
 /// One decoded, unverified record.
@@ -118,6 +124,8 @@ pub enum BatchRecord {
 pub enum RootHistory {
     /// The hashes of the last entries.
     Recent(RecentHistory),
+    /// The [older hashes](RecentHistory::get_older_hashes) that extend the `Recent` after it.
+    Older(Vec<Hash>),
     /// The hash of one earlier entry.
     Ancestor {
         /// The sequence of that entry.

@@ -3,13 +3,15 @@
 use std::collections::BTreeSet;
 use std::ops::{ControlFlow, RangeInclusive};
 
-use shardfeed_core::batch::{BatchLength, BatchWriter, DeltaAnnouncement, MAX_BATCH_BYTES};
+use shardfeed_core::batch::{
+    BatchLength, BatchWriter, DeltaAnnouncement, MAX_BATCH_BYTES, RootHistory,
+};
 use shardfeed_core::log::{Run, RunEntry, SIGNATURE_INTERVAL_BYTES};
 use shardfeed_core::replica::{ExcerptMode, Export, LogRequest};
 use shardfeed_core::tree::{
     DeviceCertificate, ForkProof, MetafeedEntry, Record, RootEntry, ShardEntry, Verified,
 };
-use shardfeed_core::{DeviceId, Hash, LogId, Topic, UserId};
+use shardfeed_core::{DeviceId, Hash, LogId, Selection, Topic, UserId};
 
 use super::export_plan::compute_certificate_key;
 use super::markers::Marker;
@@ -264,8 +266,11 @@ impl Exporter<'_> {
             self.write_certificate(DeviceCertificate::from(certificate));
         }
         let remote_sequence = remote_rank.map(|rank| split_rank(rank).1);
+        let gets_whole_root = self.export.subscription.selection == Selection::Complete;
         for history in self.store.build_root_histories(&head, remote_sequence)? {
-            self.writer.write_root_history(&history);
+            if !(gets_whole_root && matches!(history, RootHistory::Older(_))) {
+                self.writer.write_root_history(&history);
+            }
         }
         Ok(())
     }

@@ -70,6 +70,7 @@ impl Store {
         proof: &ForkProof,
         origin: Origin,
     ) -> Result<Insertion, StoreError> {
+        self.delete_displaced_heads(*user_id)?;
         let mut root = self
             .get_root_row(user_id)?
             .map_or_else(|| self.create_root_row(user_id, origin), Ok)?;

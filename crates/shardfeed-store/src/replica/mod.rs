@@ -56,7 +56,7 @@ use std::collections::BTreeSet;
 use shardfeed_core::group::EpochKey;
 use shardfeed_core::replica::{
     Cursor, Export, Head, HeadChange, ImportOutcome, LogRequest, Origin, PeerStateKind,
-    RefusalReason, Replica, ReplicaError,
+    RefusalReason, Replica, ReplicaError, RootCheck,
 };
 use shardfeed_core::{GroupId, Hash, LogId, PeerKey, Subscription, Topic, UserId};
 
@@ -245,6 +245,19 @@ impl Replica for Store {
         origin: Origin,
     ) -> Result<Vec<ImportOutcome>, ReplicaError> {
         self.run_import(batches, None, origin)
+    }
+
+    fn list_root_checks(&mut self) -> Result<Vec<RootCheck>, ReplicaError> {
+        Ok(self.build_root_checks()?)
+    }
+
+    fn import_root_check(
+        &mut self,
+        topic: &Topic,
+        batch: &[u8],
+        origin: Origin,
+    ) -> Result<Option<Vec<u8>>, ReplicaError> {
+        self.handle_root_check(topic, batch, origin)
     }
 
     fn is_mirror_full(&self, topic: &Topic) -> bool {

@@ -100,11 +100,16 @@ pub(super) fn parse_batch(
             BatchRecord::DeviceProof(proof) => {
                 proofs.last_mut().ok_or(NO_CERTIFICATE)?.devices.push(proof)
             }
-            BatchRecord::RootHistory(history) => proofs
-                .last_mut()
-                .ok_or(NO_CERTIFICATE)?
-                .histories
-                .push(history),
+            BatchRecord::RootHistory(mut history) => {
+                let histories = &mut proofs.last_mut().ok_or(NO_CERTIFICATE)?.histories;
+                if let RootHistory::Recent(recent) = &mut history
+                    && let Some(RootHistory::Older(hashes)) =
+                        histories.pop_if(|last| matches!(last, RootHistory::Older(_)))
+                {
+                    recent.replace_older_hashes(hashes);
+                }
+                histories.push(history);
+            }
             BatchRecord::DisplacedHead(entry) => dependencies.displaced_heads.push(*entry),
             BatchRecord::BranchCertificate(certificate) => {
                 dependencies.branch_certificates.push(*certificate)

@@ -47,6 +47,9 @@ impl Store {
             if let Topic::Group(group_id) = topic {
                 self.delete_value(ANNOUNCEMENT_KEY_NAMESPACE, &group_id.0)?;
             }
+            if let Topic::User(user_id) = topic {
+                self.delete_displaced_heads(*user_id)?;
+            }
             for (name, _) in self.list_records(RecordOwner::Topic(*topic), &[])? {
                 self.delete_record(RecordOwner::Topic(*topic), &name)?;
             }

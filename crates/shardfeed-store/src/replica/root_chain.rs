@@ -131,6 +131,7 @@ impl Store {
                         self.track_device(&state, device_id, origin)?;
                     }
                 }
+                self.resolve_displaced_head(entry, origin)?;
                 return Ok(Insertion::Stored);
             }
         }

@@ -1,22 +1,52 @@
 //! Root heads that were replaced without a proof that the new head descends from them.
 //!
-//! Such a head may be the only evidence of a fork, and two followers cannot compare heads that are
-//! far apart. It is kept as a marker, which replicates to the holders of the whole root.
+//! Such a head may be the only evidence of a fork. It is in no fingerprint, so no follower has to
+//! fetch it. Its holder offers it to neighbours as a root check until one sends the proof.
 
-use shardfeed_core::batch::RootHistory;
-use shardfeed_core::crypto::compute_hash;
-use shardfeed_core::replica::{Head, Origin};
-use shardfeed_core::tree::{RootEntry, Verified, VerifiedRootEntry};
-use shardfeed_core::{LogId, Topic};
+use shardfeed_core::batch::{BatchRecord, BatchWriter, RootHistory, decode_batch};
+use shardfeed_core::replica::{Origin, ReplicaError, RootCheck};
+use shardfeed_core::tree::{MetafeedEntry, Record, RootEntry, Verified, VerifiedRootEntry};
+use shardfeed_core::{Topic, UserId};
 
-use super::Insertion;
-use super::markers::{Marker, MarkerOwner};
-use super::root_head::{find_ancestor, find_root_conflict};
-use crate::{Store, StoreError};
+use super::import::ImportError;
+use super::markers::Marker;
+use super::root_head::{find_ancestor, find_root_conflict, verify_history};
+use crate::{LogKind, RecordOwner, Store, StoreError};
 
-fn compute_displaced_head_id(entry: &RootEntry) -> LogId {
-    let parts = [&entry.user_id.0[..], &entry.rank().to_le_bytes()];
-    LogId(compute_hash("shardfeed v1 displaced head id", &parts).0)
+/// A [`HeadSource`] and the big-endian rank follow it in a record's name.
+const RECORD_PREFIX: &[u8] = b"undecided";
+/// Its keys are the users that have such records.
+const USERS_NAMESPACE: &str = "displaced heads/users/v1";
+/// Has a value once no marker holds a displaced head.
+const CONVERSION_NAMESPACE: &str = "displaced heads/converted/v1";
+/// Limits the heads of [`HeadSource::Peer`] per user. The peer keeps one that is refused.
+const MAX_RECEIVED_HEAD_COUNT: usize = 32;
+/// The number of one user's heads that a neighbour is offered before it answers any.
+const MAX_OFFERED_HEAD_COUNT: usize = 4;
+
+/// Heads of the later variant are offered first.
+#[derive(Clone, Copy)]
+enum HeadSource {
+    /// Received as a root check. Anyone who holds a root can send all of its entries.
+    Peer,
+    /// It was this store's head.
+    Local,
+}
+
+fn build_record_prefix(source: HeadSource) -> Vec<u8> {
+    [RECORD_PREFIX, &[source as u8]].concat()
+}
+
+fn build_record_name(source: HeadSource, rank: u64) -> Vec<u8> {
+    [&build_record_prefix(source)[..], &rank.to_be_bytes()].concat()
+}
+
+fn get_owner(user_id: UserId) -> RecordOwner {
+    RecordOwner::Topic(Topic::User(user_id))
+}
+
+fn decode_head(bytes: &[u8]) -> Result<VerifiedRootEntry, StoreError> {
+    Ok(Verified::from_trusted(RootEntry::from_bytes(bytes)?))
 }
 
 impl Store {
@@ -38,40 +68,184 @@ impl Store {
         match ancestors.find_map(|history| find_ancestor(entry, history, head.sequence)) {
             // The whole chain keeps this head, and is compared with any competing chain.
             None if self.find_root_hash(&head.user_id, head.rank())? == Some(head.hash()) => Ok(()),
-            None => self.insert_displaced_head(&head, origin).map(drop),
+            None => self.save_displaced_head(&head, HeadSource::Local, origin),
             ancestor => {
                 self.record_root_conflict(find_root_conflict(&head, entry, ancestor), origin)
             }
         }
     }
 
-    /// Stores the marker of the displaced head `entry`, and records a fork that it proves.
-    pub(super) fn insert_displaced_head(
+    /// Records a fork that a peer's displaced head `entry` proves, and returns the path from the head
+    /// to its sequence. If the store has no such path, it keeps `entry` for its other peers.
+    pub(super) fn check_displaced_head(
         &mut self,
         entry: &VerifiedRootEntry,
         origin: Origin,
-    ) -> Result<Insertion, StoreError> {
+    ) -> Result<Option<RootHistory>, StoreError> {
         let user_id = entry.user_id;
-        if self
-            .get_root_head(&user_id)?
-            .is_none_or(|head| head.rank() < entry.rank())
-        {
-            return Ok(Insertion::Unlinked);
-        }
-        self.detect_root_fork(entry, origin)?;
-        let head = Head {
-            log_id: compute_displaced_head_id(entry),
-            sequence: 1,
-            hash: entry.hash(),
+        let head = self.get_root_head(&user_id)?;
+        let Some(head) = head.filter(|head| head.rank() >= entry.rank()) else {
+            return Ok(None);
         };
-        if let Some(row) = self.get_log(&Topic::User(user_id), &head.log_id)?
-            && let Marker::DisplacedHead(stored) = self.read_marker(&row)?
+        self.detect_root_fork(entry, origin)?;
+        let ancestor = self.prove_root_ancestor(&head, entry.sequence)?;
+        let prefix = build_record_prefix(HeadSource::Peer);
+        if ancestor.is_none()
+            && head.rank() > entry.rank()
+            && self.check_admission(&user_id, true)?.is_none()
+            && self.list_records(get_owner(user_id), &prefix)?.len() < MAX_RECEIVED_HEAD_COUNT
         {
-            let stored = Verified::from_trusted(*stored);
+            self.save_displaced_head(entry, HeadSource::Peer, origin)?;
+        }
+        Ok(ancestor)
+    }
+
+    /// Compares `entry` of the whole root with the displaced head of its rank, and deletes that.
+    pub(super) fn resolve_displaced_head(
+        &mut self,
+        entry: &VerifiedRootEntry,
+        origin: Origin,
+    ) -> Result<(), StoreError> {
+        if let Some((name, stored)) = self.find_displaced_head(entry)? {
+            self.delete_displaced_head(entry.user_id, &name)?;
             self.record_root_conflict(find_root_conflict(&stored, entry, None), origin)?;
         }
-        let marker = Marker::DisplacedHead(Box::new(RootEntry::clone(entry)));
-        self.advance_marker(MarkerOwner::for_user(user_id), head, &marker, origin)
-            .map(Insertion::from_changed)
+        Ok(())
+    }
+
+    /// Deletes the displaced heads of `user_id`.
+    pub(super) fn delete_displaced_heads(&mut self, user_id: UserId) -> Result<(), StoreError> {
+        for (name, _) in self.list_records(get_owner(user_id), RECORD_PREFIX)? {
+            self.delete_displaced_head(user_id, &name)?;
+        }
+        Ok(())
+    }
+
+    /// Replaces the replicated markers in which earlier releases kept displaced heads.
+    pub fn convert_displaced_markers(&mut self) -> Result<(), StoreError> {
+        if self.get_value::<()>(CONVERSION_NAMESPACE, &[])?.is_some() {
+            return Ok(());
+        }
+        let condition = "kind = ? AND logs.sequence = 1 AND logs.hash IS NOT NULL";
+        for row in self.select_logs(condition, [LogKind::Marker as u8])? {
+            if let Marker::DisplacedHead(entry) = self.read_marker(&row)? {
+                self.delete_log(&row)?;
+                let entry = Verified::from_trusted(*entry);
+                if self.find_root_hash(&entry.user_id, entry.rank())? != Some(entry.hash()) {
+                    self.save_displaced_head(&entry, HeadSource::Local, Origin::Local)?;
+                }
+            }
+        }
+        self.put_value(CONVERSION_NAMESPACE, &[], &())
+    }
+
+    pub(super) fn build_root_checks(&self) -> Result<Vec<RootCheck>, StoreError> {
+        let mut checks = Vec::new();
+        for (_, user_id) in self.list_values::<UserId>(USERS_NAMESPACE, &[])? {
+            let records = self.list_records(get_owner(user_id), RECORD_PREFIX)?;
+            for (_, bytes) in records.iter().rev().take(MAX_OFFERED_HEAD_COUNT) {
+                let (entry, mut writer) = (decode_head(bytes)?, BatchWriter::default());
+                writer.write_displaced_head(&entry);
+                checks.push(RootCheck {
+                    topic: Topic::User(user_id),
+                    batch: writer.into_bytes(),
+                });
+            }
+        }
+        Ok(checks)
+    }
+
+    /// Handles the first record of `batch`, and returns the answer to a displaced head.
+    pub(super) fn handle_root_check(
+        &mut self,
+        topic: &Topic,
+        batch: &[u8],
+        origin: Origin,
+    ) -> Result<Option<Vec<u8>>, ReplicaError> {
+        let records = decode_batch(batch).map_err(ImportError::from)?;
+        match (topic, records.into_iter().next()) {
+            (Topic::User(user_id), Some(BatchRecord::DisplacedHead(entry)))
+                if entry.user_id == *user_id =>
+            {
+                let entry = entry.verify().map_err(ImportError::from)?;
+                Ok(self.check_displaced_head(&entry, origin)?.map(|ancestor| {
+                    let mut writer = BatchWriter::default();
+                    writer.write_root_history(&ancestor);
+                    writer.into_bytes()
+                }))
+            }
+            (Topic::User(user_id), Some(BatchRecord::RootHistory(ancestor))) => {
+                self.apply_root_ancestor(*user_id, &ancestor, origin)?;
+                Ok(None)
+            }
+            _ => Err(ImportError::WrongTopic("root check").into()),
+        }
+    }
+
+    /// Deletes the displaced heads that `ancestor` decides. It is ignored unless it leads to the
+    /// head, which may have changed since the peer was asked.
+    fn apply_root_ancestor(
+        &mut self,
+        user_id: UserId,
+        ancestor: &RootHistory,
+        origin: Origin,
+    ) -> Result<(), StoreError> {
+        let head = self.get_root_head(&user_id)?;
+        let Some(head) = head.filter(|head| verify_history(head, ancestor).is_ok()) else {
+            return Ok(());
+        };
+        for (name, bytes) in self.list_records(get_owner(user_id), RECORD_PREFIX)? {
+            let entry = decode_head(&bytes)?;
+            match find_ancestor(&head, ancestor, entry.sequence) {
+                Some((hash, _)) if hash == entry.hash() => {
+                    self.delete_displaced_head(user_id, &name)?
+                }
+                path => {
+                    self.record_root_conflict(find_root_conflict(&entry, &head, path), origin)?
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the record name and the value of the displaced head with the rank of `entry`.
+    fn find_displaced_head(
+        &self,
+        entry: &RootEntry,
+    ) -> Result<Option<(Vec<u8>, VerifiedRootEntry)>, StoreError> {
+        for source in [HeadSource::Local, HeadSource::Peer] {
+            let name = build_record_name(source, entry.rank());
+            if let Some(bytes) = self.get_record(get_owner(entry.user_id), &name)? {
+                return Ok(Some((name, decode_head(&bytes)?)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Keeps `entry`, unless the root is flagged or another head of its rank proves the fork.
+    fn save_displaced_head(
+        &mut self,
+        entry: &VerifiedRootEntry,
+        source: HeadSource,
+        origin: Origin,
+    ) -> Result<(), StoreError> {
+        let user_id = entry.user_id;
+        if let Some((_, stored)) = self.find_displaced_head(entry)? {
+            return self.record_root_conflict(find_root_conflict(&stored, entry, None), origin);
+        }
+        if (self.get_root_row(&user_id)?).is_some_and(|root| root.fork_sequence.is_some()) {
+            return Ok(());
+        }
+        let name = build_record_name(source, entry.rank());
+        self.put_record(get_owner(user_id), &name, &entry.to_bytes())?;
+        self.put_value(USERS_NAMESPACE, &user_id.0, &user_id)
+    }
+
+    fn delete_displaced_head(&mut self, user_id: UserId, name: &[u8]) -> Result<(), StoreError> {
+        self.delete_record(get_owner(user_id), name)?;
+        if !self.has_record_with_prefix(get_owner(user_id), RECORD_PREFIX)? {
+            self.delete_value(USERS_NAMESPACE, &user_id.0)?;
+        }
+        Ok(())
     }
 }

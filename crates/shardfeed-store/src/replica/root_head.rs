@@ -12,8 +12,16 @@ use shardfeed_core::{Hash, Topic, UserId};
 use super::markers::{Marker, MarkerOwner, compute_root_head_id};
 use crate::{LogRow, RecordOwner, Store, StoreError};
 
-/// Holds the head's hash and its [`RecentHistory`].
-const HISTORY_RECORD: &[u8] = b"history";
+/// Holds a head's sequence and hash, and its [`RecentHistory`].
+const HISTORY_RECORD: &[u8] = b"hashes";
+/// Earlier releases wrote the head's hash and its [`RecentHistory`] under this name.
+const LEGACY_HISTORY_RECORD: &[u8] = b"history";
+/// A follower that is at most this many entries behind gets the hash of each entry that it skips.
+const MAX_SENT_HASH_COUNT: u64 = 256;
+/// The number of predecessors whose hashes a follower keeps.
+const MAX_SAVED_HASH_COUNT: u64 = 1024;
+
+type HistoryRecord = ((u64, Hash), RecentHistory);
 
 /// Splits a [`RootEntry::rank`] into the delegation number and the sequence.
 pub(super) fn split_rank(rank: u64) -> (u32, u64) {
@@ -27,6 +35,7 @@ pub(super) fn verify_history(
 ) -> Result<(), TreeError> {
     match history {
         RootHistory::Recent(recent) => recent.verify(&**entry),
+        RootHistory::Older(_) => Err(TreeError::HistoryMismatch(entry.sequence)),
         RootHistory::Ancestor {
             sequence,
             hash,
@@ -43,6 +52,7 @@ pub(super) fn find_ancestor(
 ) -> Option<(Hash, AncestryProof)> {
     match history {
         RootHistory::Recent(recent) => recent.prove_ancestor(entry, sequence),
+        RootHistory::Older(_) => None,
         RootHistory::Ancestor {
             sequence: proven_sequence,
             hash,
@@ -163,46 +173,84 @@ impl Store {
         Ok(())
     }
 
-    /// Keeps the recent history among the verified `histories` of `entry` if it is the head.
+    /// Keeps the recent history among the verified `histories` of `entry` if it is the head, and
+    /// the saved hashes that lead to it.
     pub(super) fn save_root_history(
         &mut self,
         entry: &VerifiedRootEntry,
         histories: &[RootHistory],
     ) -> Result<(), StoreError> {
-        let Some(RootHistory::Recent(recent)) = histories.first() else {
+        let Some(RootHistory::Recent(received)) = histories.first() else {
             return Ok(());
         };
         let head_hash = self
             .get_root_head_row(&entry.user_id)?
             .map(|row| row.head.hash);
-        if head_hash != Some(entry.hash()) || self.read_saved_history(entry)?.is_some() {
+        if head_hash != Some(entry.hash()) {
             return Ok(());
         }
-        let owner = RecordOwner::Topic(Topic::User(entry.user_id));
-        self.put_record(
-            owner,
-            HISTORY_RECORD,
-            &encode_value(&(entry.hash(), recent)),
-        )
+        let saved = self.read_history_record(&entry.user_id)?;
+        let joined = (saved.as_ref())
+            .and_then(|(head, earlier)| received.prepend_history(&**entry, earlier, *head));
+        let history = joined.as_ref().unwrap_or(received);
+        let record = (history.truncate_history(&**entry, MAX_SAVED_HASH_COUNT))
+            .map(|history| ((entry.sequence, entry.hash()), history));
+        if let Some(record) = record.filter(|record| Some(record) != saved.as_ref()) {
+            let owner = RecordOwner::Topic(Topic::User(entry.user_id));
+            if saved.is_none() {
+                self.delete_record(owner, LEGACY_HISTORY_RECORD)?;
+            }
+            self.put_record(owner, HISTORY_RECORD, &encode_value(&record))?;
+        }
+        Ok(())
+    }
+
+    fn read_history_record(&self, user_id: &UserId) -> Result<Option<HistoryRecord>, StoreError> {
+        let bytes = self.get_record(RecordOwner::Topic(Topic::User(*user_id)), HISTORY_RECORD)?;
+        Ok(bytes.map(|bytes| decode_value(&bytes)).transpose()?)
     }
 
     fn read_saved_history(
         &self,
         head: &VerifiedRootEntry,
     ) -> Result<Option<RecentHistory>, StoreError> {
-        let Some(bytes) = self.get_record(
-            RecordOwner::Topic(Topic::User(head.user_id)),
-            HISTORY_RECORD,
-        )?
-        else {
-            return Ok(None);
+        let owner = RecordOwner::Topic(Topic::User(head.user_id));
+        let (head_hash, recent) = match self.read_history_record(&head.user_id)? {
+            Some(((_, head_hash), recent)) => (head_hash, recent),
+            None => match self.get_record(owner, LEGACY_HISTORY_RECORD)? {
+                Some(bytes) => decode_value(&bytes)?,
+                None => return Ok(None),
+            },
         };
-        let (head_hash, recent): (Hash, RecentHistory) = decode_value(&bytes)?;
         Ok((head_hash == head.hash()).then_some(recent))
     }
 
-    /// Returns the recent history of `head`, and then its ancestor at `sequence` if that is older,
-    /// as far as the store knows them.
+    /// Returns a history of `head` that reaches back to `sequence`, or else the longest known one.
+    fn load_root_history(
+        &self,
+        head: &VerifiedRootEntry,
+        sequence: u64,
+    ) -> Result<Option<RecentHistory>, StoreError> {
+        let saved = self.read_saved_history(head)?;
+        if saved.is_some() && sequence + RECENT_ENTRY_COUNT >= head.sequence {
+            return Ok(saved);
+        }
+        let hashes = self.list_predecessor_hashes(head)?;
+        Ok(hashes.map(RecentHistory).or(saved))
+    }
+
+    /// Returns the predecessor of `head` at `sequence`, if the store knows its path.
+    pub(super) fn prove_root_ancestor(
+        &self,
+        head: &VerifiedRootEntry,
+        sequence: u64,
+    ) -> Result<Option<RootHistory>, StoreError> {
+        let history = self.load_root_history(head, sequence)?;
+        Ok(history.and_then(|history| build_ancestor(head, &history, sequence)))
+    }
+
+    /// Returns what links `head` to a receiver's head at `sequence`, as far as the store knows it:
+    /// the hashes of the entries in between or else the recent ones, and the path to an old head.
     pub(super) fn build_root_histories(
         &self,
         head: &VerifiedRootEntry,
@@ -211,26 +259,34 @@ impl Store {
         if head.sequence == 1 {
             return Ok(Vec::new());
         }
-        let old_sequence =
-            sequence.filter(|sequence| sequence + RECENT_ENTRY_COUNT < head.sequence);
-        let saved = self.read_saved_history(head)?;
-        let hashes = match (&saved, old_sequence) {
-            (Some(_), None) => None,
-            _ => self.list_predecessor_hashes(head)?,
+        let hash_count = Some(head.sequence.saturating_sub(sequence.unwrap_or(1)))
+            .filter(|count| *count <= MAX_SENT_HASH_COUNT)
+            .unwrap_or(0);
+        let first_sequence = sequence.unwrap_or(head.sequence - hash_count);
+        let Some(history) = self.load_root_history(head, first_sequence)? else {
+            return Ok(Vec::new());
         };
-        let recent = saved.or_else(|| hashes.as_deref().map(RecentHistory::from_hashes));
-        let ancestor = hashes.zip(old_sequence).and_then(|(hashes, sequence)| {
-            let path = AncestryProof::build(&hashes, sequence)?;
-            Some(RootHistory::Ancestor {
-                sequence,
-                hash: hashes[sequence as usize - 1],
-                path,
-            })
-        });
-        Ok(recent
-            .map(RootHistory::Recent)
+        let ancestor = sequence
+            .filter(|sequence| sequence + RECENT_ENTRY_COUNT < head.sequence)
+            .and_then(|sequence| build_ancestor(head, &history, sequence));
+        let extended = history.truncate_history(&**head, hash_count);
+        let recent = (extended.as_ref())
+            .and_then(|extended| extended.truncate_history(&**head, RECENT_ENTRY_COUNT));
+        let older = extended
+            .filter(|extended| Some(extended) != recent.as_ref())
+            .map(|extended| RootHistory::Older(extended.get_older_hashes().to_vec()));
+        Ok([older, recent.map(RootHistory::Recent), ancestor]
             .into_iter()
-            .chain(ancestor)
+            .flatten()
             .collect())
     }
+}
+
+fn build_ancestor(head: &RootEntry, history: &RecentHistory, sequence: u64) -> Option<RootHistory> {
+    let (hash, path) = history.prove_ancestor(head, sequence)?;
+    Some(RootHistory::Ancestor {
+        sequence,
+        hash,
+        path,
+    })
 }

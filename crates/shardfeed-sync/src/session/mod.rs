@@ -27,6 +27,7 @@ mod recency;
 mod refusal;
 mod replicator;
 mod response_cache;
+mod root_checks;
 mod serve;
 mod service;
 mod state;

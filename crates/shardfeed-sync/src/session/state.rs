@@ -16,6 +16,7 @@ use super::opening::{Opening, SavedState};
 use super::outbox::Outbox;
 use super::pull::Pulls;
 use super::refusal::AnnouncedRefusals;
+use super::root_checks::RootChecks;
 use super::serve::Responses;
 use super::service::SharedService;
 use super::table::{Offer, SlotId, SlotTable};
@@ -93,6 +94,7 @@ pub(super) struct Session {
     pub(super) advertisements: Advertisements,
     pub(super) pulls: Pulls,
     pub(super) responses: Responses,
+    pub(super) root_checks: RootChecks,
     pub(super) sent_refusals: AnnouncedRefusals,
     pub(super) received_refusals: AnnouncedRefusals,
     pub(super) outbox: Outbox,
@@ -160,6 +162,7 @@ impl Session {
             advertisements: Advertisements::default(),
             pulls: Pulls::default(),
             responses: Responses::default(),
+            root_checks: RootChecks::default(),
             sent_refusals: AnnouncedRefusals::default(),
             received_refusals: AnnouncedRefusals::default(),
             outbox: Outbox::default(),
@@ -381,6 +384,7 @@ impl Session {
         if self.flush_advertisements(node, replica)? {
             self.advance_opening();
         }
+        self.send_root_checks(node, replica)?;
         if let Some(message) = self.outbox.pop_message() {
             return Ok(Some((Priority::Interactive, message)));
         }
@@ -420,6 +424,8 @@ impl Session {
         }
         self.public_tags = PublicTagCache::default();
         self.retry_services(node);
+        self.root_checks.is_current = false;
+        self.send_root_checks(node, replica)?;
         self.save_if_due(node, replica);
         Ok(())
     }

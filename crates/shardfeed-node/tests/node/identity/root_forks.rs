@@ -1,7 +1,11 @@
 //! A primary device that was rolled back and wrote its root again.
 
+use std::ops::Range;
+
+use shardfeed_core::replica::Replica;
 use shardfeed_node::app::feed::LogKind;
 use shardfeed_node::app::identity::DeviceState;
+use shardfeed_node::testing::NodeIndex;
 
 use super::fixture::{FOLLOWER, Fixture, PRIMARY, RELAY};
 
@@ -89,7 +93,7 @@ fn primary_ends_its_suspension_by_a_rival_that_lost() {
 
 #[test]
 fn fork_whose_shorter_branch_only_a_follower_holds_is_flagged() {
-    for (seed, new_link_count) in [(1, 3), (2, 40), (3, 40)] {
+    for (seed, new_link_count) in [(1, 3), (2, 40), (3, 40), (4, 300)] {
         let mut fixture = Fixture::new(seed);
         let link_devices = |fixture: &mut Fixture, seeds: std::ops::Range<u64>| {
             for seed in seeds {
@@ -133,4 +137,117 @@ fn root_fork_stays_flagged_after_a_change_of_the_followed_purposes() {
     });
     fixture.run_sync();
     fixture.assert_view(&[FOLLOWER], &[], &[LogKind::Root]);
+}
+
+fn append_root_entries(fixture: &mut Fixture, seeds: Range<u64>) {
+    for seed in seeds {
+        fixture.link_keys(PRIMARY, seed).unwrap();
+    }
+    fixture.run_sync();
+}
+
+/// Syncs `node` with `peer` and disconnects them. Returns the bytes that they exchanged.
+fn sync_once(fixture: &mut Fixture, node: NodeIndex, peer: NodeIndex) -> u64 {
+    fixture.connect_and_sync(node, peer);
+    let peers = fixture.network.get_engine(node).list_peers();
+    let byte_count = (peers.iter())
+        .map(|peer| peer.bytes_sent + peer.bytes_received)
+        .sum();
+    fixture.network.disconnect(node, peer);
+    byte_count
+}
+
+fn add_follower(fixture: &mut Fixture) -> NodeIndex {
+    let (node, author) = (fixture.network.add_device(), fixture.author);
+    fixture.call(node, |app| app.follow_user(author, None));
+    node
+}
+
+fn count_root_checks(fixture: &mut Fixture, node: NodeIndex) -> usize {
+    fixture.call(node, |app| {
+        Ok(app.get_store().list_root_checks().unwrap().len())
+    })
+}
+
+#[test]
+fn two_followers_tell_a_distant_fork_from_a_stale_head() {
+    // The common prefix, and the entries that the later follower gets with each of its syncs.
+    let cases: [(u64, &[u64]); 4] = [
+        (1, &[40]),
+        (1, &[250]),
+        (300, &[200]),
+        (1, &[200, 200, 9, 200]),
+    ];
+    for (seed, (prefix_count, step_counts)) in (1..).zip(cases) {
+        let mut fixture = Fixture::new(seed);
+        fixture.network.disconnect(PRIMARY, RELAY);
+        append_root_entries(&mut fixture, 0..prefix_count);
+        let [stale, forked, later] = [(); 3].map(|()| add_follower(&mut fixture));
+        sync_once(&mut fixture, stale, PRIMARY);
+        if prefix_count > 1 {
+            sync_once(&mut fixture, later, PRIMARY);
+        }
+        let snapshot = fixture.copy_store(PRIMARY);
+        append_root_entries(&mut fixture, 1000..1001);
+        sync_once(&mut fixture, forked, PRIMARY);
+        fixture.replace_store(PRIMARY, snapshot);
+        for (first_seed, count) in (2000..).step_by(1000).zip(step_counts) {
+            append_root_entries(&mut fixture, first_seed..first_seed + count);
+            sync_once(&mut fixture, later, PRIMARY);
+        }
+
+        sync_once(&mut fixture, stale, later);
+        fixture.assert_view(&[stale, later], &[], &[]);
+        assert_eq!(count_root_checks(&mut fixture, stale), 0);
+        sync_once(&mut fixture, forked, later);
+        fixture.assert_view(&[forked, later], &[], &[LogKind::Root]);
+    }
+}
+
+#[test]
+fn stale_heads_of_a_long_root_do_not_replicate_and_end_at_a_relay() {
+    let mut fixture = Fixture::new(1);
+    fixture.network.disconnect(FOLLOWER, RELAY);
+    let mut stale_followers = Vec::new();
+    for seed in 0..40 {
+        append_root_entries(&mut fixture, seed..seed + 1);
+        let node = add_follower(&mut fixture);
+        sync_once(&mut fixture, node, RELAY);
+        stale_followers.push(node);
+    }
+    append_root_entries(&mut fixture, 100..400);
+    sync_once(&mut fixture, FOLLOWER, RELAY);
+    let [earlier, later] = [(); 2].map(|()| add_follower(&mut fixture));
+    let earlier_byte_count = sync_once(&mut fixture, earlier, FOLLOWER);
+    for &node in &stale_followers {
+        sync_once(&mut fixture, node, FOLLOWER);
+    }
+    let later_byte_count = sync_once(&mut fixture, later, FOLLOWER);
+    assert!(
+        later_byte_count <= earlier_byte_count + 2048,
+        "{earlier_byte_count} B before, {later_byte_count} B after"
+    );
+    for node in [FOLLOWER, later, stale_followers[39]] {
+        assert_ne!(count_root_checks(&mut fixture, node), 0);
+        sync_once(&mut fixture, node, RELAY);
+        assert_eq!(count_root_checks(&mut fixture, node), 0);
+        fixture.assert_view(&[node, RELAY], &[], &[]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the fork is not flagged")]
+fn new_follower_of_a_long_root_flags_a_fork_at_its_start() {
+    let mut fixture = Fixture::new(1);
+    fixture.network.disconnect(PRIMARY, RELAY);
+    let [forked, later] = [(); 2].map(|()| add_follower(&mut fixture));
+    let snapshot = fixture.copy_store(PRIMARY);
+    append_root_entries(&mut fixture, 0..1);
+    sync_once(&mut fixture, forked, PRIMARY);
+    fixture.replace_store(PRIMARY, snapshot);
+    append_root_entries(&mut fixture, 100..400);
+    sync_once(&mut fixture, later, PRIMARY);
+    sync_once(&mut fixture, forked, later);
+    let forks = fixture.call(forked, |app| app.list_forks(&Default::default()));
+    assert!(!forks.forks.is_empty(), "the fork is not flagged");
 }

@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 
+use shardfeed_core::batch::is_root_check;
 use shardfeed_core::codec::Reader;
 use shardfeed_core::replica::{ImportOutcome, Replica};
 use shardfeed_core::{Selection, Topic};
@@ -425,8 +426,10 @@ impl Session {
     ) -> Result {
         let topic = shared.subscription.topic;
         let mut is_unlinked = false;
+        if is_root_check(batch) {
+            self.handle_root_check(node, replica, shared, batch)?;
         // Most copies of a flooded entry arrive after the first; they need no decoding.
-        if self.read_state(replica, &shared.subscription)? != remote {
+        } else if self.read_state(replica, &shared.subscription)? != remote {
             let batches = [(&*shared.subscription, batch)];
             let outcome = (node.refusals).import_batches(replica, &batches, self.id.into())?[0];
             self.count_import(node, shared, batch, outcome);
