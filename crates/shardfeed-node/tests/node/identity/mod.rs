@@ -17,6 +17,7 @@ mod recovered_state;
 mod recovery;
 mod refused_calls;
 mod replaced_primaries;
+mod republishing;
 mod restored_links;
 mod restores;
 mod revocations;

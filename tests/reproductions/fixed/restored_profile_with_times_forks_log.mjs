@@ -1,9 +1,8 @@
 /**
  * Steps: as in fixed/restored_profile_forks_log.mjs, but the copy preserves modification times.
  *
- * Expected: the restored device writes a new log, so the relay lists all three posts.
- * Got: the log forks.
- * Cause: the modification time is the only identity of a file that a browser exposes.
+ * Expected: the relay lists all three posts. The log forks, because the modification time is the only identity of a
+ * file that a browser exposes, and the device publishes the posts of both branches again.
  */
 
 import { cpSync } from "node:fs";
