@@ -1,6 +1,6 @@
 # An appointed invitee blocks the succession
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** an independent check of the second batch of fixes at de7e68a, by a model that wrote none of the code.
 
@@ -11,6 +11,8 @@ admin after 75 s, in 2 of 2 runs and 1 of 1 with --exclude. A regression since 4
 **Cause:** By reading: update_pending_invitees in crates/shardfeed-core/src/group/replay.rs lets only the appointer name an
 appointed invitee as not joined, so it ignores the founder's pending_invitees, and the absent invitee counts as an active admin.
 
-**Fix:** None was tried.
+**Fix:** Any admin's resignation names an appointed invitee if the appointment is in its causal past. Only a concurrent one is still outweighed.
+This also frees groups that were blocked before. Cost: a build with the earlier rule does not accept the successor until it is upgraded.
 
-**Test:** `tests/reproductions/open/appointed_invitee_blocks_succession.py`, which is expected to fail.
+**Test:** `member_succeeds_an_invitee_whose_appointer_is_no_admin` in `crates/shardfeed-node/tests/node/groups/stale_departures.rs`;
+`tests/reproductions/fixed/appointed_invitee_blocks_succession.py`.

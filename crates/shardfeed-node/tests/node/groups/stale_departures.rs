@@ -265,6 +265,22 @@ fn stale_member_does_not_succeed_an_appointed_admin() {
 }
 
 #[test]
+fn member_succeeds_an_invitee_whose_appointer_is_no_admin() {
+    for remove_admin in [App::demote_admin, App::exclude_member] {
+        let mut fixture = Fixture::new(14);
+        let member = fixture.add_member(LEFT_RELAY);
+        let admin = fixture.add_admin(LEFT_RELAY);
+        let invitee = fixture.network.add_device();
+        fixture.call_with_user(admin, App::invite_member, invitee);
+        fixture.call_with_user(admin, App::appoint_admin, invitee);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        fixture.call_with_user(FOUNDER, remove_admin, admin);
+        fixture.call(FOUNDER, App::leave_group);
+        wait_for_role(&mut fixture, member, MemberRole::Admin);
+    }
+}
+
+#[test]
 #[should_panic(expected = "a message that follows the departure is listed")]
 fn leaver_cannot_post_with_a_copy_of_its_store() {
     let mut fixture = Fixture::new(13);
