@@ -6,6 +6,6 @@
 
 **Cause.** Its tombstone kept only its own admission.
 
-**Fix.** The tombstone keeps a keyed tag of 6 bytes per removed party. The mirror refuses those until it holds their removal. Tombstones of earlier releases have no tags, and void invitees are not tagged.
+**Fix.** The tombstone keeps a keyed tag of 6 bytes per removed party. The mirror refuses those until it holds their removal. Tombstones of earlier releases have no tags. Void invitees are [tagged too](readded_mirror_serves_void_invitee.md).
 
 **Test.** `mirror_that_is_added_again_refuses_a_member_whose_exclusion_it_deleted` in `crates/shardfeed-node/tests/node/groups/lost_parties.rs`.

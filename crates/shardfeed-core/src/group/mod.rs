@@ -39,6 +39,6 @@ pub use operation::{
     AdminAction, Author, CutOff, HiddenContent, MAX_PREDECESSORS, Membership, Operation,
     OperationBody, OperationError, Role, encode_founding_operations,
 };
-pub use removed_parties::{BlindedRemovals, RemovedParties};
+pub use removed_parties::{BlindedRemovals, BlindedVoidAdditions, RemovedParties};
 pub use roster::{Roster, Standing, Visibility};
 pub use suspension::LateChange;

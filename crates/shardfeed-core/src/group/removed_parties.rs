@@ -7,7 +7,9 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Author, Change, GroupDescriptor, Membership, OperationGraph, Roster};
+use super::{
+    Author, Change, GroupDescriptor, Membership, OperationGraph, Roster, VerifiedOperation,
+};
 use crate::codec::encode_value;
 use crate::crypto::compute_hash;
 
@@ -85,6 +87,55 @@ impl BlindedRemovals {
         lacks_named_removal(graph, peer, |tag| {
             self.0.contains(&blind_tag(descriptor, tag))
         })
+    }
+}
+
+/// The memberships whose addition was void on a roster, and the removals and demotions on that roster.
+/// Only a holder of the group's control key can test whether it names either.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlindedVoidAdditions {
+    invitee_tags: BTreeSet<Tag>,
+    removal_tags: BTreeSet<Tag>,
+}
+
+fn compute_removal_tag(descriptor: &GroupDescriptor, operation: &VerifiedOperation) -> Option<Tag> {
+    let is_removal = operation.change.get_removed_user().is_some();
+    is_removal.then(|| blind_tag(descriptor, compute_tag(&operation.source.id)))
+}
+
+impl BlindedVoidAdditions {
+    /// Adds the additions in `graph` that `roster` does not accept.
+    pub fn insert_additions(
+        &mut self,
+        descriptor: &GroupDescriptor,
+        roster: &Roster,
+        graph: &OperationGraph,
+    ) {
+        let invitees = (graph.iter()).flat_map(|operation| operation.change.get_invitees());
+        let void_invitees = invitees.filter(|invitee| roster.get_role(invitee).is_none());
+        (self.invitee_tags)
+            .extend(void_invitees.map(|invitee| blind_tag(descriptor, compute_tag(invitee))));
+        if !self.invitee_tags.is_empty() {
+            let operations = roster.iter_valid_operations(graph);
+            (self.removal_tags).extend(
+                operations.filter_map(|operation| compute_removal_tag(descriptor, operation)),
+            );
+        }
+    }
+
+    /// Whether the addition of `peer` is named, and `graph` lacks a removal that may have voided it.
+    pub fn is_removal_missing(
+        &self,
+        descriptor: &GroupDescriptor,
+        peer: &Author,
+        graph: &OperationGraph,
+    ) -> bool {
+        let tag = blind_tag(descriptor, compute_tag(&peer.membership));
+        self.invitee_tags.contains(&tag) && {
+            let held_tags =
+                (graph.iter()).filter_map(|operation| compute_removal_tag(descriptor, operation));
+            !self.removal_tags.is_subset(&held_tags.collect())
+        }
     }
 }
 

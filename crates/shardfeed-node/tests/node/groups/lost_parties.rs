@@ -151,3 +151,37 @@ fn mirror_that_is_added_again_refuses_a_member_whose_exclusion_it_deleted() {
     fixture.accept_invitation(newcomer);
     fixture.wait_for_texts(newcomer, &["members only"]);
 }
+
+#[test]
+fn mirror_that_is_added_again_refuses_an_invitee_whose_addition_was_void() {
+    for remove_inviter in [App::exclude_member, App::demote_admin] {
+        let mut fixture = Fixture::new(6);
+        fixture.choose_mirrors(FOUNDER, &[LEFT_RELAY]);
+        let [admin, inviter] = [LEFT_RELAY; 2].map(|relay| fixture.add_admin(relay));
+        fixture.disconnect_nodes(&[FOUNDER]);
+        let invitee = fixture.add_invitee(inviter, LEFT_RELAY);
+        fixture.disconnect_nodes(&[admin, inviter, invitee]);
+        fixture.call_with_user(FOUNDER, remove_inviter, inviter);
+        fixture.reconnect_nodes(&[FOUNDER]);
+        fixture.choose_mirrors(FOUNDER, &[]);
+        fixture.wait_for_value(None, |fixture| fixture.get_view(LEFT_RELAY));
+        fixture.disconnect_nodes(&[FOUNDER]);
+
+        fixture.choose_mirrors(admin, &[]);
+        fixture.choose_mirrors(admin, &[LEFT_RELAY]);
+        fixture.reconnect_nodes(&[admin]);
+        fixture.send_message(admin, "members only");
+        fixture.disconnect_nodes(&[admin]);
+        assert_ne!(fixture.count_ciphertexts(LEFT_RELAY), 0);
+        fixture.reconnect_nodes(&[invitee]);
+        fixture.wait_for_texts(invitee, &[]);
+
+        fixture.disconnect_nodes(&[invitee]);
+        fixture.reconnect_nodes(&[FOUNDER, admin]);
+        let code = fixture.call_with_user(FOUNDER, App::invite_member, invitee);
+        fixture.disconnect_nodes(&[FOUNDER, admin]);
+        fixture.call(invitee, |app, _| app.join_group_by_code(&code));
+        fixture.reconnect_nodes(&[invitee]);
+        fixture.wait_for_texts(invitee, &["members only"]);
+    }
+}

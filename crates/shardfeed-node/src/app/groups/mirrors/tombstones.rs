@@ -9,7 +9,7 @@ use shardfeed_core::GroupId;
 use shardfeed_core::codec::encode_value;
 use shardfeed_core::crypto::compute_hash;
 use shardfeed_core::group::{
-    Author, BlindedRemovals, GroupDescriptor, GroupKind, Membership, Role,
+    Author, BlindedRemovals, BlindedVoidAdditions, GroupDescriptor, GroupKind, Membership, Role,
 };
 use shardfeed_store::Store;
 
@@ -20,6 +20,8 @@ use crate::{App, Result};
 const TOMBSTONE_NAMESPACE: &str = "mirror tombstones/v1";
 /// Maps the key of a tombstone to its [`BlindedRemovals`], which outlast a new join.
 const REMOVALS_NAMESPACE: &str = "mirror tombstone removals/v1";
+/// Likewise for its [`BlindedVoidAdditions`], if it has any.
+const VOID_ADDITIONS_NAMESPACE: &str = "mirror tombstone void additions/v1";
 /// Holds the `sequence` of the last tombstone, under an empty key.
 const SEQUENCE_NAMESPACE: &str = "mirror tombstone sequence/v1";
 /// A tombstone is kept for this many later ones, and for up to a tenth more.
@@ -58,6 +60,7 @@ fn insert_tombstone(
             if stored_sequence + retained_count <= sequence {
                 store.delete_value(TOMBSTONE_NAMESPACE, &key)?;
                 store.delete_value(REMOVALS_NAMESPACE, &key)?;
+                store.delete_value(VOID_ADDITIONS_NAMESPACE, &key)?;
             }
         }
     }
@@ -83,11 +86,18 @@ impl App {
         let mut removals: BlindedRemovals =
             (self.store.get_value(REMOVALS_NAMESPACE, &key)?).unwrap_or_default();
         removals.insert_removals(&record.descriptor, &ledger.roster, &ledger.graph);
+        let mut additions: BlindedVoidAdditions =
+            (self.store.get_value(VOID_ADDITIONS_NAMESPACE, &key)?).unwrap_or_default();
+        additions.insert_additions(&record.descriptor, &ledger.roster, &ledger.graph);
         self.store.put_value(REMOVALS_NAMESPACE, &key, &removals)?;
+        if additions != BlindedVoidAdditions::default() {
+            (self.store).put_value(VOID_ADDITIONS_NAMESPACE, &key, &additions)?;
+        }
         insert_tombstone(&mut self.store, &key, tombstone, RETAINED_TOMBSTONE_COUNT)
     }
 
-    /// Whether this mirror deleted a removal of `peer` with the group, and `ledger` lacks it.
+    /// Whether this mirror deleted with the group an operation that removed `peer` or voided its
+    /// addition, and `ledger` lacks it.
     pub(in crate::app::groups) fn has_deleted_removal(
         &self,
         group_id: GroupId,
@@ -98,12 +108,16 @@ impl App {
         if record.role != Role::Mirror {
             return Ok(false);
         }
-        let removals: Option<BlindedRemovals> = self
-            .store
-            .get_value(REMOVALS_NAMESPACE, &compute_key(&record.descriptor))?;
-        Ok(removals.is_some_and(|removals| {
-            removals.is_removal_missing(&record.descriptor, peer, &ledger.graph)
-        }))
+        let (descriptor, graph) = (&record.descriptor, &ledger.graph);
+        let key = compute_key(descriptor);
+        let Some(removals) = (self.store).get_value::<BlindedRemovals>(REMOVALS_NAMESPACE, &key)?
+        else {
+            return Ok(false);
+        };
+        Ok(removals.is_removal_missing(descriptor, peer, graph)
+            || (self.store)
+                .get_value::<BlindedVoidAdditions>(VOID_ADDITIONS_NAMESPACE, &key)?
+                .is_some_and(|additions| additions.is_removal_missing(descriptor, peer, graph)))
     }
 
     pub(super) fn find_tombstone(&self, descriptor: &GroupDescriptor) -> Result<Option<Tombstone>> {
