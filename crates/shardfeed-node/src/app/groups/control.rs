@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use shardfeed_core::group::{Author, Membership, Role, Standing};
+use shardfeed_core::group::{Author, EpochId, Membership, Role, Standing};
 use shardfeed_core::replica::{Origin, Replica};
 use shardfeed_core::tree::DeviceCertificate;
 use shardfeed_core::{GroupId, Hash, Topic};
@@ -49,6 +49,10 @@ pub(super) struct ControlSession {
     pub(super) peer_state: DeviceState,
     /// The role of a peer that joined after the roster of this former member stopped growing.
     pub(super) peer_invited_role: Option<Role>,
+    /// Whether only a key, and no invitation, supports `peer_invited_role`. Its receipt does not count.
+    pub(super) is_peer_unattested: bool,
+    /// The held epochs whose keys the peer has proved.
+    pub(super) proven_epochs: BTreeSet<EpochId>,
     /// Whether this side's hello had `has_left` set.
     pub(super) has_reported_departure: bool,
     /// Whether the answer to the peer's handover depends on its operations.
@@ -253,6 +257,8 @@ impl App {
             is_peer_member: true,
             peer_state: DeviceState::Live,
             peer_invited_role: None,
+            is_peer_unattested: false,
+            proven_epochs: BTreeSet::new(),
             has_reported_departure: false,
             awaits_sender_operations: false,
             are_secrets_needed: false,
@@ -429,9 +435,11 @@ impl App {
         let record = self.get_record(session.group_id)?;
         let challenge = session.compute_peer_challenge();
         let is_proven = |key| proofs.contains(&compute_epoch_proof(key, &challenge));
-        session.shares_epoch = Some(record.keys.iter().any(|(_, key)| is_proven(key)));
+        let proven_keys = record.keys.iter().filter(|(_, key)| is_proven(key));
+        session.proven_epochs = proven_keys.map(|(epoch_id, _)| *epoch_id).collect();
+        session.shares_epoch = Some(!session.proven_epochs.is_empty());
         let is_current = record.get_current_key().is_some_and(is_proven);
-        let proven_count = record.keys.iter().filter(|(_, key)| is_proven(key)).count();
+        let proven_count = session.proven_epochs.len();
         // The peer holds a key that this mirror lacks, and is about to seal its secret. The hello has
         // been sent if the mirror was still joining when this session opened.
         if record.role == Role::Mirror
@@ -546,7 +554,7 @@ impl App {
                 self.admit_invitee(session.group_id, &peer, invitation)?;
             }
         }
-        session.peer_invited_role = self.find_invited_role(session.group_id, &peer, &hello)?;
+        self.identify_newer_party(session, &peer, &hello)?;
         let standing = self.get_session_standing(session, &peer)?;
         let shares_epoch = session.shares_epoch == Some(true);
         let is_behind = shares_epoch && self.has_unknown_head(session, &hello)?;

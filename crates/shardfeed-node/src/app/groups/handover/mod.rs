@@ -141,6 +141,12 @@ impl App {
         let Some((peer, role)) = self.find_current_peer(session)? else {
             return Ok(());
         };
+        // The peer's operations may have put it on the roster since its hello.
+        if session.is_peer_unattested
+            && self.get_peer_standing(group_id, &peer)? == Standing::Unknown
+        {
+            return Ok(());
+        }
         let position = self.store.read_topic_position(&Topic::Group(group_id))?;
         match session.handover {
             Handover::Confirmed(confirmed_position, _) if confirmed_position != position => Ok(()),
@@ -183,25 +189,50 @@ impl App {
         })
     }
 
-    /// Returns the role in which a member on this device's roster invited the member `peer`. The roster
-    /// of a former member has stopped growing.
-    pub(super) fn find_invited_role(
+    /// Gives `peer` a role if it joined after the roster of this former member stopped growing.
+    pub(super) fn identify_newer_party(
+        &mut self,
+        session: &mut ControlSession,
+        peer: &Author,
+        hello: &Hello,
+    ) -> Result<()> {
+        let group_id = session.group_id;
+        if !hello.is_member
+            || self.get_record(group_id)?.is_active() && !self.is_local_device_removed()
+            || self.get_peer_standing(group_id, peer)? != Standing::Unknown
+        {
+            return Ok(());
+        }
+        let ledger = self.load_ledger(group_id)?;
+        if ledger.roster.is_removed(&peer.membership) || ledger.is_addition_void(peer) {
+            return Ok(());
+        }
+        session.peer_invited_role = self.find_invited_role(group_id, peer, hello)?;
+        // A mirror that joined by a request has no invitation. No party that this device knows to be
+        // removed holds a safe epoch's sync key, which already gives access to all ciphertext.
+        if session.peer_invited_role.is_none()
+            && self.is_handing_over(group_id)?
+            && (self.get_record(group_id)?.uncopied_revocations.iter())
+                .all(|(_, device_id)| *device_id == self.get_device_id())
+            && (ledger.roster.get_safe_epochs().iter()).any(|id| session.proven_epochs.contains(id))
+        {
+            (session.peer_invited_role, session.is_peer_unattested) = (Some(Role::Mirror), true);
+        }
+        Ok(())
+    }
+
+    /// Returns the role in which a member on this device's roster invited `peer`.
+    fn find_invited_role(
         &mut self,
         group_id: GroupId,
         peer: &Author,
         hello: &Hello,
     ) -> Result<Option<Role>> {
-        if hello.is_member
-            && let Some(invitation) = &hello.invitation
+        if let Some(invitation) = &hello.invitation
             && let Some((membership, role)) = invitation.claim.get_invitee()
             && membership == peer.membership
-            && (!self.get_record(group_id)?.is_active() || self.is_local_device_removed())
-            && self.get_peer_standing(group_id, peer)? == Standing::Unknown
-            && let ledger = self.load_ledger(group_id)?
-            && !ledger.roster.is_removed(&membership)
-            && !ledger.is_addition_void(peer)
             && let Ok(inviter) = invitation.verify_signer(&group_id)
-            && !invitation.is_signer_barred(&ledger.roster)
+            && !invitation.is_signer_barred(&self.load_ledger(group_id)?.roster)
             // Any member may have become an admin since.
             && let Standing::Active(_, Role::Member | Role::Admin) =
                 self.get_peer_standing(group_id, &inviter)?

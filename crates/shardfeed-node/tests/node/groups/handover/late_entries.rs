@@ -147,3 +147,24 @@ fn leaver_delivers_the_branches_of_an_excluded_author() {
     fixture.wait_until_purged(FOUNDER);
     assert_eq!(count_branches(&mut fixture, member), 2);
 }
+
+#[test]
+#[should_panic(expected = "no member has the late message")]
+fn late_message_that_only_excluded_members_accepted_reaches_the_members() {
+    let mut fixture = Fixture::new(7);
+    let [author, holder] = [RIGHT_RELAY; 2].map(|relay| fixture.add_member(relay));
+    fixture.start_partition();
+    fixture.send_message(author, "late");
+    fixture.wait_for_texts(holder, &["late"]);
+    for node in [author, holder] {
+        fixture.call_with_user(FOUNDER, App::exclude_member, node);
+    }
+    fixture.end_partition();
+    fixture.wait_for_state(holder, GroupState::Excluded);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.wait_for_texts(holder, &["late"]);
+    assert!(
+        fixture.list_texts(FOUNDER).contains("late"),
+        "no member has the late message"
+    );
+}

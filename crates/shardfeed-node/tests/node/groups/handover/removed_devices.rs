@@ -90,3 +90,49 @@ fn retired_device_admits_its_sibling_to_a_group_that_only_it_holds() {
     fixture.wait_for_texts(FOUNDER, &["note"]);
     assert_ne!(fixture.assert_agreement(&[FOUNDER]), epoch_id);
 }
+
+#[test]
+fn former_party_delivers_to_a_mirror_that_its_roster_lacks() {
+    for is_retired in [true, false] {
+        let mut fixture = Fixture::new(4);
+        let member = fixture.add_member(LEFT_RELAY);
+        let sender = match is_retired {
+            true => fixture.link_device(FOUNDER, LEFT_RELAY),
+            false => fixture.add_member(LEFT_RELAY),
+        };
+        fixture.disconnect_nodes(&[sender]);
+        fixture.send_message(sender, "unsent");
+        match is_retired {
+            true => retire_device(&mut fixture, sender),
+            false => fixture.call(sender, App::leave_group),
+        }
+        fixture.choose_mirrors(FOUNDER, &[LEFT_RELAY]);
+        fixture.disconnect_nodes(&[FOUNDER, member]);
+        fixture.reconnect_nodes(&[sender]);
+        fixture.disconnect_nodes(&[sender]);
+        fixture.reconnect_nodes(&[member]);
+        fixture.wait_for_texts(member, &["unsent"]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "no member has the leaver's message")]
+fn message_reaches_the_members_although_only_a_revoked_device_confirmed_it() {
+    let mut fixture = Fixture::new(5);
+    let [old_phone, leaver] = [RIGHT_RELAY; 2].map(|relay| fixture.add_member(relay));
+    fixture.start_partition();
+    let phrase = fixture.call(old_phone, |app, _| app.get_recovery_phrase());
+    let new_phone = fixture.add_device(LEFT_RELAY, IdentitySource::Recover(phrase));
+    fixture.wait_for_state(new_phone, GroupState::Member);
+    revoke_device(&mut fixture, new_phone, old_phone);
+    fixture.send_message(leaver, "last");
+    fixture.call(leaver, App::leave_group);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.network.stop_node(old_phone);
+    fixture.end_partition();
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    assert!(
+        fixture.list_texts(FOUNDER).contains("last"),
+        "no member has the leaver's message"
+    );
+}
