@@ -6,6 +6,6 @@
 
 **Cause.** A decline was shared as a departure, which outranks an acceptance.
 
-**Fix.** It ranks below an acceptance until it is appended, and waits for a sync of the settings, for up to 24 hours. Deleting an ended direct chat on a stale device still leaves it on all devices.
+**Fix.** It ranks below an acceptance until it is appended, and waits for a sync of the settings, for up to 24 hours. [offline_second_device_delays_departures](offline_second_device_delays_departures.md) shortened that wait for users without a relay.
 
 **Test.** `decline_on_a_stale_device_yields_to_an_acceptance` in `crates/shardfeed-node/tests/node/groups/stale_departures.rs`.

@@ -280,6 +280,7 @@ impl Engine {
         self.router
             .handle_link_up(now, link, &forwarder, saved_state.as_deref());
         self.app.handle_link_up();
+        self.app.handle_groups_link_up(peer.kind);
         self.files.handle_link_up(link, &peer);
         self.app.has_reached_peer = true;
         if peer.kind == LinkKind::Uplink {

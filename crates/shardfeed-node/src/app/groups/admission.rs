@@ -214,6 +214,10 @@ impl App {
         }
         let is_trusted =
             is_member || was_member && !self.is_reported_removed(group_id, peer, &ledger)?;
+        if is_trusted {
+            self.review_pending_decline(group_id, &ledger)?;
+            self.review_departure_wait(group_id)?;
+        }
         let has_new_key = (is_trusted || is_handover) && self.insert_epoch_keys(group_id, keys)?;
         if is_trusted {
             self.append_pending_departure(group_id)?;
@@ -250,6 +254,7 @@ impl App {
         if self.get_record(group_id)?.state == GroupState::Member {
             self.delete_refusal_source(group_id)?;
             self.delete_tombstone(group_id)?;
+            self.record_acceptance(group_id)?;
             self.push_action(Action::PrioritizeTopic(Topic::Group(group_id)));
             self.announce_message_log(group_id)?;
             self.announce_name(group_id, NameUpdate::OnJoin)?;

@@ -6,12 +6,40 @@
 use std::collections::BTreeMap;
 
 use shardfeed_core::codec::encode_value;
-use shardfeed_core::group::{Author, CutOff, Membership, RemovalNotice, Role};
+use shardfeed_core::group::{Author, CutOff, Membership, OperationSource, RemovalNotice, Role};
 use shardfeed_core::{GroupId, Hash};
 
 use super::ledger::{Ledger, MAX_CUT_OFFS};
 use super::register::{MEMBERSHIP_HEAD_TAG, REGISTER_NAMESPACE, Register, Setting};
 use crate::{App, Result};
+
+impl Ledger {
+    /// Lists the last operation in each log that used its author's rights and `is_included`.
+    pub(super) fn list_rights_heads(
+        &self,
+        is_included: impl Fn(&OperationSource) -> bool,
+    ) -> Vec<(Author, CutOff)> {
+        let mut heads = BTreeMap::<_, (Author, CutOff)>::new();
+        for operation in self.graph.iter() {
+            let source = &operation.source;
+            if is_included(source)
+                && *operation.get_signer() == source.author
+                && operation.needs_rights()
+                && operation.excluder.is_none()
+                && (heads.get(&source.log_id))
+                    .is_none_or(|(_, held)| held.sequence < source.sequence)
+            {
+                let head = CutOff {
+                    log_id: source.log_id,
+                    sequence: source.sequence,
+                    hash: source.id,
+                };
+                heads.insert(source.log_id, (source.author, head));
+            }
+        }
+        heads.into_values().collect()
+    }
+}
 
 impl App {
     /// Announces the last operation in each of this device's logs that used an admin's or inviter's rights.
@@ -26,35 +54,17 @@ impl App {
         {
             return Ok(());
         }
-        let (device_id, mut registers) = (self.get_device_id(), BTreeMap::<_, Register>::new());
-        for operation in ledger.graph.iter() {
-            let source = &operation.source;
-            if source.author.device_id == device_id
-                && *operation.get_signer() == source.author
-                && operation.needs_rights()
-                && operation.excluder.is_none()
-                && (registers.get(&source.log_id)).is_none_or(|held| held.version < source.sequence)
-            {
-                let head = CutOff {
-                    log_id: source.log_id,
-                    sequence: source.sequence,
-                    hash: source.id,
-                };
-                let setting = Setting::MembershipHead(group_id, source.author, head);
-                registers.insert(
-                    source.log_id,
-                    Register {
-                        version: head.sequence,
-                        setting,
-                    },
-                );
-            }
-        }
+        let device_id = self.get_device_id();
+        let heads = ledger.list_rights_heads(|source| source.author.device_id == device_id);
+        let registers = Vec::from_iter(heads.into_iter().map(|(author, head)| Register {
+            version: head.sequence,
+            setting: Setting::MembershipHead(group_id, author, head),
+        }));
         if !registers.is_empty() && self.has_other_live_device() {
-            return self.publish_registers(registers.into_values().collect());
+            return self.publish_registers(registers);
         }
         // A device that is linked later gets the stored settings.
-        (registers.values()).try_for_each(|register| self.merge_register(register).map(drop))
+        (registers.iter()).try_for_each(|register| self.merge_register(register).map(drop))
     }
 
     /// Stores the cut-offs in the `notice` of a departure by `leaver`, a device of this user.
@@ -117,6 +127,13 @@ impl App {
         group_id: GroupId,
         membership: Membership,
     ) -> Result<Vec<CutOff>> {
+        let heads = self.read_announced_heads(group_id)?.into_iter();
+        let heads = heads.filter(|(author, _)| author.membership == membership);
+        Ok(heads.map(|(_, head)| head).collect())
+    }
+
+    /// Reads the announced heads of all admissions, each with its author.
+    pub(super) fn read_announced_heads(&self, group_id: GroupId) -> Result<Vec<(Author, CutOff)>> {
         let prefix = encode_value(&(MEMBERSHIP_HEAD_TAG, group_id.0));
         let registers = self
             .store
@@ -124,9 +141,7 @@ impl App {
         let heads = registers
             .into_iter()
             .filter_map(|(_, register)| match register.setting {
-                Setting::MembershipHead(_, author, head) if author.membership == membership => {
-                    Some(head)
-                }
+                Setting::MembershipHead(_, author, head) => Some((author, head)),
                 _ => None,
             });
         Ok(heads.collect())

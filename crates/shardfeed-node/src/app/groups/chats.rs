@@ -159,11 +159,13 @@ impl App {
             match self.get_record(group_id)?.state {
                 GroupState::Left => {}
                 GroupState::Member if self.has_other_live_device() => {
-                    self.start_conditional_departure(group_id)?
+                    self.start_chat_deletion(group_id)?
                 }
                 _ => self.leave_single_group(group_id)?,
             }
-            self.update_details(group_id, |details| details.is_deleted = true)?;
+            // The settings may already show that another device has resumed the conversation.
+            let has_ended = self.get_record(group_id)?.has_ended();
+            self.update_details(group_id, |details| details.is_deleted = has_ended)?;
         }
         Ok(())
     }

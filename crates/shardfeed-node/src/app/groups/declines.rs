@@ -5,8 +5,11 @@
 //! over the invitation by its encoding, and loses to an acceptance.
 
 use shardfeed_core::GroupId;
+use shardfeed_core::group::{OperationBody, Role};
+use shardfeed_core::tree::DeviceCertificate;
 
 use super::GroupState;
+use super::ledger::Ledger;
 use super::register::{Register, Setting, SharedGroup};
 use super::shared_state::compute_progress;
 use crate::{App, Result};
@@ -62,6 +65,70 @@ impl App {
             self.update_record(group_id, |record| record.state = GroupState::Invited)?;
         }
         Ok(())
+    }
+
+    /// Makes the invitation open again if this device has declined it and not appended the departure.
+    pub(super) fn withdraw_pending_decline(&mut self, group_id: GroupId) -> Result<()> {
+        if self.is_decline_pending(group_id)? {
+            self.update_record(group_id, |record| {
+                (record.state, record.remover) = (GroupState::Invited, None);
+                record.is_checking_removal = false;
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Joins instead of declining if `ledger` shows that another live device has accepted.
+    pub(super) fn review_pending_decline(
+        &mut self,
+        group_id: GroupId,
+        ledger: &Ledger,
+    ) -> Result<()> {
+        if self.is_decline_pending(group_id)?
+            && self.has_live_operation(group_id, ledger)?
+            && self.require_active_device().is_ok()
+        {
+            self.withdraw_pending_decline(group_id)?;
+            self.update_record(group_id, |record| record.state = GroupState::Joining)?;
+            self.share_group(group_id)?;
+        }
+        Ok(())
+    }
+
+    /// Called after a join. Without a relay, only the membership logs can show the acceptance to a
+    /// device of this user that declines while this one is off.
+    pub(super) fn record_acceptance(&mut self, group_id: GroupId) -> Result<()> {
+        let (ledger, user_id) = (self.load_ledger(group_id)?, self.get_user_id());
+        let record = self.get_record(group_id)?;
+        if record.role != Role::Mirror
+            && record.membership != record.descriptor.founder.into()
+            && self.has_other_live_device()
+            && !self.has_used_relay()?
+            && !self.has_live_operation(group_id, &ledger)?
+            && self.require_active_device().is_ok()
+            && let Some(certificate) = self.store.certify_device(&user_id, self.get_device_id())?
+        {
+            let proof = Box::new(DeviceCertificate::from(&certificate));
+            self.append_operation(group_id, OperationBody::ConfirmDevice(proof))?;
+            self.review_group(group_id)?;
+        }
+        Ok(())
+    }
+
+    fn is_decline_pending(&mut self, group_id: GroupId) -> Result<bool> {
+        Ok(self.is_departure_pending(group_id)? && self.is_declined(group_id)?)
+    }
+
+    /// Whether `ledger` has an operation that a live device wrote in this user's present membership.
+    fn has_live_operation(&self, group_id: GroupId, ledger: &Ledger) -> Result<bool> {
+        let (membership, inactive_ids) = (
+            self.get_record(group_id)?.membership,
+            self.list_inactive_device_ids(),
+        );
+        let mut authors = ledger.graph.iter().map(|operation| operation.source.author);
+        Ok(authors.any(|author| {
+            author.membership == membership && !inactive_ids.contains(&author.device_id)
+        }))
     }
 
     fn compute_decline_version(&self, group_id: GroupId, group: &SharedGroup) -> Result<u64> {

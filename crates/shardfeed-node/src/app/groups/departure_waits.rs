@@ -1,108 +1,75 @@
 //! A departure waits until this device has compared its settings with a relay or another of the
 //! user's devices, and so has the [announced heads](super::announced_heads).
+//!
+//! The timeouts count running time.
 
 use std::time::Duration;
 
-use shardfeed_core::group::{Membership, Role};
-use shardfeed_core::{GroupId, Hash, Topic};
+use shardfeed_core::group::Role;
+use shardfeed_core::{GroupId, Topic};
 
 use super::GroupState;
-use super::register::Settings;
 use crate::{App, Result};
 
-/// Maps a group to its id and the time at which the user left it.
+/// Maps a group whose departure waits to its id and an unused number.
 const NAMESPACE: &str = "departure waits/v1";
-/// Maps a deleted direct conversation to the membership whose departure is not shared yet, and the
-/// ids of the operations that this device held at the deletion.
-const CONDITIONAL_NAMESPACE: &str = "conditional departures/v1";
-/// The longest wait of an admin, whose departure could void its additions, and of a
-/// decline, which could end a membership that another device has accepted.
-const ADMIN_TIMEOUT: Duration = Duration::from_hours(24);
-/// The longest wait of any other user. This device may have missed its appointment.
-const MEMBER_TIMEOUT: Duration = Duration::from_secs(10);
+/// Maps such a group to its id and the remaining milliseconds, once its timeout has started.
+const REMAINING_NAMESPACE: &str = "departure wait timeouts/v1";
+/// Has a value under the empty key once this device has synced its settings while it had a relay.
+const RELAY_NAMESPACE: &str = "has used relay/v1";
+/// The timeout of an admin's departure, which could void its additions, and of a decline, which
+/// could end a membership that another device has accepted, if a relay is expected to show those.
+/// It also applies if another device has used the admin's rights before.
+const LONG_TIMEOUT: Duration = Duration::from_hours(24);
+/// The timeout in all other cases. It suffices to reach a relay or a device that is online.
+const SHORT_TIMEOUT: Duration = Duration::from_secs(10);
+/// The remaining time is stored in steps of at most this.
+const MAX_STEP: Duration = Duration::from_secs(60);
 
 impl App {
-    /// Called before the user leaves the group on this device.
+    /// Called before the user leaves the group on this device. The timeout of an admin or of a decline
+    /// starts in [`Self::review_departure_wait`].
     pub(super) fn start_departure_wait(&mut self, group_id: GroupId) -> Result<()> {
-        if self.has_other_live_device() {
-            self.store
-                .put_value(NAMESPACE, &group_id.0, &(group_id, self.wall_clock_ms))?;
-        }
-        Ok(())
-    }
-
-    /// Leaves a direct conversation on this device only. The user's other devices follow unless their
-    /// settings show that one of them has resumed it.
-    pub(super) fn start_conditional_departure(&mut self, group_id: GroupId) -> Result<()> {
-        let ledger = self.load_ledger(group_id)?;
-        let held_ids = Vec::from_iter(ledger.graph.iter().map(|operation| operation.source.id));
-        let value = (self.get_record(group_id)?.membership, held_ids);
-        self.store
-            .put_value(CONDITIONAL_NAMESPACE, &group_id.0, &value)?;
-        self.start_departure_wait(group_id)?;
-        self.mark_departure_pending(group_id)?;
-        // The unchanged register starts a sync of the settings with the connected peers.
-        self.publish_settings(Settings(Vec::from_iter(
-            self.read_group_register(group_id)?,
-        )))?;
-        self.review_group(group_id)
-    }
-
-    /// Returns the operation ids that [`Self::start_conditional_departure`] stored, while that departure is undecided.
-    fn read_conditional_departure(&self, group_id: GroupId) -> Result<Option<Vec<Hash>>> {
-        let value = self
-            .store
-            .get_value::<(Membership, Vec<Hash>)>(CONDITIONAL_NAMESPACE, &group_id.0)?;
-        Ok(match (value, self.get_record(group_id)) {
-            (Some((membership, held_ids)), Ok(record))
-                if (record.state, record.membership) == (GroupState::Left, membership)
-                    && !self.is_departure_shared(group_id, membership)? =>
-            {
-                Some(held_ids)
-            }
-            _ => None,
-        })
-    }
-
-    /// Shares a conditional departure, or cancels it if another device has announced an operation that it missed.
-    fn finish_conditional_departure(&mut self, group_id: GroupId) -> Result<()> {
-        let held_ids = self.read_conditional_departure(group_id)?;
-        self.store
-            .delete_value(CONDITIONAL_NAMESPACE, &group_id.0)?;
-        let Some(held_ids) = held_ids.filter(|_| self.require_active_device().is_ok()) else {
+        if !self.has_other_live_device() {
             return Ok(());
-        };
-        let heads = self.list_announced_heads(group_id, self.get_record(group_id)?.membership)?;
-        if heads.iter().all(|head| held_ids.contains(&head.hash))
-            || !self.is_departure_pending(group_id)?
-        {
-            return self.share_group(group_id);
         }
-        self.cancel_departure(group_id)
+        (self.store).put_value(NAMESPACE, &group_id.0, &(group_id, 0_u64))?;
+        self.store.delete_value(REMAINING_NAMESPACE, &group_id.0)?;
+        let record = self.get_record(group_id)?;
+        if record.role == Role::Admin || record.state == GroupState::Invited {
+            return Ok(());
+        }
+        self.start_departure_timeout(group_id, SHORT_TIMEOUT)
     }
 
-    /// Returns how much longer the departure waits, or `None` if it does not.
+    /// Called when a member's operations have arrived, before a pending departure is appended.
+    pub(super) fn review_departure_wait(&mut self, group_id: GroupId) -> Result<()> {
+        if self.get_departure_delay(group_id)?.is_none()
+            || self.read_remaining_time(group_id)?.is_some()
+            || self.has_legacy_chat_deletion(group_id)?
+        {
+            return Ok(());
+        }
+        let is_long = self.has_used_relay()? || self.has_other_device_used_rights(group_id)?;
+        let timeout = if is_long { LONG_TIMEOUT } else { SHORT_TIMEOUT };
+        self.start_departure_timeout(group_id, timeout)
+    }
+
+    /// Returns at most how much longer the departure waits, or `None` if it does not.
     pub(super) fn get_departure_delay(&self, group_id: GroupId) -> Result<Option<Duration>> {
-        let record = self.get_record(group_id)?;
-        if record.state != GroupState::Left {
+        if self.get_record(group_id)?.state != GroupState::Left
+            || (self.store)
+                .get_value::<(GroupId, u64)>(NAMESPACE, &group_id.0)?
+                .is_none()
+        {
             return Ok(None);
         }
-        // No other user waits for this departure, so it has no timeout.
-        if self.read_conditional_departure(group_id)?.is_some() && self.has_other_live_device() {
-            return Ok(Some(ADMIN_TIMEOUT));
-        }
-        let wait = self
-            .store
-            .get_value::<(GroupId, u64)>(NAMESPACE, &group_id.0)?;
-        let timeout = if record.role == Role::Admin || self.is_declined(group_id)? {
-            ADMIN_TIMEOUT
-        } else {
-            MEMBER_TIMEOUT
-        };
-        let delay = wait.map(|(_, start_ms)| {
-            timeout.saturating_sub(Duration::from_millis(self.wall_clock_ms.abs_diff(start_ms)))
-        });
-        Ok(delay.filter(|delay| !delay.is_zero()))
+        Ok(self.read_remaining_time(group_id)?.or(Some(LONG_TIMEOUT)))
+    }
+
+    pub(super) fn has_used_relay(&self) -> Result<bool> {
+        Ok(self.groups.has_reached_relay
+            || self.store.get_value::<()>(RELAY_NAMESPACE, &[])?.is_some())
     }
 
     /// Ends every wait if the synced `topic` carries the user's settings.
@@ -112,13 +79,101 @@ impl App {
         {
             return Ok(());
         }
-        for (key, (group_id, _)) in self.store.list_values::<(GroupId, u64)>(NAMESPACE, &[])? {
-            self.store.delete_value(NAMESPACE, &key)?;
-            self.finish_conditional_departure(group_id)?;
-            if self.groups.registry.contains(&group_id) && self.is_departure_pending(group_id)? {
-                self.start_removal_check(group_id)?;
-            }
+        if self.groups.has_reached_relay
+            && !self.store.is_disk_full()
+            && self.store.get_value::<()>(RELAY_NAMESPACE, &[])?.is_none()
+        {
+            self.store.put_value(RELAY_NAMESPACE, &[], &())?;
+        }
+        for (_, (group_id, _)) in self.store.list_values::<(GroupId, u64)>(NAMESPACE, &[])? {
+            self.finish_departure_wait(group_id)?;
+        }
+        self.finish_chat_deletions()
+    }
+
+    /// Continues the timeouts after a start. The first step is short, so that short runs count too.
+    pub(super) fn resume_departure_waits(&mut self) -> Result<()> {
+        if !self.list_remaining_times()?.is_empty() {
+            self.groups.departure_step = Some((self.now + SHORT_TIMEOUT / 2, MAX_STEP));
+            self.set_groups_timer();
         }
         Ok(())
+    }
+
+    /// Subtracts the step that has ended from each timeout, and schedules the next step.
+    pub(super) fn advance_departure_waits(&mut self) -> Result<()> {
+        let now = self.now;
+        let Some((_, step)) = (self.groups.departure_step).take_if(|(end, _)| *end <= now) else {
+            return Ok(());
+        };
+        // A failed write must not stop the timeouts.
+        self.groups.departure_step = Some((now + MAX_STEP, MAX_STEP));
+        for (group_id, remaining) in self.list_remaining_times()? {
+            if remaining <= step || !self.has_other_live_device() {
+                self.finish_departure_wait(group_id)?;
+            } else {
+                self.write_remaining_time(group_id, remaining - step)?;
+            }
+        }
+        self.schedule_departure_step()
+    }
+
+    fn start_departure_timeout(&mut self, group_id: GroupId, timeout: Duration) -> Result<()> {
+        self.write_remaining_time(group_id, timeout)?;
+        self.schedule_departure_step()
+    }
+
+    /// Starts a new step. The elapsed part of the present one is not counted.
+    fn schedule_departure_step(&mut self) -> Result<()> {
+        let remaining_times = self.list_remaining_times()?.into_iter();
+        let step = remaining_times.map(|(_, time)| time.min(MAX_STEP)).min();
+        self.groups.departure_step = step.map(|step| (self.now + step, step));
+        self.set_groups_timer();
+        Ok(())
+    }
+
+    fn finish_departure_wait(&mut self, group_id: GroupId) -> Result<()> {
+        self.store.delete_value(NAMESPACE, &group_id.0)?;
+        self.store.delete_value(REMAINING_NAMESPACE, &group_id.0)?;
+        if !self.groups.registry.contains(&group_id) {
+            return Ok(());
+        }
+        self.migrate_chat_deletion(group_id)?;
+        if self.is_departure_pending(group_id)? {
+            self.start_removal_check(group_id)?;
+        }
+        Ok(())
+    }
+
+    /// Whether another live device of this user has a held or announced operation that needs rights.
+    fn has_other_device_used_rights(&mut self, group_id: GroupId) -> Result<bool> {
+        let (own, inactive_ids) = (
+            self.get_own_author(group_id)?,
+            self.list_inactive_device_ids(),
+        );
+        let mut heads = self.load_ledger(group_id)?.list_rights_heads(|_| true);
+        heads.extend(self.read_announced_heads(group_id)?);
+        Ok(heads.iter().any(|(author, _)| {
+            author.membership == own.membership
+                && *author != own
+                && !inactive_ids.contains(&author.device_id)
+        }))
+    }
+
+    fn list_remaining_times(&self) -> Result<Vec<(GroupId, Duration)>> {
+        let values = (self.store).list_values::<(GroupId, u64)>(REMAINING_NAMESPACE, &[])?;
+        let times = (values.into_iter())
+            .map(|(_, (group_id, time_ms))| (group_id, Duration::from_millis(time_ms)));
+        Ok(times.collect())
+    }
+
+    fn read_remaining_time(&self, group_id: GroupId) -> Result<Option<Duration>> {
+        let value = (self.store).get_value::<(GroupId, u64)>(REMAINING_NAMESPACE, &group_id.0)?;
+        Ok(value.map(|(_, time_ms)| Duration::from_millis(time_ms)))
+    }
+
+    fn write_remaining_time(&mut self, group_id: GroupId, time: Duration) -> Result<()> {
+        let value = (group_id, time.as_millis() as u64);
+        Ok((self.store).put_value(REMAINING_NAMESPACE, &group_id.0, &value)?)
     }
 }

@@ -56,6 +56,9 @@ impl App {
             self.require_unblocked(inviter_id)?;
         }
         self.replace_unconfirmed_admission(&group, true)?;
+        if (self.get_record(group_id)).is_ok_and(|record| record.membership == group.membership) {
+            self.withdraw_pending_decline(group_id)?;
+        }
         if self
             .get_record(group_id)
             .is_ok_and(|record| record.invitation != group.invitation)

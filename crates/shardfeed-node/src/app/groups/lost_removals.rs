@@ -4,6 +4,8 @@
 //! void, and a member that accepts the device may just be behind. Only the signer can tell the two
 //! apart. To any other member, an excluded device passes on a record of its notice.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use shardfeed_core::GroupId;
 use shardfeed_core::crypto::DecryptionKey;
@@ -22,6 +24,9 @@ const CHECK_REQUEST_TAG: u8 = 0x42;
 const SOURCE_NAMESPACE: &str = "refusal sources/v1";
 /// A removal check ends without a decision after this many verdicts by peers that may be behind.
 const MAX_INCONCLUSIVE_VERDICTS: u32 = 32;
+
+/// The links to neighbours that come up within this time share one check of each exclusion.
+const NEIGHBOUR_CHECK_DELAY: Duration = Duration::from_secs(10);
 
 /// A device, and the number of the delegation under which it was certified.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -164,6 +169,45 @@ impl App {
             self.start_removal_check(group_id)?;
         }
         Ok(())
+    }
+
+    /// Called for a new link to a neighbour. It may be a restored admin that has lost an exclusion, and
+    /// has no relay from which to learn that.
+    pub(super) fn schedule_exclusion_checks(&mut self) {
+        if self.groups.exclusion_check_deadline.is_none() && !self.list_idle_exclusions().is_empty()
+        {
+            self.groups.exclusion_check_deadline = Some(self.now + NEIGHBOUR_CHECK_DELAY);
+            self.set_groups_timer();
+        }
+    }
+
+    /// Starts the checks of [`Self::schedule_exclusion_checks`] if they are due. They do not count
+    /// against the periodic ones.
+    pub(super) fn start_exclusion_checks(&mut self) -> Result<()> {
+        let now = self.now;
+        let deadline = &mut self.groups.exclusion_check_deadline;
+        if deadline.take_if(|deadline| *deadline <= now).is_none() {
+            return Ok(());
+        }
+        for group_id in self.list_idle_exclusions() {
+            self.update_record(group_id, |record| record.is_checking_removal = true)?;
+            self.update_group_channels(group_id)?;
+        }
+        Ok(())
+    }
+
+    /// Lists the groups from which a refusal has excluded this device, and in which no check is running.
+    fn list_idle_exclusions(&self) -> Vec<GroupId> {
+        // A relay has too many groups and links for this.
+        if self.config.is_relay {
+            return Vec::new();
+        }
+        let records = self.groups.registry.iter().filter(|(_, record)| {
+            record.state == GroupState::Excluded
+                && record.remover.is_some()
+                && !record.is_checking_removal
+        });
+        records.map(|(group_id, _)| group_id).collect()
     }
 
     /// Returns the source of the refusal that is in force, unless this device holds the removal itself.

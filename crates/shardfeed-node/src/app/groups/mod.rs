@@ -8,6 +8,7 @@
 mod admission;
 mod announced_heads;
 mod bundle_keys;
+mod chat_deletions;
 mod chats;
 mod commands;
 mod content;
@@ -55,11 +56,12 @@ mod views;
 mod visibility;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use shardfeed_core::batch::InboxCeiling;
 use shardfeed_core::replica::{Origin, TopicChange};
 use shardfeed_core::{GroupId, Instant, Topic, UserId};
-use shardfeed_sync::CircuitId;
+use shardfeed_sync::{CircuitId, LinkKind};
 
 pub(crate) use self::bundle_keys::BundleSeal;
 pub use self::chats::Chat;
@@ -96,6 +98,12 @@ pub(crate) struct Groups {
     root_watches: root_watches::RootWatches,
     /// When a member starts an epoch, a former member checks its removal or a group restarts.
     deadlines: BTreeMap<GroupId, Instant>,
+    /// When the present step of the departure timeouts ends, and the time that it counts.
+    departure_step: Option<(Instant, Duration)>,
+    /// When the excluded devices' check after a new link to a neighbour starts.
+    exclusion_check_deadline: Option<Instant>,
+    /// Whether a link to a relay that the user chose has come up since the start.
+    has_reached_relay: bool,
     handover_retry_deadlines: handover::RetryDeadlines,
     secret_deadlines: secret_requests::RequestDeadlines,
 }
@@ -121,7 +129,17 @@ impl App {
         self.start_root_watches()?;
         self.start_join_requests()?;
         self.start_offers()?;
+        self.resume_departure_waits()?;
         self.finish_postponed_departures()
+    }
+
+    /// Called for every established link.
+    pub(crate) fn handle_groups_link_up(&mut self, kind: LinkKind) {
+        match kind {
+            LinkKind::Uplink => self.groups.has_reached_relay = true,
+            LinkKind::Lan => self.schedule_exclusion_checks(),
+            _ => {}
+        }
     }
 
     /// Reacts to `changes` before they are committed. One topic's failure does not skip the others.

@@ -21,6 +21,8 @@ pub(super) const GROUP_SETTING_TAG: u8 = 2;
 pub(super) const MEMBERSHIP_HEAD_TAG: u8 = 8;
 /// The first byte of the key of a [`Setting::LateChange`].
 pub(super) const LATE_CHANGE_TAG: u8 = 10;
+/// The first byte of the key of a [`Setting::ChatDeletion`]. The group id and the device id follow.
+pub(super) const CHAT_DELETION_TAG: u8 = 11;
 /// Version 1 lacks the variants of [`Setting`] from `MembershipHead` on.
 const SHARED_STATE_VERSION: u8 = 2;
 /// An entry ends once its registers reach this size.
@@ -45,6 +47,8 @@ pub(super) enum Setting {
     /// A late change for the devices that cannot open its entry: the hash of the key of its register,
     /// that entry, and the encoded register.
     LateChange(Hash, LateSource, Vec<u8>),
+    /// A device has erased a direct conversation. It holds while the user's rights were not used beyond these heads.
+    ChatDeletion(GroupId, Author, Vec<CutOff>),
 }
 
 /// What another device of the user needs to join or leave a group. It holds no epoch key.
@@ -220,6 +224,9 @@ impl Setting {
             }
             Self::GroupProperties(group_id, ..) => (9, group_id.0),
             Self::LateChange(key_hash, ..) => (LATE_CHANGE_TAG, key_hash.0),
+            Self::ChatDeletion(group_id, author, _) => {
+                return encode_value(&(CHAT_DELETION_TAG, group_id.0, author.device_id.0));
+            }
         })
     }
 }

@@ -61,11 +61,7 @@ impl App {
         };
         let check_delay = (record.remover.is_some() && doubling_count < MAX_REMOVAL_CHECKS)
             .then(|| FIRST_CHECK_DELAY * (1 << doubling_count));
-        if let Some(delay) = check_delay
-            .into_iter()
-            .chain(self.get_departure_delay(group_id)?)
-            .min()
-        {
+        if let Some(delay) = check_delay {
             self.set_group_deadline(group_id, delay);
         }
         Ok(())

@@ -103,6 +103,9 @@ impl App {
 
     /// Brings everything that depends on the group's roster and keys up to date.
     pub(super) fn review_group(&mut self, group_id: GroupId) -> Result<()> {
+        if self.review_chat_deletion(group_id)? {
+            return Ok(());
+        }
         if self.get_record(group_id)?.state == GroupState::Member {
             self.confirm_own_device(group_id)?;
         }
@@ -293,8 +296,11 @@ impl App {
         self.set_groups_timer();
     }
 
-    fn set_groups_timer(&mut self) {
-        if let Some(&deadline) = self.groups.deadlines.values().min() {
+    pub(super) fn set_groups_timer(&mut self) {
+        let deadlines = (self.groups.deadlines.values().copied())
+            .chain(self.groups.departure_step.map(|(end, _)| end))
+            .chain(self.groups.exclusion_check_deadline);
+        if let Some(deadline) = deadlines.min() {
             self.set_timer(Timer::Groups, deadline - self.now);
         }
     }
@@ -306,6 +312,7 @@ impl App {
             .deadlines
             .extract_if(.., |_, deadline| *deadline <= now)
             .collect();
+        let result = (self.advance_departure_waits()).and(self.start_exclusion_checks());
         self.set_groups_timer();
         let results: Vec<_> = expired
             .into_iter()
@@ -316,7 +323,7 @@ impl App {
                 GroupState::Invited => Ok(()),
             })
             .collect();
-        results.into_iter().collect()
+        result.and(results.into_iter().collect())
     }
 
     /// Starts an epoch that follows every removal on this device's roster.

@@ -98,7 +98,6 @@ fn device_learns_at_once_that_a_restore_lost_its_old_exclusion() {
 }
 
 #[test]
-#[should_panic(expected = "the listed user's device is still excluded")]
 fn device_learns_without_a_relay_that_a_restore_lost_its_old_exclusion() {
     let mut fixture = Fixture::new(5);
     let excluded = fixture.add_member(LEFT_RELAY);

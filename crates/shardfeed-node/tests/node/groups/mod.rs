@@ -3,10 +3,12 @@
 mod arrival_order;
 mod author_quotas;
 mod backhaul;
+mod chat_deletions;
 mod chats;
 mod concurrent_joins;
 mod control;
 mod cursors;
+mod departure_waits;
 mod departures;
 mod device_removals;
 mod devices;

@@ -41,10 +41,12 @@ fn build_reporter_name(reporter: &Author) -> Vec<u8> {
 
 impl App {
     /// Whether the roster has no other member, and no device of this user can have added one.
+    /// A device that resumed a deleted conversation keeps its own copy, so that does not count.
     pub(super) fn is_last_member(&mut self, group_id: GroupId) -> Result<bool> {
         let (ledger, user_ids) = (self.load_ledger(group_id)?, [self.get_user_id()]);
         let is_alone = iter_remaining_members(&ledger.roster, &user_ids).count() == 0;
-        Ok(is_alone && self.holds_own_departure(group_id)?)
+        Ok(is_alone
+            && (self.holds_own_departure(group_id)? || self.is_chat_deletion_pending(group_id)?))
     }
 
     /// Whether this device holds the end of its user's membership, or is the only one to append it.
@@ -92,6 +94,7 @@ impl App {
         let record = self.get_record(group_id)?;
         Ok(record.state == GroupState::Left
             && self.is_device_linked()
+            && !self.is_chat_deletion_pending(group_id)?
             && (self.is_primary() || self.is_departure_shared(group_id, record.membership)?))
     }
 
@@ -111,6 +114,7 @@ impl App {
     /// Whether the control channel stays open for [`Self::start_departure_report`].
     pub(in crate::app::groups) fn is_reporting_departure(&self, group_id: GroupId) -> Result<bool> {
         Ok(self.get_record(group_id)?.state == GroupState::Left
+            && !self.is_chat_deletion_pending(group_id)?
             && DepartureReport::default() != self.read_group_value(group_id, REPORT_RECORD)?)
     }
 
