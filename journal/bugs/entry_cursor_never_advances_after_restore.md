@@ -1,6 +1,6 @@
 # An entry id as cursor never advances after a restore
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** an independent check of the second batch of fixes at de7e68a, by a model that wrote none of the code.
 
@@ -9,10 +9,13 @@ processes at most 5 entries of the response and continues with order=arrival&aft
 restarts the node. Result: every poll returns the same page, so the bot repeats messages 0 to 4 and never reaches the others. 3 of
 3 runs. A regression: fc745e9 and 4d696d3 pass.
 
-**Cause:** By reading: find_reset_position in crates/shardfeed-node/src/app/feed/arrival_resets.rs rewinds the id of each entry
-written up to 10 minutes after the restore, on every request and without expiry, unless it was the first or last of a page.
+**Cause:** The id of a reordered entry rewound on every request, unless it had been the first or last of a page.
 
-**Fix:** None was tried. The fix of `entry_cursor_skips_after_rebuild` causes this, and stays because that bug skipped messages
-silently.
+**Fix:** An id that has rewound and is then returned after another id shows a client that continues from inside its pages. From
+then on every id in that client's pages applies at its new position. Cost: that client gets about two more repetitions of its
+first entries, and each of its pages is a commit. An id still cannot name its reader, so several clients of one node should use
+`resume`.
 
-**Test:** `tests/reproductions/open/entry_cursor_never_advances_after_restore.py`, which is expected to fail.
+**Test:** `client_that_processes_parts_of_pages_reaches_the_end_after_a_restore` in
+`crates/shardfeed-node/tests/node/groups/cursors.rs`, and
+`tests/reproductions/fixed/entry_cursor_never_advances_after_restore.py`.

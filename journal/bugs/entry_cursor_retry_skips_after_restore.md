@@ -1,6 +1,6 @@
 # A retried page skips messages after a restore
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** an independent check of the second batch of fixes at de7e68a, by a model that wrote none of the code.
 
@@ -10,10 +10,12 @@ The authors' clocks are one hour ahead, and it sends the request once. --control
 in the new order, the first response is complete and the retry is empty. (2) About half are skipped. 3 of 3 runs. fc745e9 fails
 too, so the fix of entry_cursor_skips_after_rebuild is incomplete.
 
-**Cause:** By reading: crates/shardfeed-node/src/app/feed/arrival_resets.rs. (1) record_page_boundaries assumes that the client
-processed the response, so a GET changes the meaning of its own cursor. (2) find_reset_position compares the author's timestamp
-with the local time of the restore.
+**Cause:** (1) A rewound page could begin or end with its own cursor, which changed that cursor's meaning. (2) Only the author's
+timestamp told whether an entry could be older than the restore.
 
-**Fix:** None was tried.
+**Fix:** (1) A rewound page omits the entry of its cursor. (2) Every entry that arrives in the first 10 minutes of sync after the
+reset counts as reordered. The timestamp decides only for later ones, so a skip now needs both a clock that is ahead and a holder
+that stays away that long.
 
-**Test:** `tests/reproductions/open/entry_cursor_retry_skips_after_restore.py`, which is expected to fail.
+**Test:** `client_that_processes_parts_of_pages_reaches_the_end_after_a_restore` in
+`crates/shardfeed-node/tests/node/groups/cursors.rs`, and `tests/reproductions/fixed/entry_cursor_retry_skips_after_restore.py`.

@@ -1,6 +1,6 @@
 # The upgrade backup of a mirror of release 0.1.0 has group names
 
-**Status:** open. No change was made, because both remedies break the rollback that the backup exists for. Release 0.1.0 stores the name in the group's descriptor, from which it computes the group id. Overwriting the name therefore changes the id, and deleting the record or the backup loses the mirrored group. The name stays in `upgrade-backup-1` until that expires. The mirror's operator could already read it under 0.1.0.
+**Status:** open; an attempt failed. With the two values that hold the name (`groups/v1` and `shared state/v1`) deleted from `upgrade-backup-1`, the name was gone. But release 0.1.0, started from that backup, listed no group, and an offline member never got a message that only the mirror held; the unchanged backup delivered it. Release 0.1.0 computes the group id from the descriptor with the name, so overwriting the name loses the group too. The backup exists for that rollback, so the data was kept. The name stays until the backup expires. The mirror's operator could already read it under 0.1.0.
 
 **Found by** an independent check of mirrors at fc745e9, by a model that wrote none of the code.
 

@@ -271,6 +271,7 @@ impl Store {
         log: &LogRow,
         sequences: RangeInclusive<u64>,
     ) -> Result<(), StoreError> {
+        self.record_removed_entries(log, *sequences.start())?;
         self.record_shrunk_log(log);
         self.delete_entry_rows(&log.into(), sequences).map(drop)
     }

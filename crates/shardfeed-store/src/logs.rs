@@ -282,6 +282,7 @@ impl Store {
     /// Deletes `log` with its certificate, records and excerpts, but not its prefix.
     pub(crate) fn delete_log_row(&mut self, log: &LogRow) -> Result<(), StoreError> {
         self.delete_excerpts(log)?;
+        self.record_removed_entries(log, 1)?;
         self.record_shrunk_log(log);
         let certificate_bytes = self.get_certificate(log.key)?.len() as i64;
         for sql in [

@@ -210,6 +210,11 @@ fn damaged_store_is_kept_aside_and_refilled() {
     ];
     for (number, damage) in (1..).zip(damages) {
         node.stop();
+        let sql = "SELECT total(length(payload)) + (SELECT total(length(value)) FROM postings) FROM entries";
+        let redactable_bytes: f64 =
+            rusqlite::Connection::open(node.data_directory().join(DATABASE_FILE_NAME))
+                .and_then(|connection| connection.query_row(sql, [], |row| row.get(0)))
+                .unwrap();
         let damaged_content = damage_database(&node, damage);
         node.restart();
         assert_eq!(node.get_user_id(), user_id);
@@ -225,6 +230,7 @@ fn damaged_store_is_kept_aside_and_refilled() {
             (kept_content.iter().zip(&damaged_content)).filter(|(kept, damaged)| kept != damaged),
         );
         assert!(changed_bytes.iter().all(|(kept, _)| **kept == 0));
+        assert!(changed_bytes.len() <= redactable_bytes as usize);
     }
     node.publish_post("later post");
     relay.wait_for_texts("purpose=posts", &["original post", "later post"]);

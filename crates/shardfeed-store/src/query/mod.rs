@@ -9,6 +9,7 @@ mod gaps;
 mod log_list;
 mod postings;
 mod relations;
+mod removed;
 mod search;
 mod terms;
 mod timeline;

@@ -15,12 +15,32 @@ impl App {
         filter: &EntryFilter,
         page: &PageRequest,
     ) -> Result<EntryList> {
-        let position = self.resolve_arrival_position(page)?;
-        let page = self
-            .store
-            .list_entries_by_visibility(filter, position, page.get_limit()?)?;
-        self.record_page_boundaries(&page.items)?;
-        let last_cursor = page.next.or(page.items.last().map(|item| item.cursor));
+        let entry_id = page.after.as_deref().and_then(|after| after.parse().ok());
+        let id_cursor = entry_id
+            .map(|entry_id| self.resolve_entry_cursor(entry_id))
+            .transpose()?;
+        let position = match &id_cursor {
+            Some(cursor) => cursor.position,
+            None => self.resolve_arrival_position(page)?,
+        };
+        let (limit, omitted_id) = (
+            page.get_limit()?,
+            id_cursor.as_ref().and_then(|cursor| cursor.omitted_id),
+        );
+        let mut page = (self.store).list_entries_by_visibility(
+            filter,
+            position,
+            limit + usize::from(omitted_id.is_some()),
+        )?;
+        let mut last_cursor = page.next.or(page.items.last().map(|item| item.cursor));
+        page.items
+            .retain(|item| Some(item.entry.hash) != omitted_id);
+        if page.items.len() > limit {
+            page.items.truncate(limit);
+            page.next = page.items.last().map(|item| item.cursor);
+            last_cursor = page.next;
+        }
+        self.record_page_boundaries(&page.items, id_cursor.as_ref())?;
         let cursor = EntryCursor {
             position: last_cursor.map_or(position, |cursor| cursor.position),
             ..EntryCursor::default()
@@ -33,11 +53,8 @@ impl App {
         })
     }
 
-    /// Returns the position up to which the client that sent `page` has read.
+    /// Returns the position up to which the client that sent `page` with a `resume` value has read.
     fn resolve_arrival_position(&self, page: &PageRequest) -> Result<u64> {
-        if let Some(entry_id) = page.after.as_deref().and_then(|after| after.parse().ok()) {
-            return self.resolve_entry_cursor(entry_id);
-        }
         let (cursor, start) = match page.decode_cursor::<ArrivalCursor>() {
             Ok(cursor) => cursor.unwrap_or_default(),
             Err(_) => (page.decode_cursor()?.unwrap_or_default(), None),

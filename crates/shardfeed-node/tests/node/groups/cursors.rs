@@ -1,6 +1,7 @@
 //! The arrival cursor, page snapshots and unread counts when entries become visible late.
 
 use serde_json::json;
+use shardfeed_core::Hash;
 use shardfeed_node::App;
 use shardfeed_node::app::feed::{
     Audience, EntryOrder, EntryQuery, NewEntry, PageRequest, TimelineQuery,
@@ -229,7 +230,61 @@ fn entry_id_cursor_skips_nothing_and_advances_after_a_restore() {
             let store = fixture.network.stop_node(node);
             fixture.network.start_node(node, store).unwrap();
         }
+        // The client has the entry of its first cursor, which a rewound page omits.
+        let cursor_text = &expected_texts[read_count - 1];
+        texts.extend((!texts.contains(cursor_text)).then(|| cursor_text.clone()));
         texts.sort();
         assert_eq!(texts, expected_texts);
+    }
+}
+
+#[test]
+fn client_that_processes_parts_of_pages_reaches_the_end_after_a_restore() {
+    for (processed_count, page_limit) in [(1, 100), (2, 100), (5, 100), (3, 4), (7, 10)] {
+        let (mut fixture, Reader { node, .. }) = create_fixture();
+        let authors = [FOUNDER, fixture.add_member(LEFT_RELAY)];
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        let mut backup = fixture.network.get_store(node).copy_to_memory().unwrap();
+        backup
+            .renew_incarnation(&mut rand::SeedableRng::seed_from_u64(2))
+            .unwrap();
+        for (index, author) in (0..24).zip(authors.iter().cycle()) {
+            fixture.send_message(*author, &index.to_string());
+        }
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        let query = EntryQuery {
+            order: EntryOrder::Arrival,
+            group_id: Some(fixture.group_id),
+            ..EntryQuery::default()
+        };
+        let list_ids = |fixture: &mut Fixture, limit, after: Option<&Hash>| {
+            let page = PageRequest {
+                limit: Some(limit),
+                after: after.map(Hash::to_string),
+            };
+            let list = fixture.call(node, |app, _| app.list_entries(&query, &page));
+            Vec::from_iter(list.entries.iter().map(|entry| entry.entry_id))
+        };
+        let mut processed_ids = list_ids(&mut fixture, 9, None);
+        fixture.network.stop_node(node);
+        fixture.network.start_node(node, backup).unwrap();
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+
+        for poll_count in 0.. {
+            let entry_ids = list_ids(&mut fixture, page_limit, processed_ids.last());
+            assert_eq!(
+                list_ids(&mut fixture, page_limit, processed_ids.last()),
+                entry_ids,
+                "retry"
+            );
+            if entry_ids.is_empty() {
+                break;
+            }
+            processed_ids.extend(entry_ids.into_iter().take(processed_count));
+            assert!(poll_count < 30, "{processed_count} of {page_limit}");
+        }
+        processed_ids.sort();
+        processed_ids.dedup();
+        assert_eq!(processed_ids.len(), 24);
     }
 }

@@ -1,0 +1,15 @@
+# An entry id as cursor skipped messages after a rejoin
+
+**Status:** fixed.
+
+**Found by:** an independent check of the clients at 5727263, by a model that wrote none of the code.
+
+**Symptom:** After its user left a group and joined again, a bot never got some of the new messages.
+
+**Cause:** The purge and the refetch gave the cursor's entry a new position. Only a restore or a rebuild made an id rewind.
+
+**Fix:** A device records the last sequence and the first position of every log that a purge, an eviction or a fork shortens, and
+the id of a refetched entry rewinds to there. Cost: about 60 bytes for each such log. A relay records none, because strangers can
+make it evict any number of logs.
+
+**Test:** `tests/reproductions/fixed/entry_cursor_skips_after_rejoin.py`.
