@@ -225,13 +225,21 @@ impl LocalCopy {
         let (path, range) = (self.get_path(area), self.verifier.locate_block(block)?);
         let bytes = self.store.read_range(path, range).filter(|bytes| {
             self.verifier.verify_block(block, bytes).is_ok()
-                && (self.read_checksum(path, block))
-                    .is_none_or(|expected| expected == compute_checksum(bytes))
+                && (!self.is_sealed || self.is_sealed_block_intact(path, block, bytes))
         });
         if bytes.is_none() {
             self.store.report_damage(path, block);
         }
         bytes
+    }
+
+    /// Without a checksum, only a durable block of an earlier release counts. A hole reads as zeros, which
+    /// the verifier cannot tell from fewer than eight bytes of ciphertext.
+    fn is_sealed_block_intact(&self, path: BlobPath, block: Block, bytes: &[u8]) -> bool {
+        match self.read_checksum(path, block) {
+            Some(expected) => expected == compute_checksum(bytes),
+            None => path.0 != BlobArea::Partial && bytes.iter().any(|byte| *byte != 0),
+        }
     }
 
     /// Returns the offset of the [`Checksum`] of `block`, if this copy is sealed.

@@ -147,3 +147,24 @@ fn damaged_file_is_not_copied_while_no_node_has_the_damaged_block() {
         .map(|area| blobs.read_range((area, file.blob_id), range.clone()));
     assert!(own_block.is_some() && own_block != partial_block);
 }
+
+#[test]
+fn mirror_replaces_a_short_block_that_was_never_written() {
+    let fixture = &mut Fixture::new(10);
+    let reader = fixture.add_member(LEFT_RELAY);
+    fixture.add_left_mirror();
+    let file = fixture.attach_file(FOUNDER, Visibility::Group, 5);
+    fixture.wait_until_stored(FOUNDER, &file);
+    let path = (BlobArea::Replica, list_sealed_ids(fixture, LEFT_RELAY)[0]);
+    let blobs = fixture.network.get_store(LEFT_RELAY).get_blobs();
+    // The block is followed by the checksums of the header and of itself.
+    for (offset, length) in [(0, 5), (5 + 8, 8)] {
+        let offset = BlobHasher::DATA_OFFSET + offset;
+        blobs.write_range(path, offset, &vec![0; length]).unwrap();
+    }
+    fixture.assert_readable(reader, &file);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    let blobs = fixture.network.get_store(LEFT_RELAY).get_blobs();
+    let range = BlobHasher::DATA_OFFSET..BlobHasher::DATA_OFFSET + 5;
+    assert_ne!(blobs.read_range(path, range).unwrap(), [0; 5]);
+}
