@@ -130,10 +130,18 @@ impl BlobWriter {
             })
         });
         let blob = finish.await.ok_or(Error::Stopped)??;
-        self.node
+        let result = (self.node)
             .call_engine(move |engine| engine.call(|app| app.record_upload(blob.blob_id)))
-            .await?;
-        Ok(blob)
+            .await;
+        if result.is_err() {
+            let removal = (self.node).call_engine(move |engine| {
+                engine.call(|app| app.remove_refused_upload(blob.blob_id))
+            });
+            if let Err(error) = removal.await {
+                tracing::warn!(%error, blob_id = %blob.blob_id, "cannot remove a refused upload");
+            }
+        }
+        result.map(|()| blob)
     }
 
     fn take_upload(&mut self) -> Result<BlobUpload> {

@@ -38,9 +38,25 @@ struct ExportState {
 impl Node {
     /// Starts to export a bundle. Read it with [`BundleExport::read_chunk`].
     pub async fn export_bundle(&self, options: BundleOptions) -> Result<BundleExport> {
-        let state = self
-            .call(move |app| ExportState::start(app, options))
-            .await?;
+        let start_export = move |app: &mut App| {
+            let (bundle_id, cursor) = (Hash(app.rng.random()), app.store.read_cursor());
+            Ok((
+                ExportState::start(app, bundle_id, options)?,
+                bundle_id,
+                cursor,
+            ))
+        };
+        let (state, bundle_id, cursor) = self.call(start_export).await?;
+        let save_cursor = move |app: &mut App| {
+            Ok(app
+                .store
+                .put_value(CURSOR_NAMESPACE, &bundle_id.0, &cursor)?)
+        };
+        match self.call(save_cursor).await {
+            // Only a later export with `after` needs the cursor.
+            Err(error) if error.is_disk_full() => {}
+            result => result?,
+        }
         Ok(BundleExport {
             node: self.clone(),
             state: Some(Box::new(state)),
@@ -82,6 +98,12 @@ impl BundleOptions {
     fn resolve_position(&self, app: &mut App) -> Result<u64> {
         for group_id in &self.group_ids {
             app.get_group(*group_id)?;
+            let mut merged_ids = app.list_merged_groups(*group_id).into_iter();
+            if merged_ids.all(|group_id| !app.can_export_topic(&Topic::Group(group_id))) {
+                return Err(Error::Conflict(format!(
+                    "cannot export group_id {group_id}: this device is not a member, and has no messages to hand over after leaving"
+                )));
+            }
         }
         for user_id in &self.user_ids {
             if app.store.read_topic_position(&Topic::User(*user_id))? == 0 {
@@ -97,7 +119,9 @@ impl BundleOptions {
             .store
             .get_value(CURSOR_NAMESPACE, &bundle_id.0)?
             .ok_or_else(|| {
-                Error::NotFound(format!("this node did not export bundle {bundle_id}"))
+                Error::NotFound(format!(
+                    "this node did not export bundle {bundle_id}, or its disk was full at the time"
+                ))
             })?;
         // Positions of a restored or rebuilt store are not comparable, so it exports everything.
         Ok(
@@ -111,14 +135,11 @@ impl BundleOptions {
 }
 
 impl ExportState {
-    fn start(app: &mut App, mut options: BundleOptions) -> Result<Self> {
+    fn start(app: &mut App, bundle_id: Hash, mut options: BundleOptions) -> Result<Self> {
         let position = options.resolve_position(app)?;
         let merged_ids =
             (options.group_ids.iter()).flat_map(|group_id| app.list_merged_groups(*group_id));
         options.group_ids = merged_ids.collect();
-        let bundle_id = Hash(app.rng.random());
-        app.store
-            .put_value(CURSOR_NAMESPACE, &bundle_id.0, &app.store.read_cursor())?;
         let changed_topics = app
             .store
             .read_changed_topics(position)?

@@ -176,12 +176,16 @@ impl ImportState {
             },
         };
         let outcome = engine.call(|app| {
-            app.store
+            let previous_position = app.store.read_cursor().position;
+            let outcome = app
+                .store
                 .import_bundle_batch(&subscription, &batch, &group.authors)
                 .map_err(|error| match error {
                     ReplicaError::InvalidBatch(cause) => create_damage_error(cause),
                     error => error.into(),
-                })
+                })?;
+            app.record_bundle_import(topic, previous_position)?;
+            Ok(outcome)
         })?;
         self.summary.stored_count += outcome.stored_count;
         self.summary.duplicate_count += if is_repeated {

@@ -147,6 +147,8 @@ pub struct Engine {
     peers: BTreeMap<String, Peer>,
     /// Whether failover and the relay info must be brought up to date.
     are_peers_modified: bool,
+    /// The peers that the user changed since the last commit, as they were before.
+    uncommitted_peers: BTreeMap<String, Option<Peer>>,
     sibling_retention: Option<failover::SiblingRetention>,
     /// Whether a peer that the user added is a relay, or may be one.
     has_chosen_relay: bool,
@@ -206,6 +208,7 @@ impl Engine {
             connections,
             peers: BTreeMap::new(),
             are_peers_modified: true,
+            uncommitted_peers: BTreeMap::new(),
             sibling_retention: None,
             has_chosen_relay: false,
             refused_hosts: Default::default(),
@@ -398,6 +401,7 @@ impl Engine {
         result: Result<Vec<TopicChange>, StoreError>,
     ) -> Result<(), StoreError> {
         let changes = result.inspect_err(|error| self.reset_after_rollback(error))?;
+        self.uncommitted_peers.clear();
         // Actions come first: a new epoch's key must replace the old one before its entries leave.
         self.apply_actions();
         if !changes.is_empty() {
@@ -414,6 +418,7 @@ impl Engine {
     fn reset_after_rollback(&mut self, error: &StoreError) {
         tracing::error!(%error, "commit failed; closing all links");
         self.traffic.failed_commit_count += 1;
+        self.roll_back_peers();
         if matches!(error, StoreError::DiskFull) {
             self.disk_probe.record_failure(self.app.now);
         }

@@ -66,7 +66,7 @@ impl PeerSource {
     }
 }
 
-#[derive(Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct PeerRecord {
     pub(super) pinned_key: Option<PeerKey>,
     pub(super) is_key_required: bool,
@@ -123,6 +123,15 @@ impl Peer {
             closed_link_bytes: (0, 0),
             redial_delay: Duration::ZERO,
             outage_started_at: now,
+        }
+    }
+
+    /// Returns a peer with the same settings that has not been dialled.
+    pub(super) fn copy_settings(&self, now: Instant) -> Self {
+        Self {
+            relay_info: self.relay_info.clone(),
+            moved_address: self.moved_address.clone(),
+            ..Self::new(now, self.record.clone(), self.source)
         }
     }
 

@@ -50,6 +50,9 @@ impl Engine {
             Some(key) => self.load_moved_address(&address, key)?,
             None => None,
         };
+        if source == PeerSource::Saved {
+            self.record_peer_change(&address);
+        }
         let previous = self.stop_dialling(&address);
         if previous
             .is_some_and(|peer| peer.is_failing && peer.record.pinned_key != record.pinned_key)
@@ -78,6 +81,9 @@ impl Engine {
 
     /// Disconnects from a peer and deletes its pin.
     pub fn remove_peer(&mut self, address: &str) -> Result<()> {
+        if (self.peers.get(address)).is_some_and(|peer| peer.source.is_chosen_by_user()) {
+            self.record_peer_change(address);
+        }
         let peer = self.stop_dialling(address).ok_or_else(|| {
             Error::NotFound(format!("{address} is not a peer that this node dials"))
         })?;
@@ -94,6 +100,22 @@ impl Engine {
             }
         }
         Ok(())
+    }
+
+    /// Keeps the settings of the peer at `address` until the next commit.
+    fn record_peer_change(&mut self, address: &str) {
+        let previous = (self.peers.get(address)).map(|peer| peer.copy_settings(self.app.now));
+        (self.uncommitted_peers.entry(address.into())).or_insert(previous);
+    }
+
+    /// Undoes the user's changes of peers whose commit has failed.
+    pub(super) fn roll_back_peers(&mut self) {
+        for (address, previous) in std::mem::take(&mut self.uncommitted_peers) {
+            self.stop_dialling(&address);
+            self.peers.extend(previous.map(|peer| (address, peer)));
+            self.are_peers_modified = true;
+            self.outputs.push_back(Output::Event(Event::Peers));
+        }
     }
 
     /// Replaces the peers found on the local network. One that is connected is kept.

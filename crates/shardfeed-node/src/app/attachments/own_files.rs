@@ -5,7 +5,7 @@ use shardfeed_store::BlobArea;
 
 use super::Reference;
 use super::release::Release;
-use crate::{App, Result};
+use crate::{App, Error, Result};
 
 /// The ids of the uploads that no entry has named since.
 const UPLOAD_NAMESPACE: &str = "volatile/files/uploads";
@@ -22,12 +22,35 @@ impl App {
 
     /// Protects the finished upload `blob_id` from the deletion of earlier entries that name it.
     pub(crate) fn record_upload(&mut self, blob_id: BlobId) -> Result<()> {
+        if !self.store.get_blobs().contains((BlobArea::Own, blob_id)) {
+            return Err(Error::Conflict(format!(
+                "blob_id {blob_id} was removed during its upload; upload it again"
+            )));
+        }
         self.store.get_blobs().set_unattached(blob_id, true);
         self.store.delete_value(DELETED_NAMESPACE, &blob_id.0)?;
         self.queue_own_references(blob_id)?;
         Ok(self
             .store
             .put_value(UPLOAD_NAMESPACE, &blob_id.0, &blob_id)?)
+    }
+
+    /// Removes the file of an upload that could not be recorded, unless an entry or an earlier upload
+    /// has the same one. It needs no write, because the disk may be full.
+    pub(crate) fn remove_refused_upload(&mut self, blob_id: BlobId) -> Result<()> {
+        if (self
+            .store
+            .get_value::<BlobId>(UPLOAD_NAMESPACE, &blob_id.0)?)
+        .is_none()
+        {
+            self.store.get_blobs().set_unattached(blob_id, false);
+            if self.list_blob_references(blob_id)?.is_empty() {
+                self.store
+                    .get_blobs()
+                    .remove_files(blob_id, &[BlobArea::Own])?;
+            }
+        }
+        Ok(())
     }
 
     /// Records that a new entry of this user names `blob_id`.

@@ -49,9 +49,12 @@ impl App {
             self.store.insert_run(&leaf.topic(), run, Origin::Local)?;
         }
         self.record_local_write(leaf.topic(), previous_position)?;
-        // A withheld log causes no change for the groups module to review.
-        if let (LeafKind::Group(group_id), None) = (&leaf.kind, self.get_local_device_state()) {
-            self.update_group_visibility(*group_id)?;
+        // The commit reports no change for a withheld log.
+        if self.get_local_device_state().is_none() {
+            if let LeafKind::Group(group_id) = leaf.kind {
+                self.update_group_visibility(group_id)?;
+            }
+            self.emit_entries_event(leaf.topic());
         }
         let entries = runs
             .iter()

@@ -74,6 +74,24 @@ impl App {
         self.set_unconfirmed(topic, first..=last)
     }
 
+    /// Records that a bundle brought the changes of `topic` after `previous_position`. This device may
+    /// have exported it, so no peer has confirmed this user's entries among them.
+    pub(crate) fn record_bundle_import(
+        &mut self,
+        topic: Topic,
+        previous_position: u64,
+    ) -> Result<()> {
+        let logs = self.store.list_author_logs(&topic, &self.get_user_id())?;
+        let has_own_entries = logs.iter().any(|log| {
+            matches!(log.kind, LogKind::Public | LogKind::Group) && log.position > previous_position
+        });
+        if has_own_entries {
+            self.record_local_write(topic, previous_position)?;
+            self.renew_receipt(topic);
+        }
+        Ok(())
+    }
+
     /// A peer durably holds this device's data of `topic` up to the arrival `position`.
     pub(crate) fn handle_peer_stored(&mut self, topic: Topic, position: u64) -> Result<()> {
         let link_position = self.feed.unconfirmed.link_position;

@@ -225,10 +225,11 @@ impl App {
                 self.report_unfollow(user_id)?;
             }
             self.update_user_subscription(user_id);
-            self.purge_topic(Topic::User(user_id))?;
-            self.purge_topic(Topic::Inbox(user_id))?;
-            if self.config.is_relay {
-                self.push_action(Action::AnnounceRefusal(Topic::User(user_id)));
+            for topic in [Topic::User(user_id), Topic::Inbox(user_id)] {
+                self.purge_topic(topic)?;
+                if self.config.is_relay {
+                    self.push_action(Action::AnnounceRefusal(topic));
+                }
             }
         } else {
             self.update_mirror_capacities()?;

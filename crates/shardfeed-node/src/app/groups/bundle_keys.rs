@@ -75,6 +75,23 @@ impl App {
         (record.state == GroupState::Member).then_some((group_id, record))
     }
 
+    /// Like [`Self::find_member_group`], and also returns a group that the user left until its handover ends.
+    fn find_exported_group(&self, topic: &Topic) -> Option<(GroupId, &GroupRecord)> {
+        self.find_member_group(topic).or_else(|| {
+            let Topic::Group(group_id) = *topic else {
+                return None;
+            };
+            let record = self.get_record(group_id).ok()?;
+            (record.state == GroupState::Left && self.awaits_purge(group_id))
+                .then_some((group_id, record))
+        })
+    }
+
+    /// Whether a bundle of this device can carry the private `topic`.
+    pub(crate) fn can_export_topic(&self, topic: &Topic) -> bool {
+        self.find_exported_group(topic).is_some()
+    }
+
     /// Whether this device may hold the private `topic`, even while it lacks the current key.
     pub(crate) fn is_topic_member(&self, topic: &Topic) -> bool {
         self.find_member_group(topic).is_some()
@@ -98,7 +115,7 @@ impl App {
     /// Returns `None` unless `topic` is private and this device may export it. A device without the
     /// current key draws one for this export alone. A mirror cannot derive that of the private shards.
     pub(crate) fn create_bundle_seal(&mut self, topic: &Topic) -> Result<Option<BundleSeal>> {
-        let Some((group_id, record)) = self.find_member_group(topic) else {
+        let Some((group_id, record)) = self.find_exported_group(topic) else {
             return Ok(None);
         };
         let control_key = record.descriptor.derive_control_key();
@@ -125,7 +142,7 @@ impl App {
 
     /// Whether no party has been removed since `seal` was created.
     pub(crate) fn is_bundle_seal_safe(&mut self, seal: &BundleSeal) -> Result<bool> {
-        Ok(self.is_topic_member(&Topic::Group(seal.group_id))
+        Ok(self.can_export_topic(&Topic::Group(seal.group_id))
             && self.load_ledger(seal.group_id)?.roster.get_removal_digest() == seal.removal_digest)
     }
 

@@ -3,6 +3,7 @@
 //! A member hands them over in the session that gives the mirror the sync key. A mirror that confirms
 //! a message therefore also holds its key.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
@@ -11,7 +12,7 @@ use shardfeed_core::crypto::{EncryptionKey, MultiRecipientCiphertext};
 use shardfeed_core::group::{Author, EpochId, EpochKey, Role, Standing};
 use shardfeed_core::tree::DeviceCertificate;
 use shardfeed_core::{GroupId, Topic, UserId};
-use shardfeed_store::{RecordOwner, StoreError};
+use shardfeed_store::{LogKind, RecordOwner, StoreError};
 use zeroize::Zeroizing;
 
 use super::key_gaps::PartitionMask;
@@ -27,7 +28,7 @@ const PARTITION_COUNT: u8 = 16;
 const MAX_CONCURRENT_PACKAGES: usize = 8;
 /// Bounds the work of one session. The next one brings only the packages that are still needed.
 const OPENED_PACKAGE_COUNT_MAX: usize = 1024;
-/// The most certificates of devices without a log that a mirror names in one session.
+/// The most certificates of devices that a mirror names in one session.
 pub(in crate::app::groups) const MAX_NAMED_RECIPIENTS: usize = 256;
 
 /// Every epoch secret that one member held, for the users of one partition.
@@ -182,14 +183,15 @@ impl App {
             .collect())
     }
 
-    /// Certifies the live devices of members that have no log in the group, such as those of
-    /// invitees. Only a relay holds their roots.
+    /// Certifies the members' devices that a member may not know. First come those without a log in the
+    /// group, such as an invitee's, whose roots only a relay holds. Those that wrote last follow,
+    /// because a member can start an epoch before it has synced.
     pub(in crate::app::groups) fn certify_unseen_devices(
         &mut self,
         group_id: GroupId,
     ) -> Result<Vec<DeviceCertificate>> {
         let authors = self.list_log_authors(group_id)?;
-        let seen_ids = BTreeSet::from_iter(authors.iter().map(|author| author.device_id));
+        let mut seen_ids = BTreeSet::from_iter(authors.iter().map(|author| author.device_id));
         let mut certificates = Vec::new();
         for (membership, role) in self.load_ledger(group_id)?.roster.iter_members() {
             if role != Role::Mirror && certificates.len() < MAX_NAMED_RECIPIENTS {
@@ -198,6 +200,23 @@ impl App {
                     .iter()
                     .filter(|recipient| !seen_ids.contains(&recipient.proof().device_id()));
                 certificates.extend(unseen.map(DeviceCertificate::from));
+            }
+        }
+        let mut logs = (self.store).list_logs_of_kind(&Topic::Group(group_id), LogKind::Group)?;
+        logs.sort_by_key(|log| Reverse(log.position));
+        for log in logs {
+            if certificates.len() >= MAX_NAMED_RECIPIENTS {
+                break;
+            }
+            let author = self.get_log_author(&log)?;
+            if seen_ids.remove(&author.device_id)
+                && self.find_recipient_role(group_id, &author)?.is_some()
+            {
+                let user_id = author.membership.user_id;
+                certificates.extend(
+                    self.store
+                        .read_member_certificate(&user_id, &author.device_id)?,
+                );
             }
         }
         certificates.truncate(MAX_NAMED_RECIPIENTS);
