@@ -15,6 +15,8 @@ const HEADER_BYTES: usize = 32;
 const FRAME_HEADER_BYTES: usize = 24;
 /// The lowest bit is set if the checksums read big-endian words.
 const MAGIC: u32 = 0x377f_0682;
+/// Each restart of the log increments its first salt. A frame within this many restarts counts as earlier.
+const SALT_AGE_MAX: u32 = 1 << 20;
 
 /// What follows the frames that SQLite accepts.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -116,7 +118,15 @@ impl Wal {
             .filter(|frame| frame.page_count > 0)
             .filter(|frame| frame.salts[0] == salts[0] || frame.salts[1] == salts[1])
             .count();
+        // A crash leaves the end of the file or an earlier frame after the start of a commit. Anything else
+        // may be the damaged header of the frame that completed it.
+        let has_damaged_end = matches!(
+            frames.get(valid_count.saturating_sub(1)..=valid_count),
+            Some([last, next]) if last.page_count == 0
+                && !(1..=SALT_AGE_MAX).contains(&salts[0].wrapping_sub(next.salts[0]))
+        );
         let state = match lost_commit_count {
+            0 if has_damaged_end => WalState::InvalidLastCommit,
             0 => WalState::Intact,
             1 => WalState::InvalidLastCommit,
             _ => WalState::Damaged,

@@ -1,6 +1,7 @@
 //! Copying logs out of a damaged store. It is treated as an untrusted peer: every record passes
 //! the verification of an import.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use shardfeed_core::batch::BatchWriter;
@@ -79,18 +80,43 @@ impl Salvage<'_> {
         topics: &[Topic],
     ) -> Result<(), StoreError> {
         for &topic in topics {
-            self.copy_topic(
-                damaged.load_topic(topic, Candidate::First, self.store)?,
-                topic,
-            )?;
-            if damaged.has_other_candidate {
-                self.copy_topic(
-                    damaged.load_topic(topic, Candidate::Last, self.store)?,
-                    topic,
-                )?;
+            // The certificate of a member's device may be damaged, and its user's root has another.
+            let mut has_other_root = false;
+            for author in self.copy_candidates(damaged, topic)? {
+                if damaged.topic_keys.contains_key(&Topic::User(author)) {
+                    self.copy_candidates(damaged, Topic::User(author))?;
+                    has_other_root = true;
+                }
+            }
+            if has_other_root {
+                self.copy_candidates(damaged, topic)?;
             }
         }
         self.store.commit().map(drop)
+    }
+
+    /// Copies `topic` under each copy of its ids. If it is a group, returns the authors of the logs that were refused.
+    fn copy_candidates(
+        &mut self,
+        damaged: &mut DamagedDatabase,
+        topic: Topic,
+    ) -> Result<BTreeSet<UserId>, StoreError> {
+        let mut authors = BTreeSet::new();
+        for candidate in [Candidate::First, Candidate::Last] {
+            let source = damaged.load_topic(topic, candidate, self.store)?;
+            self.copy_topic(source, topic)?;
+            if let Topic::Group(_) = topic {
+                for log in source.list_topic_logs(&topic).unwrap_or_default() {
+                    if self.store.get_log(&topic, &log.head.log_id)?.is_none() {
+                        authors.insert(log.author);
+                    }
+                }
+            }
+            if !damaged.has_other_candidate {
+                break;
+            }
+        }
+        Ok(authors)
     }
 
     fn copy_topic(&mut self, source: &mut Store, topic: Topic) -> Result<(), StoreError> {
