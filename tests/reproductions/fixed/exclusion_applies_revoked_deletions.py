@@ -2,17 +2,16 @@
 through one member. The members sync, and the admin correctly keeps the 6. The admin excludes the user before it has
 reviewed the late deletions. With --control the user stays.
 
-Expected: the admin keeps the 6 messages and the file, because nobody approved the deletions (DUR3, DEV5, GRP3, B1).
-Got: the exclusion makes the admin erase all 6.
-Cause: accept_late_entries in crates/shardfeed-node/src/app/groups/late.rs calls apply_late_tombstones for a revoked
-device as soon as its user's standing is not Active.
+Expected: the admin keeps the 6 messages and the file, and the member gets them back, because nobody approved the
+deletions (DUR3, DEV5, GRP3, B1).
+Cause of the bug: members applied a revoked device's deletions as soon as its user was off the roster.
 """
 
 import os
 import sys
 import time
 
-from driver import Node, create_group, link_device, report_failures, require, wait_until
+from driver import Node, create_group, link_device, poll_until, report_failures, require, wait_until
 
 relay = Node("relay", flags=["--relay"])
 admin, laptop, member = (Node(name, relay) for name in ("admin", "laptop", "member"))
@@ -34,10 +33,15 @@ phone.add_peer(member)
 for entry_id in entry_ids:
     phone.call("DELETE", f"/v1/entries/{entry_id}")
 wait_until(lambda: not texts & member.get_texts(), "the member applies the deletions")
-phone.stop()
+for node in (phone, member):
+    node.stop()
 relay.start()
 laptop.add_peer(relay)
 admin.start(relay)
+# The admin must get the revocation before the deletions.
+laptop.publish("revoked", group_id=group_id)
+wait_until(lambda: "revoked" in admin.get_texts(), "the admin gets the revocation")
+member.start(relay)
 member.publish("after the revocation", group_id=group_id)
 wait_until(
     lambda: all("after the revocation" in node.get_texts() for node in (laptop, admin)),
@@ -55,4 +59,9 @@ print(
     "holders of the file:",
     [node.name for node in (admin, laptop, member) if node.has_bytes_on_disk(content[:64])],
 )
-report_failures("messages erased on the admin, of 6", len(texts - admin.get_texts()))
+readers = (admin,) if "--control" in sys.argv else (admin, member)
+poll_until(lambda: all(texts <= node.get_texts() for node in readers))
+report_failures(
+    f"erased messages, of {6 * len(readers)}",
+    sum(len(texts - node.get_texts()) for node in readers),
+)
