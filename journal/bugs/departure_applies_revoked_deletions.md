@@ -17,7 +17,7 @@ deletion until the user decides; undoing it then hands the payload over.
 Two earlier attempts failed. Keeping the tombstones suspended made members differ permanently (`late_deletion_of_an_excluded_user.ron`), and publishing the
 targets again caused `departure_republishes_deleted_message`.
 
-**Cost and limits.** Each void deletion is a head, which release 0.4.0 never stores, so it keeps requesting it. A leaver with an undecided deletion purges
+**Cost and limits.** Each void deletion is a head, which release 0.4.0 never stores. Messages still flow in that group, but members with different releases give each other no receipts until the older one is upgraded; it then restores the message. A leaver with an undecided deletion purges
 later than it otherwise would. Keeping a deletion after the departure erases only that device's copy. A handover compares heads and not payloads, so a leaver that
 has not received the tombstone, or another user who leaves while the author is still a member, does not notice that it holds the last copy.
 

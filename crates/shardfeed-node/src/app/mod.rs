@@ -126,6 +126,7 @@ impl App {
             self.review_rebuilt_groups()?;
         }
         self.migrate_known_removals()?;
+        self.migrate_void_deletions()?;
         self.migrate_blocks()?;
         self.start_attachments()
     }

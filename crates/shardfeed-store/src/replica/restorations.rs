@@ -5,9 +5,9 @@
 
 use std::collections::BTreeSet;
 
-use shardfeed_core::LogId;
 use shardfeed_core::crypto::compute_hash;
 use shardfeed_core::replica::Origin;
+use shardfeed_core::{GroupId, LogId};
 
 use super::export::{Exporter, Progress};
 use super::markers::{Marker, MarkerOwner};
@@ -58,6 +58,18 @@ impl Store {
             self.set_restoration_marker(log, sequence, is_held)?;
         }
         Ok(())
+    }
+
+    /// Lists the groups in which a message log has a cut-off. It scans all logs.
+    pub fn list_groups_with_cut_offs(&self) -> Result<BTreeSet<GroupId>, StoreError> {
+        let mut group_ids = BTreeSet::new();
+        for log in self.select_logs(
+            "kind = ? AND visible_limit IS NOT NULL",
+            [LogKind::Group as u8],
+        )? {
+            group_ids.extend(self.get_late_cut_off(&log)?.and(log.get_group_id()));
+        }
+        Ok(group_ids)
     }
 
     /// Whether `row` is the marker of a message that a void deletion names.

@@ -1,5 +1,6 @@
 //! Deletions of group messages by a revoked device.
 
+use shardfeed_core::log::Tombstone;
 use shardfeed_core::replica::{LogRequest, Origin, Replica};
 use shardfeed_core::{GroupId, Hash, Topic};
 use shardfeed_node::app::feed::{EntryQuery, PageRequest};
@@ -187,6 +188,36 @@ fn removal_of_the_user_restores_the_target_of_a_late_deletion_in_place() {
             );
         }
     }
+}
+
+#[test]
+fn upgraded_member_restores_a_message_that_it_erased_at_the_exclusion() {
+    let mut fixture = Fixture::new(5);
+    let (admin, group_id, entry_id) = delete_on_revoked_phone(&mut fixture, true);
+    let author = fixture.author;
+    fixture.call(admin, |app| app.exclude_member(group_id, author));
+    fixture.run_sync();
+    let entry = fixture.call(FOLLOWER, |app| app.get_entry(entry_id)).entry;
+
+    // This leaves the state of release 0.4.0.
+    let mut store = fixture.network.stop_node(FOLLOWER);
+    let log = store.get_log(&Topic::Group(group_id), &entry.log_id);
+    let tombstone = Tombstone {
+        log_id: entry.log_id,
+        sequence: entry.sequence,
+        entry_hash: Some(entry_id),
+    };
+    store
+        .erase_target(&log.unwrap().unwrap(), &tombstone)
+        .unwrap();
+    (store.delete_value("volatile/reviewed void deletions", &[])).unwrap();
+    store.commit().unwrap();
+    fixture.network.start_node(FOLLOWER, store).unwrap();
+    fixture.connect_and_sync(FOLLOWER, RELAY);
+    assert_eq!(
+        list_ordered_messages(&mut fixture, FOLLOWER, group_id),
+        ALL_MESSAGES
+    );
 }
 
 #[test]

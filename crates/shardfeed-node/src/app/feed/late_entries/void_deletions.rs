@@ -14,7 +14,28 @@ use crate::app::feed::Audience;
 use crate::app::identity::DeviceState;
 use crate::{App, Result};
 
+/// Set once the void deletions of all groups have been derived.
+const REVIEWED_NAMESPACE: &str = "volatile/reviewed void deletions";
+
 impl App {
+    /// Derives the void deletions of all groups once, because release 0.4.0 kept no record of them.
+    pub(crate) fn migrate_void_deletions(&mut self) -> Result<()> {
+        if self.store.is_disk_full()
+            || (self.store.get_value::<()>(REVIEWED_NAMESPACE, &[])?).is_some()
+        {
+            return Ok(());
+        }
+        for group_id in self.store.list_groups_with_cut_offs()? {
+            if self
+                .is_purge_requested(group_id)
+                .is_ok_and(|is_requested| !is_requested)
+            {
+                self.update_group_visibility(group_id)?;
+            }
+        }
+        Ok(self.store.put_value(REVIEWED_NAMESPACE, &[], &())?)
+    }
+
     /// Derives the void deletions of the devices of `user_id` from `roster` and the stored logs.
     pub(crate) fn review_void_deletions(
         &mut self,
