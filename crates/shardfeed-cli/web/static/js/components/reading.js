@@ -19,9 +19,15 @@ export function useReadTracking(chat, { items = [], loadPrevious }) {
   const keeper = useMemo(getScrollKeeper, []);
   /**
    * `passedIds` holds the messages that have been on the screen or below it. `unmarkedId` is the last
-   * message that was read since the last mark.
+   * message that was read since the last mark. `unloadedId` is the last message that was below the
+   * loaded ones.
    */
-  const state = getViewState("reading", { passedIds: new Set(), isMarking: false, unmarkedId: "" });
+  const state = getViewState("reading", {
+    passedIds: new Set(),
+    isMarking: false,
+    unmarkedId: "",
+    unloadedId: "",
+  });
   const [isAtNewest, setAtNewest] = useState(true);
   const [hasMissedUnread, setMissedUnread] = useState(false);
   const [, setMarkCount] = useState(0);
@@ -66,14 +72,25 @@ export function useReadTracking(chat, { items = [], loadPrevious }) {
     if (isAtEnd) keeper.position = "bottom";
     for (const entry of items.slice(0, items.findLastIndex(isVisible) + 1))
       state.passedIds.add(entry.entry_id);
+    if (loadPrevious) state.unloadedId = chat.last_message?.entry_id ?? "";
+    const unreadIndex = items.findIndex((entry) => entry.entry_id === firstUnreadId);
     const isPassed = state.passedIds.has(firstUnreadId);
     // A message that has just arrived is counted before it is listed.
     const isListCurrent =
       Boolean(loadPrevious) ||
       items.some((entry) => entry.entry_id === chat.last_message?.entry_id);
     setMissedUnread(Boolean(firstUnreadId) && !isPassed && isListCurrent);
-    const isBelow = items.slice(0, newestIndex).some((entry) => entry.entry_id === firstUnreadId);
-    if (isPassed && !isBelow) markReadThrough(newestIndex);
+    if (!isPassed || (unreadIndex >= 0 && unreadIndex < newestIndex)) return;
+    // The first unread message may only await its mark, with a burst that nobody saw after it.
+    const candidates = items.slice(0, unreadIndex < 0 ? items.length : unreadIndex + 1);
+    const unloadedIndex = items.findIndex((entry) => entry.entry_id === state.unloadedId);
+    const missedIndex = candidates.findLastIndex(
+      (entry, index) =>
+        !state.passedIds.has(entry.entry_id) && (unloadedIndex < 0 || index < unloadedIndex),
+    );
+    if (missedIndex + 1 < candidates.length)
+      markReadThrough(Math.max(newestIndex, missedIndex + 1));
+    else setMissedUnread(true);
   }
   useLayoutEffect(reviewPosition);
   return { isAtNewest, hasMissedUnread, reviewPosition };
