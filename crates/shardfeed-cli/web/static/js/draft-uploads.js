@@ -3,7 +3,7 @@
  * have one id, so this waits until no tab is sending.
  */
 
-import { sendJson } from "./api.js";
+import { fetchJson, sendJson } from "./api.js";
 import {
   accessDraftStore,
   getDraftKey,
@@ -12,6 +12,8 @@ import {
 } from "./draft-store.js";
 
 const LOCK_NAME = "shardfeed.sending";
+/** These releases ignore `unused_upload` and delete the file. A node may be rolled back to one. */
+const OLD_VERSION_PATTERN = /^0\.[0-3]\./;
 
 /** The uploads of this page, which IndexedDB lacks if the disk is full. @type {Set<string>} */
 const pageBlobIds = new Set();
@@ -60,6 +62,8 @@ export async function discardUnusedUploads() {
 /** @param {string[]} savedBlobIds */
 async function discardUploads(savedBlobIds) {
   for (const blobId of new Set([...savedBlobIds, ...pageBlobIds])) {
+    const { version } = await fetchJson("/v1/status");
+    if (OLD_VERSION_PATTERN.test(version ?? "0.0.")) return;
     if (sendCount > 0 || listSubmittedScopes().length > 0) return;
     await sendJson("DELETE", `/v1/blobs/${blobId}?unused_upload=true`);
     pageBlobIds.delete(blobId);
