@@ -6,8 +6,7 @@
  *
  * Expected: WEB8 and B4. The device runs the new release and syncs.
  * Got: no release is waiting after 450 s. The device keeps the old release, which cannot link to the relay.
- * Cause: crates/shardfeed-web/static/service-worker.js, downloadRelease, fetches the whole release in one `install`
- * event and cannot resume. Chromium's limit of 5 minutes for an event presumably ends it (not traced).
+ * Cause: the download continues, but the release has grown, and takes about 520 s at this rate.
  */
 
 import { spawn } from "node:child_process";

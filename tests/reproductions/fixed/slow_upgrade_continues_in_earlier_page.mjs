@@ -1,0 +1,83 @@
+/**
+ * Steps: as in open/slow_link_never_upgrades_app.mjs, but the app stays open for up to 700 s, which is over two of
+ * Chromium's limits for an installation. The script takes 9 minutes.
+ *
+ * Expected: WEB8 and B4. The download continues without another opening, and the device then syncs.
+ */
+
+import { spawn } from "node:child_process";
+import { join, resolve } from "node:path";
+import * as driver from "../browser_driver.mjs";
+
+const oldBinary = resolve(process.env.SHARDFEED_BINARY_0_2_0);
+const relay = await driver.Node.createRelay("relay", [], oldBinary);
+if (!(await fetch(relay.appUrl)).ok)
+  throw new Error(`SHARDFEED_BINARY_0_2_0=${oldBinary} lacks the browser app`);
+const proxy = await driver.startShapedProxy(relay);
+
+const flags =
+  "--headless --no-sandbox --disable-gpu --disable-background-networking --disable-component-update";
+const profileFlag = `--user-data-dir=${join(driver.SCRATCH, "profile")}`;
+const browser = spawn(
+  process.env.CHROMIUM ?? "/usr/bin/chromium",
+  [
+    ...flags.split(" "),
+    "--no-proxy-server",
+    "--no-first-run",
+    "--remote-debugging-pipe",
+    profileFlag,
+    "about:blank",
+  ],
+  { stdio: ["ignore", "ignore", "ignore", "pipe", "pipe"], detached: true },
+);
+process.prependListener("exit", () => process.kill(-browser.pid, "SIGKILL"));
+
+const resolvers = [];
+let partialMessage = "";
+browser.stdio[4].on("data", (bytes) => {
+  const texts = (partialMessage + bytes).split("\0");
+  partialMessage = texts.pop();
+  for (const { id, result } of texts.map((text) => JSON.parse(text))) resolvers[id - 1]?.(result);
+});
+
+function sendCommand(method, params, sessionId) {
+  return new Promise((resolveResult) => {
+    browser.stdio[3].write(
+      `${JSON.stringify({ id: resolvers.push(resolveResult), method, params, sessionId })}\0`,
+    );
+  });
+}
+
+/** Opens the app, polls expression in it for up to timeoutSeconds, and closes it. Returns whether it became true. */
+async function pollInNewTab(expression, timeoutSeconds) {
+  const { targetId } = await sendCommand("Target.createTarget", { url: proxy.appUrl });
+  const { sessionId } = await sendCommand("Target.attachToTarget", { targetId, flatten: true });
+  const params = {
+    expression: `document.documentElement.dataset.host && ${expression}`,
+    awaitPromise: true,
+  };
+  const evaluate = async () =>
+    (await sendCommand("Runtime.evaluate", params, sessionId)).result.value === true;
+  const isTrue = await driver.pollUntil(evaluate, timeoutSeconds);
+  await sendCommand("Target.closeTarget", { targetId });
+  await driver.sleep(2000);
+  return isTrue;
+}
+
+if (!(await pollInNewTab("navigator.serviceWorker.ready.then(() => true)", 60)))
+  throw new Error("the app is not installed");
+await relay.stop();
+relay.binary = driver.BINARY;
+await relay.start();
+Object.assign(proxy, { rateKbitPerSecond: driver.IS_CONTROL ? 64 : 44, byteCount: 0 });
+
+const isDownloaded = await pollInNewTab(
+  "navigator.serviceWorker.ready.then(({ waiting }) => waiting !== null)",
+  700,
+);
+console.log(`the release is downloaded: ${isDownloaded}; bytes on the link: ${proxy.byteCount}`);
+const isSynced = await pollInNewTab(
+  `fetch("/v1/status").then(async (r) => (await r.json()).peers[0].synced)`,
+  20,
+);
+await driver.reportFailures("devices that do not sync after the upgrade", Number(!isSynced));
