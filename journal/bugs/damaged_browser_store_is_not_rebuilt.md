@@ -7,7 +7,6 @@
 **Cause:** The rebuild needed a directory of a file system.
 
 **Fix:** The salvage reads any seekable file. The browser host marks the damage, restarts its worker, renames the database,
-rebuilds from it and deletes it. Left: a browser has no second copy of its keys and settings, and checks neither its WAL at the
-start nor its file database.
+rebuilds from it and deletes it.
 
 **Test:** `tests/reproductions/fixed/damaged_browser_store_is_not_rebuilt.py`.

@@ -1,10 +1,14 @@
 //! A store on a host without a file system, such as a browser.
 
+use std::io::Read;
+
 use rand::Rng;
 use rusqlite::{Connection, ErrorCode, config::DbConfig};
 use shardfeed_core::SeededRng;
 
 use crate::database::Database;
+use crate::directory::WAL_FILE_NAME;
+use crate::wal::{Wal, WalState};
 use crate::{BlobStore, DATABASE_FILE_NAME, DatabaseStorage, Store, StoreError};
 
 const BLOB_DATABASE_NAME: &str = "blobs.sqlite";
@@ -13,6 +17,29 @@ const KEY_COPY_DATABASE_NAME: &str = "keys.sqlite";
 impl Store {
     /// The version to which opening migrates a store. Releases with a lower one refuse it.
     pub const SCHEMA_VERSION: u32 = crate::open::SCHEMA_VERSION;
+
+    /// The database in which a hosted store keeps the copy of its keys.
+    pub const KEY_COPY_DATABASE_NAME: &str = KEY_COPY_DATABASE_NAME;
+
+    /// Checks the WAL of a hosted store before SQLite reads it. Returns whether it drops a last
+    /// commit, which peers may have. It fails with [`StoreError::Damaged`] if it would drop more.
+    pub fn check_hosted_wal(wal_file: impl Read) -> Result<bool, StoreError> {
+        let wal = Wal::from_reader(wal_file, || crate::open::PAGE_BYTES as usize)
+            .map_err(StoreError::from_io(WAL_FILE_NAME))?;
+        match wal.state {
+            WalState::Damaged => Err(StoreError::Damaged(format!(
+                "{WAL_FILE_NAME} has commits after an invalid frame"
+            ))),
+            state => Ok(state == WalState::InvalidLastCommit),
+        }
+    }
+
+    /// Frees a hosted store's reserve if its disk is full, so that a tombstone can be committed.
+    pub fn prepare_deletion(&mut self) {
+        if self.is_hosted && self.is_disk_full() {
+            self.blobs.release_reserve();
+        }
+    }
 
     /// Opens or creates the store in the default virtual file system that the host has registered
     /// with SQLite. The host must keep every other store out of it, and replace a damaged one with

@@ -4,7 +4,7 @@
 //! rebuild that is interrupted starts again.
 
 use std::cell::OnceCell;
-use std::io::{self, Read, Seek, SeekFrom};
+use std::io::{self, BufReader, Read, Seek, SeekFrom};
 use std::rc::Rc;
 
 use shardfeed_core::SeededRng;
@@ -14,11 +14,14 @@ use sqlite_wasm_rs::vfs::transfer::{DbTransfer, ExportSource};
 use sqlite_wasm_vfs::sahpool::{self, OpfsSAHPoolCfg, OpfsSAHPoolUtil};
 use wasm_bindgen::JsError;
 
+const WAL_NAME: &str = "store.sqlite-wal";
+const WAL_BUFFER_BYTES: usize = 1 << 20;
 const MARKER_NAME: &str = "damaged.marker";
 const DAMAGED_DATABASE_NAME: &str = "damaged.sqlite";
 const DAMAGED_WAL_NAME: &str = "damaged.wal";
-/// Those three, two databases with their WALs, the key copy, a journal and the reserve for deletions.
-const FILE_COUNT: usize = 10;
+/// Those three, two databases with their WALs, the key copy, a journal, the reserve for deletions, and
+/// the salvaged files with their journal.
+const FILE_COUNT: usize = 12;
 
 thread_local! {
     /// The pool is not `Send`, which a [`PoolFile`] must be.
@@ -42,7 +45,18 @@ pub(crate) async fn open_store(
     let pool = POOL.with(|cell| cell.get_or_init(|| Rc::new(pool)).clone());
     // This fails on a full disk, and only a rebuild or the key copy needs more than the default capacity.
     drop(pool.ensure_capacity(FILE_COUNT).await);
-    let intact = (!pool.contains(MARKER_NAME)?).then(|| Store::open_hosted(file_identity, rng));
+    // Opening would create a new user, whose keys would replace the copy.
+    let is_lost =
+        pool.contains(Store::KEY_COPY_DATABASE_NAME)? && !pool.contains(DATABASE_FILE_NAME)?;
+    let wal_file = open_file(&pool, WAL_NAME)?;
+    let intact = (!is_lost && !pool.contains(MARKER_NAME)?).then(|| {
+        let drops_commit = wal_file.map_or(Ok(false), |file| {
+            Store::check_hosted_wal(BufReader::with_capacity(WAL_BUFFER_BYTES, file))
+        })?;
+        // Another identity makes the store count as restored, so that it writes new logs.
+        let suffix: &[u8] = if drops_commit { b"+wal" } else { b"" };
+        Store::open_hosted(&[file_identity, suffix].concat(), rng)
+    });
     let store = match intact {
         None | Some(Err(StoreError::Damaged(_))) => rebuild_store(&pool, file_identity, rng)?,
         Some(result) => result?,
@@ -66,18 +80,22 @@ fn rebuild_store(
     tracing::error!("the store is damaged; rebuilding it");
     mark_damaged()?;
     move_database(pool)?;
-    let [database_file, wal_file] = [DAMAGED_DATABASE_NAME, DAMAGED_WAL_NAME].map(|name| {
-        let open_file = || {
-            pool.open_export(name).map(|source| PoolFile {
-                name,
-                size: source.size(),
-                offset: 0,
-            })
-        };
-        pool.contains(name)?.then(open_file).transpose()
-    });
+    let [database_file, wal_file] =
+        [DAMAGED_DATABASE_NAME, DAMAGED_WAL_NAME].map(|name| open_file(pool, name));
     let result = Store::rebuild_hosted(database_file?, wal_file?, file_identity, rng);
     Ok(result.inspect_err(|_| drop(move_database(pool)))?)
+}
+
+fn open_file(pool: &OpfsSAHPoolUtil, name: &'static str) -> Result<Option<PoolFile>, JsError> {
+    if !pool.contains(name)? {
+        return Ok(None);
+    }
+    let size = pool.open_export(name)?.size();
+    Ok(Some(PoolFile {
+        name,
+        size,
+        offset: 0,
+    }))
 }
 
 /// Renames the database. If that is already done, it removes the files of an interrupted rebuild.

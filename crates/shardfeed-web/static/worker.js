@@ -11,6 +11,7 @@ import {
   REQUEST_CHANNEL,
 } from "./channels.js";
 import { readFileIdentity } from "./file-identity.js";
+import { repairPool } from "./pool-repair.js";
 
 const ENGINE_URL = "./engine.js";
 const ENGINE_BINARY_URL = "./engine_bg.wasm";
@@ -201,6 +202,7 @@ async function runNode() {
   /** @type {[EngineModule, Response]} */
   const [engine, binary] = await Promise.all([import(ENGINE_URL), fetch(ENGINE_BINARY_URL)]);
   await Promise.all([reportProgress(binary.clone()), engine.default({ module_or_path: binary })]);
+  await repairPool();
   const relayAddress = `${location.hostname}:${location.port || (isSecure ? 443 : 80)}`;
   /** @type {Device} */
   const device = await engine.startDevice(

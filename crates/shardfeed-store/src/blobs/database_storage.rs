@@ -1,6 +1,7 @@
 //! Sparse files in an SQLite database of their own, for hosts without a file system.
 
 mod reserve;
+mod salvage;
 
 use std::ops::Range;
 use std::sync::Mutex;
@@ -73,21 +74,36 @@ impl DatabaseStorage {
         Self::new(IN_MEMORY_PATH)
     }
 
+    /// Runs `operation`, and once more after a rebuild if it finds the database damaged.
     fn access_database<T>(
         &self,
-        operation: impl FnOnce(&mut FileDatabase) -> rusqlite::Result<T>,
+        operation: impl Fn(&mut FileDatabase) -> rusqlite::Result<T>,
     ) -> Result<T, StoreError> {
         let mut slot = lock_mutex(&self.database);
-        let database = match &mut *slot {
-            Some(database) => database,
-            None => slot.insert(FileDatabase::open(&self.path)?),
+        let run_operation = |slot: &mut Option<FileDatabase>| {
+            let database = match slot {
+                Some(database) => database,
+                None => {
+                    salvage::restore_files(&self.path)?;
+                    slot.insert(FileDatabase::open(&self.path)?)
+                }
+            };
+            Ok(operation(database)?)
         };
-        Ok(operation(database)?)
+        match run_operation(&mut slot) {
+            Err(StoreError::Damaged(reason)) if self.path != IN_MEMORY_PATH => {
+                tracing::error!(reason, "the database of files is damaged; rebuilding it");
+                *slot = None;
+                salvage::save_files(&self.path)?;
+                run_operation(&mut slot)
+            }
+            result => result,
+        }
     }
 
     fn run_query<T>(
         &self,
-        query: impl FnOnce(&Connection) -> rusqlite::Result<T>,
+        query: impl Fn(&Connection) -> rusqlite::Result<T>,
     ) -> Result<T, StoreError> {
         self.access_database(|database| query(&database.connection))
     }
@@ -264,6 +280,12 @@ impl BlobStorage for DatabaseStorage {
         self.access_database(|database| {
             database.rename_files(|connection| mark_removed(connection, path))
         })
+    }
+
+    fn release_reserve(&self) {
+        if let Err(error) = self.access_database(|database| database.reserve.release_space()) {
+            tracing::warn!(%error, "cannot release the reserve");
+        }
     }
 
     fn list_files(&self, area: BlobArea) -> Result<Vec<(BlobId, u64)>, StoreError> {

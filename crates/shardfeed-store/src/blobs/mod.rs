@@ -69,6 +69,9 @@ pub trait BlobStorage: Send + Sync {
 
     /// Lists the files of `area` and the space that each uses, the least recently written first.
     fn list_files(&self, area: BlobArea) -> Result<Vec<(BlobId, u64)>, StoreError>;
+
+    /// Frees any space that is set aside for deletions. The next write or removal takes it again.
+    fn release_reserve(&self) {}
 }
 
 /// The files of one node.
@@ -117,6 +120,10 @@ impl Store {
 }
 
 impl BlobStore {
+    pub(crate) fn release_reserve(&self) {
+        self.storage.release_reserve();
+    }
+
     /// Opens the files in `storage`, which nothing else may use.
     pub fn new(storage: impl BlobStorage + 'static) -> Arc<Self> {
         Arc::new(Self {

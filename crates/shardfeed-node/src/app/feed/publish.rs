@@ -232,6 +232,7 @@ impl App {
                 "entry {entry_id} was written by another device, and this device is not linked yet"
             )));
         }
+        self.store.prepare_deletion();
         let spec = match item.log.get_group_id() {
             Some(group_id) => self.seal_group_content(group_id, &[])?.0,
             None => self.get_public_spec(item.log.scope.as_purpose().unwrap_or_default())?,
