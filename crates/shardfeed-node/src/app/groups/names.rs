@@ -94,7 +94,13 @@ impl App {
             })
             .expect("an annotation serializes");
             let (spec, body) = self.seal_group_content(group_id, &annotation)?;
+            let latest_clock = (self.read_latest_clock(group_id)?).max(announced.logical_clock);
+            let header =
+                PayloadHeader::new(EntryKind::Annotation, self.wall_clock_ms, latest_clock);
             self.append_entries(&spec, EntryKind::Annotation, &[body])?;
+            // A hidden or late part of the log is not applied, so each sync would write the name again.
+            let author = Membership { user_id, admission };
+            self.apply_annotation(group_id, author, header, &annotation)?;
         }
         Ok(())
     }

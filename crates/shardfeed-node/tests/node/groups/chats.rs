@@ -9,7 +9,7 @@ use shardfeed_node::app::identity::IdentitySource;
 use shardfeed_node::testing::NodeIndex;
 
 use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY, RIGHT_RELAY, read_text};
-use super::settings::rename_group;
+use super::settings::{rename_group, restrict_posting};
 
 pub(super) fn set_name(fixture: &mut Fixture, node: NodeIndex, name: &str) {
     let entry = NewEntry::new(
@@ -327,5 +327,43 @@ fn recovery_keeps_read_messages_read() {
             fixture.call(recovered, App::get_chat).unread_count,
             expected
         );
+    }
+}
+
+#[test]
+fn member_whose_annotations_are_not_shown_writes_its_name_once() {
+    for is_hidden in [true, false] {
+        let mut fixture = Fixture::new(1);
+        fixture.add_left_mirror();
+        let mut member = fixture.add_member(LEFT_RELAY);
+        let user_id = fixture.get_user_id(member);
+        if is_hidden {
+            set_name(&mut fixture, member, "Lin");
+            fixture.call(FOUNDER, |app, id| app.set_author_hidden(id, user_id, true));
+            member = fixture.link_device(member, LEFT_RELAY);
+        } else {
+            fixture.disconnect_nodes(&[member]);
+            restrict_posting(&mut fixture, true);
+            fixture.network.run_for(DELIVERY_TIMEOUT);
+            fixture.send_message(member, "late");
+            fixture.reconnect_nodes(&[member]);
+            set_name(&mut fixture, member, "Lin");
+        }
+        fixture.network.run_for(DELIVERY_TIMEOUT / 6);
+        let entry_count = fixture.count_ciphertexts(FOUNDER);
+        fixture.network.run_for(DELIVERY_TIMEOUT / 2);
+        assert_eq!(fixture.count_ciphertexts(FOUNDER), entry_count);
+        assert_eq!(fixture.get_view(member).unwrap().waiting_for, None);
+
+        for name in ["Mei", "Lin"] {
+            set_name(&mut fixture, member, name);
+            fixture.network.run_for(DELIVERY_TIMEOUT / 60);
+        }
+        fixture.call(FOUNDER, |app, id| app.set_author_hidden(id, user_id, false));
+        restrict_posting(&mut fixture, false);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        let members = fixture.call(FOUNDER, App::list_members);
+        let view = members.iter().find(|view| view.user_id == user_id);
+        assert_eq!(view.unwrap().name.as_deref(), Some("Lin"));
     }
 }
