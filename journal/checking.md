@@ -363,9 +363,9 @@ until the first audit, notifications have another order, and a group that the us
 | Gap | Check | What it found |
 |---|---|---|
 | A user that was invited again had no secrecy or removal check | The model records admissions. An exclusion that ends every invited admission is checked like a first one. | Nothing, after the fix of [lifting_readmits_excluded_user](bugs/lifting_readmits_excluded_user.md) |
-| A group without a steady member had no roster or delivery check | Any member is the reference. A joining device need not join if every member's user was excluded at some time, because it must refuse a party that it knows to be removed. | In `mirror_gets_a_deleted_group_again`, a restored leaver never repeated a departure that the members had lost. In `removed_mirror_copied_a_revocation_of_its_remover`, a successor replaced a convincing notice by its own, which the mirror could not verify. |
+| A group without a steady member had no roster or delivery check | Any member is the reference. | In `mirror_gets_a_deleted_group_again`, a restored leaver never repeated a departure that the members had lost. In `removed_mirror_copied_a_revocation_of_its_remover`, a successor replaced a convincing notice by its own, which the mirror could not verify. |
 
-The exemption for a device whose exclusion every member lost is gone.
+The exemption for a device whose exclusion every member lost is gone. So is the one for a joining device in a group whose members were all excluded at some time, which hid [recovered_admin_never_joins](bugs/recovered_admin_never_joins.md).
 
 ## Open failures
 

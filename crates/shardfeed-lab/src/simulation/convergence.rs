@@ -243,14 +243,6 @@ impl Simulation<'_> {
                 }
                 state => state == Some(GroupState::Member),
             });
-            // Only an excluded user holds the group, through which a device must not join.
-            if matches!(
-                get_state(node),
-                Some(GroupState::Invited | GroupState::Joining)
-            ) && model.has_change(self.model.nodes[anchor].user, ChangeKind::Exclusion)
-            {
-                continue;
-            }
             let roster = get_view(node).map(|view| &view.roster);
             require!(
                 self,

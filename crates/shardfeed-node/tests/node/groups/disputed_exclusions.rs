@@ -3,7 +3,9 @@
 use shardfeed_node::App;
 use shardfeed_node::app::groups::{GroupEventKind, GroupState};
 use shardfeed_node::app::identity::IdentitySource;
+use shardfeed_node::testing::NodeIndex;
 
+use super::devices::revoke_device;
 use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY};
 use super::mirror_refills::{copy_store, replace_store};
 
@@ -114,5 +116,67 @@ fn device_learns_without_a_relay_that_a_restore_lost_its_old_exclusion() {
         fixture.get_view(excluded).unwrap().state,
         GroupState::Member,
         "the listed user's device is still excluded"
+    );
+}
+
+/// The founder excludes `excluded`, which is offline, and loses its device. Returns the recovered one.
+fn recover_after_exclusion(fixture: &mut Fixture, excluded: NodeIndex) -> NodeIndex {
+    fixture.call_with_user(FOUNDER, App::exclude_member, excluded);
+    let phrase = fixture.call(FOUNDER, |app, _| app.get_recovery_phrase());
+    fixture.disconnect_nodes(&[FOUNDER]);
+    let recovered = fixture.add_device(LEFT_RELAY, IdentitySource::Recover(phrase));
+    fixture.wait_for_state(recovered, GroupState::Joining);
+    recovered
+}
+
+#[test]
+fn recovered_admin_repeats_its_exclusion_of_the_only_other_holder() {
+    for is_revoked_first in [false, true] {
+        let mut fixture = Fixture::new(6);
+        let excluded = fixture.add_member(LEFT_RELAY);
+        fixture.send_message(FOUNDER, "history");
+        fixture.disconnect_nodes(&[excluded]);
+        let recovered = recover_after_exclusion(&mut fixture, excluded);
+        fixture.send_message(excluded, "late");
+        if !is_revoked_first {
+            fixture.reconnect_nodes(&[excluded]);
+        }
+        revoke_device(&mut fixture, recovered, FOUNDER);
+        fixture.reconnect_nodes(&[excluded][usize::from(!is_revoked_first)..]);
+        fixture.wait_for_state(recovered, GroupState::Member);
+        fixture.send_message(recovered, "members only");
+        fixture.wait_for_state(excluded, GroupState::Excluded);
+        fixture.assert_agreement(&[recovered]);
+        fixture.wait_for_texts(recovered, &["history", "members only"]);
+        fixture.wait_for_texts(excluded, &["history", "late"]);
+    }
+}
+
+#[test]
+fn recovered_admin_does_not_join_through_an_excluded_member_that_lists_another() {
+    let mut fixture = Fixture::new(7);
+    let excluded = fixture.add_member(LEFT_RELAY);
+    fixture.disconnect_nodes(&[excluded]);
+    let recovered = recover_after_exclusion(&mut fixture, excluded);
+    revoke_device(&mut fixture, recovered, FOUNDER);
+    let invitee = fixture.network.add_device();
+    fixture.call_with_user(excluded, App::invite_member, invitee);
+    fixture.reconnect_nodes(&[excluded]);
+    fixture.wait_for_state(recovered, GroupState::Joining);
+}
+
+#[test]
+#[should_panic(expected = "the recovered device has not joined")]
+fn recovered_admin_joins_although_its_lost_device_is_not_removed() {
+    let mut fixture = Fixture::new(8);
+    let excluded = fixture.add_member(LEFT_RELAY);
+    fixture.disconnect_nodes(&[excluded]);
+    let recovered = recover_after_exclusion(&mut fixture, excluded);
+    fixture.network.stop_node(FOUNDER);
+    fixture.reconnect_nodes(&[excluded]);
+    assert_eq!(
+        fixture.get_view(recovered).unwrap().state,
+        GroupState::Member,
+        "the recovered device has not joined"
     );
 }
