@@ -6,8 +6,9 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use shardfeed_core::group::{GroupKind, Role, Standing};
+use shardfeed_core::group::{Claim, GroupKind, Role, Standing};
 use shardfeed_core::{GroupId, Topic, UserId};
+use shardfeed_store::LogKind;
 
 use super::GroupState;
 use super::record::GroupRecord;
@@ -62,7 +63,28 @@ impl App {
         self.invite_partner_again(group_id)?;
         // A group that an earlier release stored may still need an offer from this device.
         self.review_changed_roster(group_id)?;
+        self.offer_to_pending_partner(group_id)?;
         Ok(Some(group_id))
+    }
+
+    /// Offers the invitation to a partner that has not answered. The device that issued it may have been revoked.
+    fn offer_to_pending_partner(&mut self, group_id: GroupId) -> Result<()> {
+        let record = self.get_record(group_id)?;
+        if let Some(partner) = record.get_partner()
+            && record.require_role(Role::Admin).is_ok()
+            && self.get_details(group_id)?.partner_state == PartnerState::Invited
+            && !self.groups.offers.contains_key(&(partner, group_id))
+            && self.is_device_linked()
+            && !self.store.is_blocked(&partner)?
+            && let Standing::Active(invitee, _) = self
+                .load_ledger(group_id)?
+                .roster
+                .get_user_standing(&partner)
+            && !self.has_any_log(group_id, invitee)?
+        {
+            self.offer_claim(group_id, Claim::Listed(invitee), invitee, Role::Member)?;
+        }
+        Ok(())
     }
 
     /// Invites the other user to each group of the conversation `group_id` that it is no longer in.
@@ -85,8 +107,9 @@ impl App {
     }
 
     /// Called before a write to `group_id`. Invites the other user if it has left only that part
-    /// of the conversation.
+    /// of the conversation, or has not answered.
     pub(crate) fn extend_direct_group(&mut self, group_id: GroupId) -> Result<()> {
+        self.offer_to_pending_partner(group_id)?;
         if self.has_partner_left(group_id)
             && (self.list_active_twins(group_id).into_iter())
                 .any(|twin_id| !self.has_partner_left(twin_id))
@@ -191,7 +214,56 @@ impl App {
         {
             self.join_group(invitation_id)?;
         }
+        for &left_id in &group_ids {
+            if self.has_undelivered_write(left_id, partner)? {
+                return self.invite_partner_again(left_id);
+            }
+        }
         Ok(())
+    }
+
+    /// Whether this user wrote in `group_id` after `partner` left it, and has joined a group with which
+    /// `partner` restarted the conversation after that departure.
+    fn has_undelivered_write(&mut self, group_id: GroupId, partner: UserId) -> Result<bool> {
+        let twin_ids = self.list_active_twins(group_id);
+        if twin_ids.is_empty()
+            || !self.has_partner_left(group_id)
+            || self.get_record(group_id)?.state != GroupState::Member
+            || !self.is_device_linked()
+        {
+            return Ok(false);
+        }
+        let ledger = self.load_ledger(group_id)?;
+        let Standing::Removed(membership) = ledger.roster.get_user_standing(&partner) else {
+            return Ok(false);
+        };
+        let Some(departure_clock) = (ledger.iter_departures())
+            .filter(|departure| departure.source.author.membership == membership)
+            .map(|departure| departure.source.header.logical_clock)
+            .min()
+        else {
+            return Ok(false);
+        };
+        let logs = (self.store).list_author_logs(&Topic::Group(group_id), &self.get_user_id())?;
+        if !(logs.iter()).any(|log| log.kind == LogKind::Group && log.activity_ms > departure_clock)
+        {
+            return Ok(false);
+        }
+        for twin_id in twin_ids {
+            let record = self.get_record(twin_id)?;
+            if (record.state, record.descriptor.founder) == (GroupState::Member, partner)
+                && !self.has_partner_left(twin_id)
+                && (self.load_ledger(twin_id)?.graph.iter())
+                    .map(|operation| &operation.source)
+                    .filter(|source| source.author.membership.user_id == partner)
+                    .map(|source| source.header.logical_clock)
+                    .min()
+                    >= Some(departure_clock)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Returns the clock that a new entry in `group_id` must follow.

@@ -369,7 +369,11 @@ impl App {
     }
 
     /// Keeps at most `limit` registers of `settings`: those of memberships that this device does not know.
+    /// It also keeps whether such a group of this user is unshared, without which it cannot restart.
     pub(crate) fn retain_unknown_groups(&self, settings: &mut Settings, limit: usize) {
+        let marks = Vec::from_iter((settings.0).extract_if(.., |register| {
+            matches!(register.setting, Setting::UnsharedGroup(..))
+        }));
         settings.0.retain(|register| match &register.setting {
             Setting::Group(group) => {
                 group.state == GroupState::Joining
@@ -384,6 +388,27 @@ impl App {
             _ => false,
         });
         settings.0.truncate(limit);
+        let founded_ids =
+            Vec::from_iter(
+                settings
+                    .0
+                    .iter()
+                    .filter_map(|register| match &register.setting {
+                        Setting::Group(group) if group.descriptor.founder == self.get_user_id() => {
+                            Some(group.descriptor.compute_group_id())
+                        }
+                        _ => None,
+                    }),
+            );
+        for mark in marks {
+            if let Setting::UnsharedGroup(group_id, is_unshared) = mark.setting
+                && (founded_ids.contains(&group_id) && !self.groups.registry.contains(&group_id)
+                    // A restart would forget the members that the device has added since.
+                    || !is_unshared && self.is_joining(group_id))
+            {
+                (settings.0).push(Register::for_unshared_group(group_id, is_unshared));
+            }
+        }
     }
 
     /// Merges an entry that `writer_id` appended to the own-devices group.

@@ -2,9 +2,11 @@
 
 use shardfeed_core::GroupId;
 use shardfeed_node::App;
+use shardfeed_node::app::groups::GroupState;
 use shardfeed_node::app::identity::IdentitySource;
 use shardfeed_node::testing::NodeIndex;
 
+use super::devices::revoke_device;
 use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY, RIGHT_RELAY};
 
 impl Fixture {
@@ -82,4 +84,55 @@ fn message_to_an_earlier_group_reaches_a_partner_that_started_another() {
     fixture.group_id = group_ids[0];
     fixture.send_message(FOUNDER, "third");
     fixture.wait_for_texts(partner, &["first", "second", "third"]);
+}
+
+#[test]
+fn restarted_chat_delivers_only_after_a_write_that_follows_the_departure() {
+    for has_offline_write in [true, false] {
+        let mut fixture = Fixture::new(20);
+        let partner = fixture.add_device(LEFT_RELAY, IdentitySource::NewUser);
+        let first_id = fixture.open_chat(FOUNDER, partner);
+        fixture.choose_mirrors(FOUNDER, &[LEFT_RELAY]);
+        fixture.accept_invitation(partner);
+        fixture.send_message(partner, "earlier");
+        fixture.disconnect_nodes(&[partner]);
+        fixture.call(FOUNDER, App::leave_group);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        let second_id = fixture.open_chat(FOUNDER, partner);
+        if has_offline_write {
+            fixture.group_id = first_id;
+            fixture.send_message(partner, "offline");
+        }
+        fixture.reconnect_nodes(&[partner]);
+        fixture.group_id = second_id;
+        fixture.call(partner, App::join_group);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        let texts = fixture.list_texts(FOUNDER);
+        assert_eq!(texts.contains("offline"), has_offline_write);
+        assert_eq!(texts.contains("earlier"), has_offline_write);
+    }
+}
+
+#[test]
+fn chat_of_a_device_that_a_stale_primary_revokes_reaches_the_partner() {
+    for has_mirror in [false, true] {
+        let mut fixture = Fixture::new(21);
+        let phone = fixture.link_device(FOUNDER, LEFT_RELAY);
+        let partner = fixture.network.add_device();
+        fixture.disconnect_nodes(&[FOUNDER]);
+        let group_id = fixture.open_chat(phone, partner);
+        fixture.choose_mirrors(phone, &[LEFT_RELAY][usize::from(!has_mirror)..]);
+        fixture.send_message(phone, "first");
+        fixture.disconnect_nodes(&[phone]);
+        revoke_device(&mut fixture, FOUNDER, phone);
+        fixture.reconnect_nodes(&[FOUNDER]);
+        assert_eq!(fixture.open_chat(FOUNDER, partner), group_id);
+        fixture.wait_for_state(FOUNDER, GroupState::Member);
+        fixture.send_message(FOUNDER, "second");
+        fixture.network.connect(partner, LEFT_RELAY);
+        fixture.accept_invitation(partner);
+        fixture.wait_for_value(true, |fixture| {
+            fixture.list_texts(partner).contains("second")
+        });
+    }
 }
