@@ -1,6 +1,7 @@
 //! Replays of the deterministic simulation.
 
 use std::process::Command;
+use std::time::Duration;
 
 use clap::ValueEnum;
 use rayon::prelude::*;
@@ -31,22 +32,30 @@ fn scripts_that_once_failed_pass() {
     assert!(output.status.success(), "{stdout}");
 }
 
+/// Returns the time to converge with another seed, or `None` if the run misses the delivery time.
+fn run_large_write(seed_offset: u64) -> Option<Duration> {
+    let path = format!("{SCRIPT_DIRECTORY}/large_write_during_concurrent_removals.ron");
+    let mut script = Script::parse_text(&std::fs::read_to_string(path).unwrap()).unwrap();
+    script.seed += seed_offset;
+    let result = run_script(&script, &[]).inspect_err(|error| {
+        let check = error.downcast_ref::<Violation>().map(|error| error.check);
+        assert!(check == Some(Check::Delivery), "{error:#}");
+    });
+    Some(result.ok()?.convergence_time)
+}
+
+#[test]
+fn large_write_during_concurrent_removals_mostly_arrives_within_45_s() {
+    let is_prompt = |offset: &u64| run_large_write(*offset).is_some_and(|time| time.as_secs() < 45);
+    let prompt_count = (0..24).into_par_iter().filter(is_prompt).count();
+    assert!(prompt_count >= 12, "{prompt_count} of 24 seeds");
+}
+
 /// An open bug: `journal/bugs/large_write_during_concurrent_removals.md`.
 #[test]
 #[should_panic(expected = "seeds that miss the delivery time")]
 fn large_write_during_concurrent_removals_passes_with_every_seed() {
-    let path = format!("{SCRIPT_DIRECTORY}/large_write_during_concurrent_removals.ron");
-    let text = std::fs::read_to_string(path).unwrap();
-    let misses_delivery_time = |seed_offset: &u64| {
-        let mut script = Script::parse_text(&text).unwrap();
-        script.seed += seed_offset;
-        let Err(error) = run_script(&script, &[]) else {
-            return false;
-        };
-        let check = error.downcast_ref::<Violation>().map(|error| error.check);
-        assert!(check == Some(Check::Delivery), "{error:#}");
-        true
-    };
+    let misses_delivery_time = |seed_offset: &u64| run_large_write(*seed_offset).is_none();
     let failed_offset = (0..100).into_par_iter().find_any(misses_delivery_time);
     assert_eq!(
         failed_offset, None,

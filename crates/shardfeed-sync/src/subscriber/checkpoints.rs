@@ -3,10 +3,11 @@
 //! All of it is a hint. Without it, the group is repaired over circuits.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shardfeed_core::LogId;
 use shardfeed_core::replica::{Cursor, HeadChange, LogRequest};
+use shardfeed_core::{Instant, LogId};
 
 use crate::router::{ChunkId, MAX_HELD_CHUNKS, StateId};
 
@@ -14,6 +15,8 @@ use crate::router::{ChunkId, MAX_HELD_CHUNKS, StateId};
 const MAX_CHECKPOINT_COUNT: usize = 256;
 /// Writes to further logs are left to repairs.
 const MAX_UNCONFIRMED_LOG_COUNT: usize = 64;
+/// For this long after a relay has confirmed writes, they may still be crossing slow links behind it.
+const FORWARDING_DURATION: Duration = Duration::from_secs(30);
 
 /// What a node saves of its position in a group's channel.
 #[derive(Default, Serialize, Deserialize)]
@@ -25,6 +28,9 @@ pub(super) struct Checkpoints {
     base: StateId,
     /// The logs written here since then, each with its sequence before.
     written_logs: Vec<(LogId, Option<u64>)>,
+    /// The former elements of `written_logs` with the time of their confirmation, oldest first.
+    #[serde(skip)]
+    confirmed_logs: VecDeque<(Instant, (LogId, Option<u64>))>,
     /// The latest chunks, each with the arrival position at which it was held.
     #[serde(skip)]
     chunks: VecDeque<(ChunkId, u64)>,
@@ -120,14 +126,32 @@ impl Checkpoints {
     }
 
     /// Records that the channel has everything that is here, and the other way round.
-    pub(super) fn confirm_state(&mut self) {
+    pub(super) fn confirm_state(&mut self, now: Instant) {
         self.base = self.get_state();
         self.confirmed_position = self.find_base_position().unwrap_or(0);
-        self.confirm_writes();
+        self.confirm_writes(now);
     }
 
-    pub(super) fn confirm_writes(&mut self) {
-        self.written_logs = Vec::new();
+    pub(super) fn confirm_writes(&mut self, now: Instant) {
+        self.expire_confirmations(now);
+        let logs = std::mem::take(&mut self.written_logs);
+        self.confirmed_logs
+            .extend(logs.into_iter().map(|log| (now, log)));
+    }
+
+    /// Makes the recently confirmed writes unconfirmed. Forwarders drop them with their channel.
+    pub(super) fn revoke_confirmations(&mut self, now: Instant) {
+        self.expire_confirmations(now);
+        while let Some((_, (log_id, sequence))) = self.confirmed_logs.pop_back() {
+            self.written_logs.retain(|(other, _)| *other != log_id);
+            self.written_logs.push((log_id, sequence));
+        }
+    }
+
+    fn expire_confirmations(&mut self, now: Instant) {
+        let expired_count =
+            (self.confirmed_logs).partition_point(|(time, _)| *time + FORWARDING_DURATION <= now);
+        self.confirmed_logs.drain(..expired_count);
     }
 
     /// Lists what was written here and may not have reached the channel.

@@ -108,6 +108,11 @@ impl GroupSubscriber {
         );
     }
 
+    /// Lets the channel that replaces this one publish the latest writes again.
+    pub(super) fn revoke_confirmations(&mut self, context: &Context<'_>) {
+        self.checkpoints.revoke_confirmations(context.now);
+    }
+
     /// Returns whether `state` is new.
     pub(super) fn add_state(&mut self, context: &Context<'_>, state: StateId) -> bool {
         self.checkpoints
@@ -146,7 +151,7 @@ impl GroupSubscriber {
     /// An offer comes from a relay, which has this node's writes. Publishing them again to its sibling
     /// would repeat them to every subscriber whose delta includes them.
     pub(super) fn handle_offer(&mut self, context: &mut Context<'_>, byte_count: usize) {
-        self.checkpoints.confirm_writes();
+        self.checkpoints.confirm_writes(context.now);
         self.claim_backlog(context, byte_count);
     }
 
@@ -228,7 +233,7 @@ impl GroupSubscriber {
     /// Takes the parent's `InStep`, and returns whether it ended a backlog or a join.
     pub(super) fn confirm_state(&mut self, context: &mut Context<'_>) -> bool {
         let is_joining = self.checkpoints.get_base() == StateId::default();
-        self.checkpoints.confirm_state();
+        self.checkpoints.confirm_state(context.now);
         (self.awaited_changes, self.adopted_base) = (None, None);
         (self.needs_circuit, self.was_interrupted) = (false, false);
         self.report_base(context);

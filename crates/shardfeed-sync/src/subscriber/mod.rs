@@ -177,6 +177,7 @@ impl Subscribers {
     ) {
         if let Some(mut group) = self.groups.remove(&channel) {
             group.end_fetch(context);
+            group.revoke_confirmations(context);
             group.save_checkpoints(context, is_replaced);
         }
     }

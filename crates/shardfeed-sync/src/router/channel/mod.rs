@@ -6,6 +6,7 @@
 //! differs from the channel's *head* is repaired over circuits.
 
 mod audit;
+mod backlog;
 mod delivery;
 mod delta;
 mod head;
@@ -21,6 +22,7 @@ use std::time::Duration;
 use shardfeed_core::{Instant, SeededRng};
 
 use self::audit::Auditor;
+use self::backlog::BacklogHold;
 use self::delta::Deltas;
 use self::log::{UpdateLog, Version};
 pub(super) use self::message::{ChildMessage, Digest, ParentMessage, Report, Update};
@@ -139,6 +141,7 @@ pub(super) struct Channel {
     /// When a port last got entries from a circuit or its LAN, which explains a change of its digest.
     synced_at: Option<Instant>,
     stalls: Stalls,
+    backlog_hold: BacklogHold,
     auditor: Auditor,
 }
 
@@ -246,6 +249,7 @@ impl Channel {
                 if update.kind == UpdateKind::Backlog {
                     self.ports[index].counted_at = now;
                 }
+                self.backlog_hold.record_update(now, &update);
                 self.forward_update(Some(id), update, host);
                 self.record_acknowledgement(index);
             }

@@ -198,6 +198,7 @@ impl Channel {
                 if update.kind == UpdateKind::Backlog {
                     self.parent.supply = Supply::Pending;
                 }
+                self.backlog_hold.record_update(host.get_time(), &update);
                 self.forward_update(None, update, host);
                 if update.kind != UpdateKind::Preview {
                     self.parent.received_version = self.log.get_version();

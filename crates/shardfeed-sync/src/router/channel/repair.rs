@@ -180,6 +180,9 @@ impl Channel {
         let (now, config) = (host.get_time(), *host.get_config());
         // Once one port has found every partner busy, the others need not look.
         let mut are_partners_busy = false;
+        // Many ports need all of their time to find a working partner.
+        let hold_deadline = (self.backlog_hold.get_deadline(now))
+            .filter(|_| self.ports.len() <= MAX_SMALL_PORT_COUNT && !host.is_congested());
 
         for index in 0..self.ports.len() {
             let port = &mut self.ports[index];
@@ -201,7 +204,11 @@ impl Channel {
                 port.count_offset = port.report.update_count.wrapping_sub(port.update_count);
                 port.start_repair(now, "it does not acknowledge");
             }
-            if self.ports[index].is_being_served(host) {
+            if let Some(deadline) =
+                hold_deadline.filter(|_| port.is_repairing() && !port.is_urgent())
+            {
+                host.schedule_evaluation(deadline);
+            } else if self.ports[index].is_being_served(host) {
                 host.schedule_evaluation(now + config.stall_timeout);
             } else if self.is_round_due(index, host) {
                 let may_wait = !self.ports[index].is_urgent()
