@@ -84,6 +84,11 @@ impl Router {
         let topic = changed.topic;
         let channels = self.list_topic_channels(topic);
         let mut served = BTreeSet::new();
+        if may_be_unknown {
+            let requested =
+                (self.refusals).iter_requested_selections(self.get_uplink_link(), topic);
+            served.extend(requested.take(MAX_SELECTIONS_PER_TOPIC));
+        }
         for (id, selection) in &channels {
             served.extend(may_be_unknown.then(|| selection.clone()));
             let channel = &self.channels[*id];

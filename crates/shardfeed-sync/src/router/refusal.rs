@@ -11,6 +11,7 @@ use super::channel::{Host, PortId, PortKind};
 use super::interest::is_forwardable;
 use super::keys::ChannelName;
 use super::limits::{MAX_CHANNEL_COUNT, MAX_CHANNELS_PER_LINK};
+use super::pseudonym::{compute_pseudonym, is_pseudonym};
 use super::wire::Frame;
 use super::{ChannelId, Router};
 use crate::LinkId;
@@ -24,7 +25,7 @@ pub(super) struct Refusals {
     /// The channels that this relay has asked other relays to join.
     sent_requests: BTreeSet<Subscription>,
     received_requests: BTreeSet<(Subscription, LinkId)>,
-    /// The links from this relay to others.
+    /// The links that lead to another relay, directly or by a tunnel.
     relay_links: BTreeSet<LinkId>,
 }
 
@@ -53,6 +54,20 @@ impl Refusals {
         self.received_requests
             .iter()
             .map(|(subscription, _)| subscription)
+    }
+
+    /// Iterates over the selections of `topic` that the neighbour on `link` has requested.
+    pub(super) fn iter_requested_selections(
+        &self,
+        link: Option<LinkId>,
+        topic: Topic,
+    ) -> impl Iterator<Item = Selection> {
+        (self
+            .received_requests
+            .range((Subscription::from(topic), LinkId(0))..))
+        .take_while(move |(subscription, _)| subscription.topic == topic)
+        .filter(move |(_, requester)| Some(*requester) == link)
+        .map(|(subscription, _)| subscription.selection.clone())
     }
 
     /// Whether this relay may be the only path between two others.
@@ -145,6 +160,16 @@ impl Router {
         subscription: Subscription,
         is_active: bool,
     ) {
+        let is_relayed = self.get_uplink_link() == Some(link) && is_pseudonym(&subscription.topic);
+        if !self.config.is_relay {
+            for child in (self.refusals.relay_links.clone())
+                .into_iter()
+                .filter(|child| is_relayed && *child != link)
+            {
+                self.send_join_request(child, &subscription, is_active);
+            }
+            return;
+        }
         let limit = match self.neighbours[&link].is_trusted() {
             true => MAX_CHANNEL_COUNT / 2,
             false => MAX_CHANNELS_PER_LINK,
@@ -152,8 +177,7 @@ impl Router {
         let requests = &mut self.refusals.received_requests;
         if !is_active {
             requests.remove(&(subscription.clone(), link));
-        } else if self.config.is_relay
-            && self.neighbours[&link].is_relay()
+        } else if (is_relayed || self.neighbours[&link].is_relay())
             && is_forwardable(&subscription)
             && requests.len() < limit
         {
@@ -199,14 +223,23 @@ impl Router {
             self.refusals.sent_requests.remove(subscription)
         };
         if has_changed {
-            let frame = Frame::JoinRequest {
-                subscription: subscription.clone(),
-                is_active,
-            };
-            for link in &self.refusals.relay_links {
-                self.outbox.send_control(*link, &frame);
+            for link in self.refusals.relay_links.clone() {
+                self.send_join_request(link, subscription, is_active);
             }
         }
+    }
+
+    /// Any node can open a tunnel, so a request that leaves through a phone names only a pseudonym.
+    fn send_join_request(&mut self, link: LinkId, subscription: &Subscription, is_active: bool) {
+        let mut subscription = subscription.clone();
+        if !self.neighbours[&link].is_relay() {
+            subscription.topic = compute_pseudonym(subscription.topic);
+        }
+        let frame = Frame::JoinRequest {
+            subscription,
+            is_active,
+        };
+        self.outbox.send_control(link, &frame);
     }
 
     fn set_relay_link(&mut self, link: LinkId, is_up: bool) {
@@ -230,17 +263,22 @@ impl Router {
 
     pub(super) fn add_link_refusals(&mut self, link: LinkId) {
         if self.config.is_relay && self.neighbours[&link].is_relay() {
-            self.set_relay_link(link, true);
-            for subscription in self.refusals.sent_requests.iter().cloned() {
-                self.outbox.send_control(
-                    link,
-                    &Frame::JoinRequest {
-                        subscription,
-                        is_active: true,
-                    },
-                );
-            }
+            self.add_relay_link(link);
         }
+    }
+
+    /// Records that `link` leads to a relay that has none of this node's requests, and sends them.
+    pub(super) fn add_relay_link(&mut self, link: LinkId) {
+        self.set_relay_link(link, true);
+        for subscription in self.refusals.sent_requests.clone() {
+            self.send_join_request(link, &subscription, true);
+        }
+    }
+
+    /// Records that this relay opens a tunnel over `link`. The relay at its end sends its requests anew.
+    pub(super) fn reset_tunnel_requests(&mut self, link: LinkId) {
+        self.set_relay_link(link, true);
+        self.remove_requests(link);
     }
 
     pub(super) fn remove_link_refusals(&mut self, link: LinkId) {
@@ -248,6 +286,10 @@ impl Router {
         self.refusals
             .by_neighbour
             .retain(|(neighbour, _)| *neighbour != link);
+        self.remove_requests(link);
+    }
+
+    fn remove_requests(&mut self, link: LinkId) {
         let requests = self
             .refusals
             .received_requests

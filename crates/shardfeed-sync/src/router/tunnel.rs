@@ -73,6 +73,7 @@ impl Router {
 
     pub(super) fn open_tunnel(&mut self) {
         let circuit = self.get_uplink_link().and_then(|link| {
+            self.reset_tunnel_requests(link);
             self.open_local_circuit(link, Purpose::Tunnel, Destination::NearestRelay)
         });
         self.tunnel = circuit.map_or(Tunnel::Unneeded, Tunnel::Open);
@@ -83,6 +84,7 @@ impl Router {
         if self.circuits.get_link(link).tunnel_count >= MAX_TUNNELS_PER_LINK {
             return None;
         }
+        self.add_relay_link(link);
         if self.config.is_relay {
             return self.create_local_side(Purpose::Tunnel, false);
         }

@@ -322,6 +322,26 @@ fn posts_pass_refusing_relays_between_two_others() {
 }
 
 #[test]
+fn posts_cross_a_tunnel_to_a_refusing_relay() {
+    for seed in 0..12 {
+        let mut network = Network::new(seed);
+        let [storing_relay, refusing_relay] = [(); 2].map(|()| network.add_relay());
+        let [author, follower, near_phone, far_phone] = [(); 4].map(|()| network.add_device());
+        set_limits(&mut network, refusing_relay, REFUSALS[seed as usize % 2]);
+        let pairs = [
+            (author, storing_relay),
+            (near_phone, storing_relay),
+            (near_phone, far_phone),
+            (far_phone, refusing_relay),
+            (follower, refusing_relay),
+        ];
+        connect_pairs(&mut network, &pairs);
+        follow_user(&mut network, follower, author);
+        assert_posts_arrive(&mut network, author, follower);
+    }
+}
+
+#[test]
 fn posts_pass_a_follower_that_refuses_them() {
     for seed in 0..12 {
         let mut network = Network::new(seed);
