@@ -1,11 +1,16 @@
 //! Devices whose relay fails, moves or is replaced, and peers that only claim to be relays.
 
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use serde_json::json;
 use shardfeed_node::app::feed::{Audience, NewEntry};
 use shardfeed_node::engine::{AddressKind, Engine, PeerErrorCode, PeerSource, PeerStatus};
 use shardfeed_node::testing::{Network, NodeIndex, PathConditions, format_address};
+
+use crate::refusals::{
+    count_author_bytes, follow_user, get_user_id, publish_posts, wait_for_bytes,
+};
 
 fn seconds(count: u64) -> Duration {
     Duration::from_secs(count)
@@ -468,7 +473,7 @@ fn another_relay_is_suggested_and_not_synced_while_the_users_relay_is_unreachabl
     assert_eq!(wait_for_status(&mut valley), (true, None));
 
     valley.network.stop_node(valley.relays[0]);
-    // That relay has met the first through a tunnel, so it resolves the pseudonym of the author.
+    // That relay has met the first through a tunnel, so it knows the author. The next test covers unknown users.
     assert!(valley.is_post_delivered(other_relay, seconds(60)));
     let key = valley.network.get_engine(other_relay).get_peer_key();
     let suggestion = format!("{key}@{address}");
@@ -481,6 +486,61 @@ fn another_relay_is_suggested_and_not_synced_while_the_users_relay_is_unreachabl
     valley.network.call_engine(author, add_relay).unwrap();
     assert_eq!(wait_for_status(&mut valley), (true, None));
     assert_eq!(valley.count_posts(other_relay), 1);
+}
+
+#[test]
+fn a_relay_that_was_not_added_learns_no_followed_user_whom_it_does_not_know() {
+    for has_met_own_relay in [false, true] {
+        let mut valley = Valley::new(1, 1);
+        let (follower, own_relay) = (valley.author, valley.relays[0]);
+        let network = &mut valley.network;
+        let [other_relay, remote_relay] = [(); 2].map(|()| network.add_relay());
+        let followed = network.add_device();
+        network.connect(followed, remote_relay);
+        follow_user(network, follower, followed);
+        network.run_for(seconds(20));
+        if has_met_own_relay {
+            network.connect(other_relay, follower);
+            network.run_for(seconds(60));
+        }
+        for relay in [own_relay, remote_relay] {
+            network.stop_node(relay);
+        }
+        let sent_messages = Arc::new(Mutex::new(Vec::new()));
+        for device in [follower, followed] {
+            let sent_messages = sent_messages.clone();
+            let record_message = move |protocol, message: Vec<u8>| {
+                (sent_messages.lock().unwrap()).push((device, protocol, message.clone()));
+                vec![message]
+            };
+            let set_filter = |engine: &mut Engine| {
+                engine.set_message_filter(Some(Box::new(record_message)));
+                Ok(())
+            };
+            network.call_engine(device, set_filter).unwrap();
+            if device == followed || !has_met_own_relay {
+                network.connect(other_relay, device);
+            }
+        }
+        // The devices would otherwise send the posts on their dead links too.
+        network.run_for(seconds(30));
+        for device in [follower, followed] {
+            publish_posts(network, device, 1, 1_000);
+        }
+        wait_for_bytes(network, follower, followed, 1_000);
+        network.run_for(seconds(60));
+
+        let unknown_devices = [followed, follower];
+        for &device in &unknown_devices[..2 - usize::from(has_met_own_relay)] {
+            let (user_id, messages) = (get_user_id(network, device), sent_messages.lock().unwrap());
+            assert!(!messages.is_empty());
+            let has_user_id = |message: &[u8]| message.windows(32).any(|bytes| bytes == user_id.0);
+            let revealing =
+                Vec::from_iter(messages.iter().filter(|(.., message)| has_user_id(message)));
+            assert!(revealing.is_empty(), "{device:?}: {revealing:?}");
+            assert_eq!(count_author_bytes(network, other_relay, device), 0);
+        }
+    }
 }
 
 #[test]
