@@ -14,8 +14,9 @@ has_other_path, so any other link makes FlapDamper::add_link suppress the only r
 
 **Fix:** Suppression existed because each connection of the only link to a lower root moved the whole tree. A node now keeps
 offering the route of a flapping parent link while that is closed, at the cost of a fallback edge, and acts as the root meanwhile. The
-tree stays as it is, and every connection is used. A phone that forwards a relay's tunnel cannot do so, because the tunnel needs a
-relay above it. It still skips every second period of 20 s, for links that last under 10 s.
+tree stays as it is, and every connection is used. The held route yields to any live one after 3 s, and its holder answers sequence requests. A phone that forwards a relay's tunnel cannot do so, because the tunnel needs a
+relay above it. It still skips every second period of 20 s, for links that last under 10 s. A first version did so even after the tunnel's link
+had closed, which `random_topologies_converge_after_churn_and_release_all_state` showed.
 
 **Test:** `groups::paths::each_connection_of_the_only_path_carries_messages`. `a_flapping_link_to_a_third_relay_does_not_separate_two_others`
 covers the exception.

@@ -21,7 +21,7 @@ twice even if it had arrived, and a repair can start up to 20 s later.
 
 On top of those, none of these helped in 40 seeds: no claims at all; no claims for offers above 32 KiB; claim replies of at most 32 KiB;
 refusing deltas above 32 KiB during a pull; a leader weight of 15; two delta failures instead of six; an idle timeout of 3 s. Without
-them, deferring a delta until the source's pull ends gave 54 s.
+them, deferring a delta until the source's pull ends gave 54 s. Keeping private topics out of tunnels left the mean as it was, with 3 failures in 100.
 
 In the remaining failures, members join the last epoch's channel after the author has published there, or the updates end at a
 neighbour that shares the group in a session. Circuits, claim replies and the mirrors' tunnel then carry the same entries.

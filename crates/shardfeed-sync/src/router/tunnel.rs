@@ -88,7 +88,7 @@ impl Router {
         if self.config.is_relay {
             return self.create_local_side(Purpose::Tunnel, false);
         }
-        self.topology.record_tunnel(self.now);
+        self.topology.record_tunnel(self.now, link);
         self.extend_to_parent(link, request)
     }
 

@@ -55,8 +55,8 @@ pub(super) struct FlapDamper {
     /// When each damped link becomes stable.
     deadlines: BTreeSet<(Instant, LinkId)>,
     held_route: Option<HeldRoute>,
-    /// Until when this phone counts as forwarding a tunnel.
-    tunnel_expiry: Instant,
+    /// The open link on which a tunnel last arrived at this phone, and until when that counts.
+    tunnel: Option<(LinkId, Instant)>,
 }
 
 impl FlapDamper {
@@ -73,8 +73,7 @@ impl FlapDamper {
             |(flaps, _)| flaps,
         );
         let period_index = (now - flaps.started_at).as_secs() / SUPPRESSION_PERIOD.as_secs();
-        let is_suppressible =
-            now < self.tunnel_expiry && flaps.last_lifetime < MIN_DAMPING_DURATION;
+        let is_suppressible = self.has_tunnel(now) && flaps.last_lifetime < MIN_DAMPING_DURATION;
         let usage = match flaps.count {
             ..MIN_FLAP_COUNT => EdgeUsage::Normal,
             _ if is_suppressible && period_index % 2 == 1 => EdgeUsage::Suppressed,
@@ -102,12 +101,13 @@ impl FlapDamper {
             return;
         };
         self.deadlines.remove(&(state.stable_at, link));
+        self.tunnel.take_if(|(tunnel_link, _)| *tunnel_link == link);
         state.flaps.last_lifetime = now - state.opened_at;
         if state.flaps.last_lifetime < STABLE_LIFETIME {
             let (key, expiry) = (state.key, now + FLAP_LIFETIME);
             state.flaps.count = state.flaps.count.saturating_add(1);
             self.closed.insert(key, (state.flaps, expiry));
-            if is_parent && state.flaps.count >= MIN_FLAP_COUNT && self.tunnel_expiry <= now {
+            if is_parent && state.flaps.count >= MIN_FLAP_COUNT && !self.has_tunnel(now) {
                 self.held_route = Some(HeldRoute { link, key, expiry });
             }
         }
@@ -130,9 +130,13 @@ impl FlapDamper {
         Some(self.held_route.take_if(|route| route.expiry <= now)?.link)
     }
 
-    /// Records that a relay below this phone opens a tunnel, and lets the held route expire.
-    pub(super) fn record_tunnel(&mut self, now: Instant) {
-        self.tunnel_expiry = now + 2 * SUPPRESSION_PERIOD;
+    fn has_tunnel(&self, now: Instant) -> bool {
+        self.tunnel.is_some_and(|(_, expiry)| now < expiry)
+    }
+
+    /// Records that a relay behind `link` opens a tunnel, and lets the held route expire.
+    pub(super) fn record_tunnel(&mut self, now: Instant, link: LinkId) {
+        self.tunnel = Some((link, now + 2 * SUPPRESSION_PERIOD));
         if let Some(route) = &mut self.held_route {
             route.expiry = now;
         }

@@ -188,7 +188,7 @@ impl Topology {
             .remove_link(now, link, self.tree.get_parent() == Some(link));
         self.non_forwarding_links.remove(&link);
         if self.flaps.get_held_link() == Some(link) {
-            self.tree.set_usage(now, link, EdgeUsage::Fallback);
+            self.tree.hold_edge(now, link);
             self.remove_held_edge(now, previous_held_link);
         } else {
             self.tree.remove_edge(now, link);
@@ -217,9 +217,9 @@ impl Topology {
         self.tree.get_parent().filter(|_| !self.is_route_held())
     }
 
-    /// Records that a relay below this phone opens a tunnel.
-    pub(super) fn record_tunnel(&mut self, now: Instant) {
-        self.flaps.record_tunnel(now);
+    /// Records that a relay behind `link` opens a tunnel.
+    pub(super) fn record_tunnel(&mut self, now: Instant, link: LinkId) {
+        self.flaps.record_tunnel(now, link);
     }
 
     pub(super) fn set_dialling_relay(&mut self, is_dialling: bool) {
@@ -239,7 +239,12 @@ impl Topology {
     }
 
     pub(super) fn handle_frame(&mut self, now: Instant, link: LinkId, frame: TopologyFrame) {
-        if matches!(frame, TopologyFrame::Route { .. } | TopologyFrame::Retract) {
+        // A route with an older sequence number is not feasible until the root has answered.
+        let is_replacement = match &frame {
+            TopologyFrame::Route { route, .. } => !self.tree.is_held_route_newer(route),
+            frame => *frame == TopologyFrame::Retract,
+        };
+        if is_replacement {
             let replaced_link = self.flaps.pop_replaced_link(link);
             self.remove_held_edge(now, replaced_link);
         }

@@ -29,6 +29,10 @@ const STALLED_EDGE_COST: u64 = 32;
 /// The rank is shifted by this for the cost of a fallback edge. Two ranks then nearly always differ by
 /// more than any path without one.
 const FALLBACK_COST_SHIFT: u32 = 43;
+/// Exceeds the cost of a path with a few fallback edges.
+const CLOSED_EDGE_COST: u64 = 1 << 63;
+/// A closed edge has its former cost for this long, so that a prompt reconnection changes no route.
+const RECONNECTION_DELAY: Duration = Duration::from_secs(3);
 const MIN_RANK: u64 = 1 << 16;
 /// Keeps a lying neighbour from exhausting the root's sequence numbers.
 const MAX_SEQUENCE_STEP: u64 = 1 << 24;
@@ -62,6 +66,14 @@ struct Edge {
     accepts_vouching: bool,
 }
 
+/// The edge of a closed link, whose route this node still offers.
+#[derive(Clone, Copy)]
+struct ClosedEdge {
+    link: LinkId,
+    /// When it gets [`CLOSED_EDGE_COST`]; `None` once it has.
+    penalty_at: Option<Instant>,
+}
+
 #[derive(Clone, Copy)]
 struct Candidate {
     link: LinkId,
@@ -82,6 +94,7 @@ pub(super) struct Tree {
     parent: Option<Candidate>,
     constraint: Constraint,
     edges: BTreeMap<LinkId, Edge>,
+    closed_edge: Option<ClosedEdge>,
     relay_edges: BTreeSet<(EdgeKind, LinkId)>,
     offers: BTreeMap<LinkId, Route>,
     /// The least distance ever offered for each recent root, and when that root was last used.
@@ -123,6 +136,7 @@ impl Tree {
             parent: None,
             constraint: Constraint::RootBelow(root),
             edges: BTreeMap::new(),
+            closed_edge: None,
             relay_edges: BTreeSet::new(),
             offers: BTreeMap::new(),
             distances: BTreeMap::new(),
@@ -228,7 +242,8 @@ impl Tree {
     }
 
     pub(super) fn poll_timeout(&self) -> Option<Instant> {
-        self.deadline
+        let penalty_at = self.closed_edge.and_then(|edge| edge.penalty_at);
+        self.deadline.into_iter().chain(penalty_at).min()
     }
 
     pub(super) fn add_edge(&mut self, now: Instant, link: LinkId, kind: EdgeKind) {
@@ -281,7 +296,23 @@ impl Tree {
         }
     }
 
+    /// Keeps the route of `link`, which has closed, until [`remove_edge`](Self::remove_edge).
+    pub(super) fn hold_edge(&mut self, now: Instant, link: LinkId) {
+        self.set_usage(now, link, EdgeUsage::Fallback);
+        let penalty_at = Some(now + RECONNECTION_DELAY);
+        self.closed_edge = Some(ClosedEdge { link, penalty_at });
+    }
+
+    /// Whether the route of the closed edge has a newer sequence number than `route`, for the same root.
+    pub(super) fn is_held_route_newer(&self, route: &Route) -> bool {
+        (self
+            .closed_edge
+            .and_then(|edge| self.offers.get(&edge.link)))
+        .is_some_and(|held| held.root == route.root && held.sequence > route.sequence)
+    }
+
     pub(super) fn remove_edge(&mut self, now: Instant, link: LinkId) {
+        self.closed_edge.take_if(|edge| edge.link == link);
         let Some(edge) = self.edges.remove(&link) else {
             return;
         };
@@ -335,6 +366,13 @@ impl Tree {
                     .sequence
                     .max(sequence.min(self.route.sequence.saturating_add(MAX_SEQUENCE_STEP)))
             }
+            // This node acts as the root. The real one is asked for a later number when it is reachable.
+            Some(parent) if self.closed_edge.is_some_and(|edge| edge.link == parent) => {
+                let max_sequence = self.route.sequence.saturating_add(MAX_SEQUENCE_STEP);
+                self.offers.entry(parent).and_modify(|offer| {
+                    offer.sequence = offer.sequence.max(sequence.min(max_sequence))
+                });
+            }
             Some(parent) => {
                 if register_request(&mut self.last_forwarded_request, now, parent, sequence) {
                     self.output
@@ -347,6 +385,9 @@ impl Tree {
     /// Selects the parent and tells the neighbours what changed.
     pub(super) fn handle_timeout(&mut self, now: Instant) {
         self.deadline = None;
+        if let Some(edge) = &mut self.closed_edge {
+            edge.penalty_at.take_if(|deadline| *deadline <= now);
+        }
         self.record_distance(now);
         self.distances
             .retain(|_, (_, used_at)| now - *used_at < DISTANCE_LIFETIME);
@@ -433,7 +474,10 @@ impl Tree {
                 .map(|(kind, _)| *kind)
         };
         let is_bridge = is_bridge || best_kind.is_some_and(|best_kind| kind > best_kind);
+        let is_closed =
+            (self.closed_edge).is_some_and(|edge| edge.link == link && edge.penalty_at.is_none());
         let edge_cost = kind as u64
+            + u64::from(is_closed) * CLOSED_EDGE_COST
             + u64::from(is_stalled) * STALLED_EDGE_COST
             + u64::from(is_bridge) * self.bridge_cost
             + self.get_avoidance_cost(link);
