@@ -614,3 +614,18 @@ fn rebuild_leaves_the_deletions_of_a_revoked_device_undecided() {
     }
     assert_eq!(list_late_entries(&primary).len(), expected_count);
 }
+
+#[test]
+fn backup_into_the_directory_of_the_config_file_keeps_that_file() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, expected_text) = (
+        directory.path().join("config.toml"),
+        "file_cache_mib = 64\n",
+    );
+    fs::write(&path, expected_text).unwrap();
+    let node = TestNode::start(&["--config", path.to_str().unwrap()]);
+    let expected_text = [expected_text, &"# comment\n".repeat(200_000)].concat();
+    fs::write(&path, &expected_text).unwrap();
+    node.run_json_command(&["backup", directory.path().to_str().unwrap()]);
+    assert!(fs::read_to_string(path).unwrap() == expected_text);
+}

@@ -244,9 +244,11 @@ impl Snapshot {
     /// Adds those of `host_files` that exist, each under the given name.
     pub fn add_host_files(&mut self, host_files: &[(&str, PathBuf)]) -> Result<(), StoreError> {
         for (name, path) in host_files.iter().filter(|(_, path)| path.exists()) {
-            let file = File::open(path).and_then(|file| BackupFile::from_file(name, file));
+            // The backup overwrites `path` if that is in its output directory.
+            let content = std::fs::read(path).map_err(StoreError::from_io(path))?;
+            let byte_count = content.len() as u64;
             self.files
-                .push_back(file.map_err(StoreError::from_io(path))?);
+                .push_back(BackupFile::new(name, Cursor::new(content), byte_count));
         }
         Ok(())
     }
