@@ -24,8 +24,9 @@ fn no_limit_refuses_the_deletion_of_a_stored_post() {
         |limits| limits.admitted_only = Some(true),
     ];
     for (index, refuse) in refusals.into_iter().enumerate() {
-        for is_new_device in [false, true] {
-            let fixture = &mut Fixture::new(1);
+        // With seed 31, the founder misreads the relay's short summary.
+        for (is_new_device, seed) in [(false, 1), (true, 1), (true, 31)] {
+            let fixture = &mut Fixture::new(seed);
             let follower = fixture.add_follower(RIGHT_RELAY);
             publish_posts(&mut fixture.network, FOUNDER, 3, 10_000);
             fixture.wait_for_value(3, |fixture| list_post_ids(fixture, follower).len());

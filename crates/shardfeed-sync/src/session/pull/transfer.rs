@@ -37,6 +37,8 @@ pub(super) struct ActivePull {
     unproductive_head_count: usize,
     has_unlinked_records: bool,
     has_refused_records: bool,
+    /// Whether refused records arrived although the pull named refusals.
+    has_unrequested_records: bool,
     /// The number of refused authors that the pull named.
     omitted_author_count: usize,
     /// Whether another origin changed the topic during the pull.
@@ -382,6 +384,8 @@ impl Session {
         let (active, pull) = self.pulls.get_active(shared)?;
         active.has_unlinked_records |= outcome.unlinked_count > 0;
         active.has_refused_records |= outcome.refused_count > 0;
+        active.has_unrequested_records |=
+            outcome.refused_count > 0 && active.omitted_author_count > 0;
         // An author or the whole group is newly refused. The next pull names that refusal.
         if outcome.refused_count > 0
             && (node.refusals.refresh_topic(
@@ -516,6 +520,7 @@ impl Session {
             unproductive_head_count,
             has_unlinked_records,
             has_refused_records,
+            has_unrequested_records,
             omitted_author_count,
             is_local_changed,
             is_advertised_again,
@@ -552,7 +557,12 @@ impl Session {
             || is_local_changed
             || is_remote_changed
             || has_refused_records;
-        if !is_exact && (has_unlinked_records || !is_explained) {
+        // A refusal keeps the digests apart, so they cannot show that the peer misread a short summary.
+        // The records or the lead that result from it do, and the deletions of the refused author may be missing.
+        let may_be_misread = has_refused_records
+            && !node.refusals.is_disk_full
+            && (has_unrequested_records || is_local_ahead);
+        if !is_exact && (has_unlinked_records || !is_explained || may_be_misread) {
             return self.send_exact_pull(node, replica, shared);
         }
         // After an exact pull, a difference can only be data that the peer lacks, such as the
