@@ -263,6 +263,7 @@ impl Router {
                 link,
                 TokenBucket::new(LAN_CLAIMS_PER_SECOND, LAN_CLAIM_BURST),
             );
+            self.lan.own.add_link(link);
             self.handle_lan_route(link, None);
             self.lan.own.set_alone(false);
         }
@@ -273,6 +274,7 @@ impl Router {
         self.lan
             .end_congestion(link, self.now + super::topology::FAILOVER_DELAY);
         if self.lan.rate_limits.remove(&link).is_some() {
+            self.lan.own.remove_link(link);
             self.lan.tree.remove_link(link);
             self.lan.table.remove_link(link);
             self.lan.own.set_alone(self.lan.tree.is_empty());
@@ -425,7 +427,7 @@ impl Router {
             return self.grant_claim(channel);
         };
         let token = key.compute_claim_token(&encode_value(&(generation, claim.scope)));
-        claim.token = token;
+        (claim.token, claim.reply_link) = (token, None);
         claim.round_count += 1;
         lan.rounds.insert(
             token,
@@ -519,13 +521,21 @@ impl Router {
             return self.end_round(channel, false);
         };
         self.lan.advance_generation(self.now, channel, generation);
+        if let Some(claim) = self.lan.own.get_claim_mut(channel) {
+            claim.reply_link = self.lan.table.get_holder(&token).flatten();
+        }
         self.push_claim_event(channel, ClaimEvent::Delivered(changes));
     }
 
     /// Continues or ends the wait for another holder.
     fn review_wait(&mut self, channel: ChannelId) {
         let (now, config) = (self.now, self.lan.config);
-        let wait_deadline = self.lan.own.compute_wait_deadline(now, channel);
+        let holder_link = (self.lan.own.get_claim_mut(channel))
+            .and_then(|claim| self.lan.table.get_holder(&claim.token)?);
+        let wait_deadline = self
+            .lan
+            .own
+            .compute_wait_deadline(now, channel, holder_link);
         let is_link_busy = self.lan.own.is_link_busy(now, channel);
         let Some(claim) = self.lan.own.get_claim_mut(channel) else {
             return;

@@ -7,6 +7,7 @@ use shardfeed_core::Instant;
 
 use super::table::Token;
 use super::{ClaimConfig, Claimant};
+use crate::LinkId;
 use crate::router::ChannelId;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -44,6 +45,8 @@ pub(super) struct OwnClaim {
     pub(super) round_count: usize,
     /// Whether a holder has taken too long.
     pub(super) has_timed_out: bool,
+    /// The link on which the current round's reply arrived.
+    pub(super) reply_link: Option<LinkId>,
     state: ClaimState,
     /// When the first round began, or when the claim was granted.
     started_at: Instant,
@@ -65,7 +68,7 @@ impl OwnClaim {
             round_count: 0,
 
             has_timed_out: false,
-
+            reply_link: None,
             state: ClaimState::Queued,
             started_at: now,
             deadline: None,
@@ -85,6 +88,10 @@ impl OwnClaim {
         if matches!(self.state, ClaimState::Queued | ClaimState::Delivered) {
             self.byte_count = byte_count;
         }
+    }
+
+    fn compute_transfer_time(&self, bytes_per_second: u64) -> Duration {
+        Duration::from_millis(self.byte_count as u64 * 1000 / bytes_per_second.max(1))
     }
 
     fn count_window_bytes(&self) -> usize {
@@ -112,6 +119,8 @@ pub(super) struct OwnClaims {
     fetched_at: Instant,
     /// `None` while the relay is congested.
     congestion_end: Option<Instant>,
+    /// When a reply from each link last completed a claim.
+    delivery_times: BTreeMap<LinkId, Instant>,
 }
 
 impl OwnClaims {
@@ -128,7 +137,16 @@ impl OwnClaims {
             fetch_duration: Duration::ZERO,
             fetched_at: Instant::ZERO,
             congestion_end: Some(Instant::ZERO),
+            delivery_times: BTreeMap::new(),
         }
+    }
+
+    pub(super) fn add_link(&mut self, link: LinkId) {
+        self.delivery_times.insert(link, Instant::ZERO);
+    }
+
+    pub(super) fn remove_link(&mut self, link: LinkId) {
+        self.delivery_times.remove(&link);
     }
 
     pub(super) fn set_alone(&mut self, is_alone: bool) {
@@ -166,6 +184,12 @@ impl OwnClaims {
         let claim = self.claims.remove(&channel)?;
         if claim.state == ClaimState::Granted && claim.is_paced {
             self.record_fetch(now, claim.started_at, claim.count_window_bytes());
+        }
+        if let Some(link) = claim
+            .reply_link
+            .filter(|_| claim.state != ClaimState::Granted)
+        {
+            (self.delivery_times.entry(link)).and_modify(|time| *time = now);
         }
         Some(claim)
     }
@@ -220,18 +244,27 @@ impl OwnClaims {
         })
     }
 
-    /// Returns when this phone stops waiting for another holder. While its own fetches are slow, the relay is
-    /// congested and a second copy would not arrive sooner.
-    pub(super) fn compute_wait_deadline(&self, now: Instant, channel: ChannelId) -> Instant {
+    /// Returns when this phone stops waiting for the holder behind `holder_link`. While its own fetches are
+    /// slow, the relay is congested and a second copy would not arrive sooner.
+    pub(super) fn compute_wait_deadline(
+        &self,
+        now: Instant,
+        channel: ChannelId,
+        holder_link: Option<LinkId>,
+    ) -> Instant {
         let Some(claim) = self.claims.get(&channel) else {
             return now;
         };
         if self.is_congested(now) && claim.scope.is_none() {
-            return claim.started_at + self.config.lifetime / 2;
+            // A holder could forge any sign of progress except the delivery of data that this phone lacked.
+            let delivered_at = holder_link.and_then(|link| self.delivery_times.get(&link));
+            let progressed_at =
+                delivered_at.map_or(claim.started_at, |time| claim.started_at.max(*time));
+            let wait = self.config.congested_wait.max(2 * self.fetch_duration)
+                + claim.compute_transfer_time(self.config.congested_bytes_per_second);
+            return (progressed_at + wait).min(claim.started_at + self.config.lifetime / 2);
         }
-        let transfer_time = Duration::from_millis(
-            claim.byte_count as u64 * 1000 / self.config.min_bytes_per_second.max(1),
-        );
+        let transfer_time = claim.compute_transfer_time(self.config.min_bytes_per_second);
         let fetch_duration = self.fetch_duration.max(self.get_oldest_grant_age(now));
         let slowdown = fetch_duration
             .div_duration_f64(self.config.idle_fetch_duration)

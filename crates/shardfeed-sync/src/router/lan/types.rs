@@ -30,6 +30,10 @@ pub struct ClaimConfig {
     pub window_timeout: Duration,
     /// The rate that is expected of a holder.
     pub min_bytes_per_second: u64,
+    /// How long a phone with a congested relay waits after the last delivery from the holder's direction.
+    pub congested_wait: Duration,
+    /// The rate that is expected of a holder while the relay is congested.
+    pub congested_bytes_per_second: u64,
     /// After this many holders, a phone that still lacks data fetches for itself.
     pub max_round_count: usize,
     /// How long a holder can be found. A fetch may take half of it.
@@ -49,6 +53,8 @@ impl Default for ClaimConfig {
             idle_fetch_duration: Duration::from_millis(400),
             window_timeout: Duration::from_secs(15),
             min_bytes_per_second: 32 * 1024,
+            congested_wait: Duration::from_secs(20),
+            congested_bytes_per_second: 8 * 1024,
             max_round_count: 4,
             lifetime: Duration::from_secs(180),
         }

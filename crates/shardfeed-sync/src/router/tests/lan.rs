@@ -32,9 +32,19 @@ fn create_chain(seed: u64) -> (Network, Vec<NodeIndex>) {
 }
 
 fn request_claim(network: &mut Network, node: NodeIndex, group: GroupIndex, claimant: Claimant) {
+    request_sized_claim(network, node, group, claimant, 4_096);
+}
+
+fn request_sized_claim(
+    network: &mut Network,
+    node: NodeIndex,
+    group: GroupIndex,
+    claimant: Claimant,
+    byte_count: usize,
+) {
     let request = ClaimRequest {
         claimant,
-        byte_count: 4_096,
+        byte_count,
         position: 0,
         user_id: UserId([node as u8; 32]),
     };
@@ -256,25 +266,86 @@ fn a_join_passes_an_expedited_claim_that_waits_for_the_window() {
     );
 }
 
-#[test]
-fn a_phone_waits_for_a_slow_holder_only_while_its_relay_is_congested() {
+/// Returns a chain whose phone 4 has a congested relay. It waits for phone 0, which holds a claim of
+/// `byte_count` bytes for each of `group_count` groups and fetches nothing by itself.
+fn create_congested_chain(group_count: GroupIndex, byte_count: usize) -> (Network, Vec<NodeIndex>) {
     let (mut network, phones) = create_chain(1);
     let relay = phones[4] - 1;
-    network.nodes[relay]
-        .router
-        .set_waiting_link_count(network.now, 1000);
-    network.run_for(seconds(2));
+    (network.nodes[relay].router).set_waiting_link_count(network.now, 1000);
     for index in [0, 4] {
-        request_claim(&mut network, phones[index], 0, Claimant::Offer);
         network.run_for(seconds(5));
+        for group in 0..group_count {
+            network.add_entries(phones[index], group, &[]);
+            request_sized_claim(
+                &mut network,
+                phones[index],
+                group,
+                Claimant::Offer,
+                byte_count,
+            );
+        }
     }
-    network.run_for(seconds(50));
+    (network, phones)
+}
+
+#[test]
+fn a_phone_waits_for_a_slow_holder_only_while_its_relay_is_congested() {
+    let (mut network, phones) = create_congested_chain(1, 400_000);
+    network.run_for(seconds(55));
     assert_eq!(list_answers(&network, phones[4]), [false; 0]);
-    network.nodes[relay]
-        .router
-        .set_waiting_link_count(network.now, 0);
+    (network.nodes[phones[4] - 1].router).set_waiting_link_count(network.now, 0);
     network.run_for(seconds(10));
     assert_eq!(list_answers(&network, phones[4]), [true]);
+}
+
+#[test]
+fn a_phone_waits_under_congestion_while_the_holder_delivers_other_groups() {
+    let (mut network, phones) = create_congested_chain(5, 1_000);
+    for group in 0..5 {
+        network.run_for(seconds(15));
+        network.add_entries(phones[0], group, &[1]);
+    }
+    network.run_for(STEP);
+    assert!((0..5).all(|group| network.nodes[phones[4]].get_entries(group).unwrap().len() == 1));
+    assert_eq!(list_answers(&network, phones[4]), [false; 0]);
+}
+
+#[test]
+fn a_holder_that_delivers_nothing_delays_a_phone_by_under_45_s_under_congestion() {
+    for takes_over in [false, true] {
+        let (mut network, phones) = create_congested_chain(1, 4_096);
+        network.nodes[phones[0]].behaviour = Behaviour::Stalling;
+        if takes_over {
+            // A second stalling phone times out first, and so holds the next generation.
+            network.nodes[phones[2]].behaviour = Behaviour::Stalling;
+            request_claim(&mut network, phones[2], 0, Claimant::Offer);
+        }
+        network.run_for(seconds(22));
+        assert_eq!(list_answers(&network, phones[4]).is_empty(), takes_over);
+        network.run_for(seconds(22));
+        assert_eq!(list_answers(&network, phones[4]), [true]);
+    }
+}
+
+#[test]
+fn deliveries_from_another_neighbour_do_not_extend_the_wait_for_a_stalling_holder() {
+    let (mut network, phones) = create_congested_chain(1, 4_096);
+    let relay = network.add_relay(&[]);
+    network.nodes[relay].router.set_forwarding_limit(Some(0));
+    let neighbour = network.add_phone(&[relay, phones[4]]);
+    for group in 1..5 {
+        for node in [neighbour, phones[4]] {
+            network.run_for(seconds(2));
+            network.add_entries(node, group, &[]);
+            request_claim(&mut network, node, group, Claimant::Offer);
+        }
+        network.run_for(seconds(2));
+        network.add_entries(neighbour, group, &[1]);
+    }
+    network.run_for(STEP);
+    let node = &network.nodes[phones[4]];
+    assert!((1..5).all(|group| node.get_entries(group).unwrap().len() == 1));
+    assert_eq!(node.claim_answers, [(node.channels[&0], true)]);
 }
 
 #[test]
