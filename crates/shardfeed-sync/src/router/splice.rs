@@ -359,11 +359,14 @@ impl Router {
         {
             return Some(side);
         }
-        let port = self.channels.get_mut(channel)?.state.select_port(
-            Some(origin),
-            choice,
-            self.rng.random(),
-        );
+        let state = &mut self.channels.get_mut(channel)?.state;
+        let port = state.select_port(Some(origin), choice, self.rng.random());
+        // A silent port is selected only if no other one here is suitable, and its phone may be asleep.
+        if port.is_some_and(|port| state.is_silent(port))
+            && let Some(side) = self.create_channel_side(channel, None, choice, request)
+        {
+            return Some(side);
+        }
         self.create_channel_side(channel, port, choice, request)
     }
 

@@ -43,6 +43,7 @@ mod paths;
 mod pending_invitations;
 mod restarts;
 mod settings;
+mod sleeping_phones;
 mod slow_links;
 mod slow_relay;
 mod stale_departures;

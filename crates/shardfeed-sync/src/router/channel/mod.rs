@@ -205,6 +205,10 @@ impl Channel {
         }
     }
 
+    pub(super) fn is_silent(&self, id: PortId) -> bool {
+        (self.find_port(id)).is_some_and(|index| self.ports[index].is_silent)
+    }
+
     pub(super) fn set_silent(&mut self, id: PortId, is_silent: bool) {
         if let Some(index) = self.find_port(id) {
             self.ports[index].is_silent = is_silent;

@@ -67,6 +67,30 @@ fn a_receipt_costs_one_circuit_to_the_nearest_subscriber() {
 }
 
 #[test]
+fn a_receipt_circuit_passes_a_nearer_subscriber_that_has_fallen_asleep() {
+    for is_author_remote in [false, true] {
+        let (mut network, relay, members) = create_star(1);
+        let other_relay = network.add_relay(&[relay]);
+        let mut members = [members[0], network.add_member(&[other_relay], &[])];
+        members.rotate_left(usize::from(is_author_remote));
+        let [author, holder] = members;
+        let sleeper =
+            network.add_member(&[[relay, other_relay][usize::from(is_author_remote)]], &[]);
+        network.run_for(seconds(5));
+        network.publish_entry(author, 0, 1);
+        network.run_for(seconds(1));
+        network.silent_links.extend(network.list_links(sleeper));
+        // The first circuit shows the relay that the link is silent.
+        for _ in 0..2 {
+            let node = &mut network.nodes[author];
+            (node.router).open_receipt_circuit(network.now, node.channels[&0], false);
+            network.run_for(seconds(2));
+        }
+        assert_ne!(network.nodes[holder].opened_circuit_count, 0);
+    }
+}
+
+#[test]
 fn an_urgent_subscriber_is_repaired_without_delay() {
     let (mut network, relay, members) = create_star(3);
     network.publish_entry(members[0], 0, 1);
