@@ -1,7 +1,9 @@
 //! Tests of routers joined in memory. A replica is a set of numbers, and a session swaps two sets.
 
 mod deltas;
+mod dishonest_root;
 mod failover;
+mod flapping;
 mod islands;
 mod lan;
 mod limits;
@@ -9,6 +11,7 @@ mod misbehaviour;
 mod network;
 mod node;
 mod repairs;
+mod stalling_members;
 mod topology;
 
 use std::time::Duration;

@@ -1,13 +1,16 @@
 //! Links between routers, on a simulated clock. Lower priorities have longer delays.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use shardfeed_core::codec::encode_value;
 use shardfeed_core::crypto::compute_hash;
 use shardfeed_core::{Hash, Instant};
 
 use super::node::{GroupIndex, Node};
 use crate::router::DeltaFormat;
+use crate::router::topology::TopologyFrame;
 use crate::router::wire::Frame;
 use crate::{LinkId, LinkKind, PeerInfo, Priority, Role};
 
@@ -24,6 +27,10 @@ pub(super) struct Network {
     pub(super) links: BTreeMap<LinkId, [NodeIndex; 2]>,
     /// Nodes that take part in the tree but ignore all channel traffic.
     pub(super) black_holes: BTreeSet<NodeIndex>,
+    /// Nodes that take part in the tree and answer probes, but ignore reports and updates.
+    pub(super) probe_responders: BTreeSet<NodeIndex>,
+    /// The depth that a node puts in the routes that it offers, in place of its own.
+    pub(super) claimed_depths: BTreeMap<NodeIndex, u8>,
     /// Links that lose every message and stay open.
     pub(super) silent_links: BTreeSet<LinkId>,
     /// What links take in addition to their usual delay.
@@ -205,17 +212,33 @@ impl Network {
         let (_, (link, node, message)) = self.in_flight.pop_first().unwrap();
         let mut remaining = &message[..];
         while !remaining.is_empty() && !self.silent_links.contains(&link) {
-            let (frame, rest) = Frame::decode(remaining).unwrap();
-            let is_tree_frame = matches!(frame, Frame::Topology(_));
-            if is_tree_frame || !self.black_holes.contains(&node) {
+            let (mut frame, rest) = Frame::decode(remaining).unwrap();
+            let mut bytes = Cow::from(&remaining[..remaining.len() - rest.len()]);
+            if let Frame::Topology(TopologyFrame::Route { route, .. }) = &mut frame
+                && let Some(ends) = self.links.get(&link)
+                && let Some(depth) = self.claimed_depths.get(&(ends[0] + ends[1] - node))
+            {
+                route.depth = *depth;
+                bytes = encode_value(&frame).into();
+            }
+            if !self.is_ignored(node, &frame) {
                 self.nodes[node]
                     .router
-                    .handle_message(self.now, link, &remaining[..remaining.len() - rest.len()])
+                    .handle_message(self.now, link, &bytes)
                     .unwrap();
             }
             remaining = rest;
         }
         node
+    }
+
+    fn is_ignored(&self, node: NodeIndex, frame: &Frame<'_>) -> bool {
+        match frame {
+            Frame::Topology(_) => false,
+            _ if self.black_holes.contains(&node) => true,
+            Frame::Up { .. } => self.probe_responders.contains(&node),
+            _ => false,
+        }
     }
 
     /// Runs `node` until nothing is due, and returns its next deadline.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rand::SeedableRng;
 use shardfeed_core::codec::{decode_value, encode_value};
 use shardfeed_core::crypto::compute_hash;
-use shardfeed_core::{Instant, PeerKey, Secret, SeededRng};
+use shardfeed_core::{Instant, PeerKey, Secret, SeededRng, Topic, UserId};
 
 use crate::CircuitId;
 use crate::router::{
@@ -15,10 +15,15 @@ use crate::router::{
 
 pub(super) type GroupIndex = u32;
 
+/// Indexes from this one on name public topics.
+pub(super) const FIRST_PUBLIC_INDEX: GroupIndex = 1 << 24;
+
 pub(super) fn create_spec(group: GroupIndex) -> ChannelSpec {
-    ChannelSpec::Private(Secret::from_bytes(
-        compute_hash("test group", &[&group.to_le_bytes()]).0,
-    ))
+    let id = compute_hash("test group", &[&group.to_le_bytes()]).0;
+    match group {
+        ..FIRST_PUBLIC_INDEX => ChannelSpec::Private(Secret::from_bytes(id)),
+        _ => ChannelSpec::Public(Topic::User(UserId(id)).into()),
+    }
 }
 
 /// How a node behaves in a circuit and with updates and deltas.
@@ -119,6 +124,10 @@ impl Node {
             self.add_entries(now, group, &[]),
             encode_value(&[entry][..]),
         );
+        if group >= FIRST_PUBLIC_INDEX {
+            self.router.multicast(now, channel, None, &batch);
+            return self.import_entries(now, channel, &batch);
+        }
         self.router
             .publish_update(now, channel, UpdateKind::Live, &batch);
         self.import_entries(now, channel, &batch);
@@ -141,6 +150,11 @@ impl Node {
     fn confirm_state(&mut self, now: Instant, channel: ChannelId) {
         let replica = self.replicas.entry(channel).or_default();
         replica.unconfirmed.clear();
+        let mut public_channels = self.channels.range(FIRST_PUBLIC_INDEX..);
+        // A public topic has no deltas.
+        if public_channels.any(|(_, id)| *id == channel) {
+            return;
+        }
         self.router
             .set_base(now, channel, compute_state(&replica.entries), self.format);
         self.router.set_demand(now, channel, Demand::OnOffer);

@@ -1,0 +1,23 @@
+# Stalling members delay a repair beyond 60 s
+
+**Status:** open. Three attempts failed.
+
+**Found by:** an independent check of the documented shortfalls at fc745e9, by a model that wrote none of the code.
+
+**Symptom:** Two honest members on different relays do not converge in 60 s, beside members that answer handshakes and send nothing. With 48 of them that happened in 1 of
+24 seeds, which had not converged after 300 s either; with 96 in 6 of 24. While the relays are congested, 3 suffice in 9 of 24 seeds.
+
+**Cause:** If the stalling members copy the digests of the honest ones, only one of the n × m pairs of ports helps, and a forwarder cannot tell which end of a circuit failed.
+After one pass a repair tries one pair per 40 s, and does not see a new port behind another relay. Under congestion each round lasts 24 s, and the first three try six partners.
+
+**Fix:** None was kept.
+
+| Attempt | Result |
+|---|---|
+| Repeat the pass at full width while stalls are frequent and a port is a forwarder | The same times in six seeds with 48 members, of which one still failed. |
+| Pair the newest ports on both sides in every round | All 24 seeds with 48 members pass. With one stalling member per relay that connects after the honest ones, 2 of 6 fail, against 1 of 6 without the change. |
+| Under congestion, end a round after 4 s if its link has no queue and is not sending | Of 24 seeds, 0 fail with 3 members, 4 with 12 (19 before) and 7 with 48 (20 before). A relay whose input is queued sees the same, which is the case that [the longer timeouts](../saturation.md#valley-storm) are for. |
+
+Not tried: asking every port for a delta from the empty base, which takes n + m requests.
+
+**Test:** `router::tests::stalling_members::stalling_members_delay_repair` and `stalling_members_delay_repair_under_congestion`, both expected to fail.
