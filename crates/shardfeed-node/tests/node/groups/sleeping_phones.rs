@@ -14,6 +14,7 @@ use crate::refusals::{follow_user, publish_posts};
 
 const WAKE_DURATION: Duration = Duration::from_secs(10);
 const SLEEP_DURATION: Duration = Duration::from_secs(110);
+const OVERLOADED_INPUT_DELAY: Duration = Duration::from_millis(600);
 const ACCESS_LINK: PathConditions = PathConditions {
     delay: Duration::from_millis(50),
     jitter: Duration::from_millis(10),
@@ -106,58 +107,87 @@ fn get_seed_count(default_count: u64) -> u64 {
     std::env::var("SHARDFEED_SLEEP_SEEDS").map_or(default_count, |count| count.parse().unwrap())
 }
 
-/// Describes the phones that lack something after one wake. The admin replaces the mirror `lead_time` before
-/// they wake, and the relays take `store_delay` per commit.
-fn run_replacement(
+/// A replacement of the mirror while all phones except the admin's sleep.
+#[derive(Debug, Clone, Copy)]
+struct Replacement {
     seed: u64,
+    /// The time from the replacement until the other phones wake.
     lead_time: Duration,
-    store_delay: Duration,
     is_admin_asleep: bool,
-) -> Vec<String> {
-    let mut village = Village::new(seed);
+    /// How long each commit of a relay takes.
+    store_delay: Duration,
+    /// How long each node's input waits for its processor.
+    input_delay: Duration,
+}
+
+/// Describes the phones that lack something after they have been awake for `wake_duration`.
+fn run_replacement(replacement: Replacement, wake_duration: Duration) -> Vec<String> {
+    let mut village = Village::new(replacement.seed);
     let [admin, sleepers @ ..] = village.phones;
     village.fixture.send_message(admin, "before");
     village.fixture.network.run_for(WAKE_DURATION);
     village.set_asleep(&sleepers, true);
     village.reinstall_mirror();
     for relay in village.relays {
-        village.fixture.network.set_store_delay(relay, store_delay);
+        (village.fixture.network).set_store_delay(relay, replacement.store_delay);
+    }
+    for node in village.relays.into_iter().chain(village.phones) {
+        (village.fixture.network).set_input_delay(node, replacement.input_delay);
     }
     let mirror_id = village.fixture.get_user_id(village.relays[0]);
     (village.fixture).call(admin, |app, group_id| {
         app.set_mirrors(group_id, &[mirror_id])
     });
     village.fixture.send_message(admin, "after");
-    village.fixture.network.run_for(lead_time);
-    village.set_asleep(&[admin], is_admin_asleep);
+    village.fixture.network.run_for(replacement.lead_time);
+    village.set_asleep(&[admin], replacement.is_admin_asleep);
     village.set_asleep(&sleepers, false);
     for phone in sleepers {
         village.fixture.send_message(phone, &format!("{phone:?}"));
     }
-    village.fixture.network.run_for(WAKE_DURATION);
+    village.fixture.network.run_for(wake_duration);
     let errors = sleepers.map(|phone| village.find_missing_state(phone, 2 + sleepers.len()));
     Vec::from_iter(errors.into_iter().flatten())
 }
 
-#[test]
-fn one_wake_after_a_mirror_replacement_brings_the_roster_messages_and_receipts() {
+fn assert_replacements(input_delay: Duration, wake_duration: Duration) {
     let mut errors = Vec::new();
     for seed in 0..get_seed_count(2) {
-        for (lead_s, is_admin_asleep) in [(0, false), (10, true), (60, false), (60, true)] {
+        for (lead_seconds, is_admin_asleep) in [(0, false), (10, true), (60, false), (60, true)] {
             for store_delay_ms in [0, 300] {
-                let missing = run_replacement(
+                let replacement = Replacement {
                     seed,
-                    Duration::from_secs(lead_s),
-                    Duration::from_millis(store_delay_ms),
+                    lead_time: Duration::from_secs(lead_seconds),
                     is_admin_asleep,
-                );
-                if !missing.is_empty() {
-                    errors.push(format!("seed {seed}, {lead_s} s, {is_admin_asleep}, {store_delay_ms} ms: {missing:?}"));
-                }
+                    store_delay: Duration::from_millis(store_delay_ms),
+                    input_delay,
+                };
+                let missing = run_replacement(replacement, wake_duration);
+                errors
+                    .extend((!missing.is_empty()).then(|| format!("{replacement:?}: {missing:?}")));
             }
         }
     }
-    assert!(errors.is_empty(), "{errors:#?}");
+    assert!(
+        errors.is_empty(),
+        "phones lack state after {wake_duration:?}: {errors:#?}"
+    );
+}
+
+#[test]
+fn one_wake_after_a_mirror_replacement_brings_the_roster_messages_and_receipts() {
+    assert_replacements(Duration::ZERO, WAKE_DURATION);
+}
+
+#[test]
+fn overloaded_nodes_get_the_roster_messages_and_receipts_within_60_s_of_a_wake() {
+    assert_replacements(OVERLOADED_INPUT_DELAY, DELIVERY_TIMEOUT);
+}
+
+#[test]
+#[should_panic(expected = "phones lack state after 10s")]
+fn mirror_replacement_delays_roster() {
+    assert_replacements(OVERLOADED_INPUT_DELAY, WAKE_DURATION);
 }
 
 #[test]
