@@ -3,6 +3,9 @@
 use super::{Check, HostRecord, Record, RejoinReport, Violations};
 use crate::plan::{DELIVERY_DEADLINE_S, Intervals, Plan};
 
+/// A backlog that the links can carry in this time must meet the deadline, whatever others return.
+const MAX_SHORT_BACKLOG_S: f64 = DELIVERY_DEADLINE_S / 2.0;
+
 /// Lists the hosts of which `run` has no record.
 pub(super) fn list_missing_hosts(run: &HostRecord) -> Vec<usize> {
     let is_missing = |&index: &usize| run.record.hosts.iter().all(|host| host.index != index);
@@ -47,7 +50,7 @@ pub(super) fn check_conditional_entries(plan: &Plan, record: &Record, violations
     }
 }
 
-/// Reports late deliveries. While a rejoin's backlog occupies the links, the deadline counts from
+/// Reports late deliveries. For a device whose own rejoin has a long backlog, the deadline counts from
 /// the end of that rejoin. A period in `external_faults` interrupts every path.
 pub(super) fn check_late_deliveries(
     plan: &Plan,
@@ -56,11 +59,14 @@ pub(super) fn check_late_deliveries(
     external_faults: &Intervals,
     violations: &mut Violations,
 ) {
-    let backlogs = rejoins
-        .iter()
-        .map(|rejoin| rejoin.at_s..rejoin.at_s.max(rejoin.series.finished_count.len() as f64));
-    let exemptions: Intervals = backlogs.chain(external_faults.iter()).collect();
     for late in &record.late_deliveries {
+        let own_event = (plan.faults.get_node(late.node).rejoin).map(|rejoin| rejoin.event);
+        let backlogs = (rejoins.iter())
+            .filter(|rejoin| {
+                Some(rejoin.event) == own_event && rejoin.bound_s > MAX_SHORT_BACKLOG_S
+            })
+            .map(|rejoin| rejoin.at_s..rejoin.at_s.max(rejoin.series.finished_count.len() as f64));
+        let exemptions: Intervals = backlogs.chain(external_faults.iter()).collect();
         let mut deadline_s = late.path_start_s + DELIVERY_DEADLINE_S;
         for period in exemptions.iter() {
             if period.start < deadline_s {

@@ -12,6 +12,8 @@ use crate::plan::{LinkClass, NodeIndex, Plan};
 /// The outcome of one `rejoin` event. Byte totals cover time 0 to the last device's finish.
 #[derive(Debug, Clone, Serialize)]
 pub struct RejoinReport {
+    /// The event's index in the scenario.
+    pub event: usize,
     /// The event's time.
     pub at_s: f64,
     /// The devices of the event.
@@ -191,6 +193,7 @@ pub(super) fn summarize_rejoin(
     };
     let relay_bytes = series.relay_bytes.iter().sum();
     RejoinReport {
+        event,
         at_s: plan.scenario.events[event].at_s,
         device_count: devices.len(),
         isolated_count: devices.len() - times.len(),
