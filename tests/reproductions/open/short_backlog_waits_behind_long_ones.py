@@ -1,4 +1,4 @@
-"""Steps: scenarios/valley-storm-400.toml with two fifths of its devices and uplinks. Most devices return after six hours and the
+"""Steps: scenarios/valley-storm-400.toml with 48 devices, and uplinks in proportion. Most devices return after six hours and the
 others after half an hour, while phones flap, one of two relays is down for 20 s, and three members join large groups.
 
 Expected (B4, B8): no live entry or short backlog waits over 60 s, and a join takes at most 10 s.
@@ -14,10 +14,12 @@ from pathlib import Path
 from driver import SCRATCH, report_failures, require
 
 SETTINGS = {
-    "online.devices": 160,
-    "events.0.devices": 100,
-    "events.1.devices": 50,
-    "links.relay_uplink_kbit_s": 1000,
+    "population.members": 2000,
+    "population.groups": 300,
+    "online.devices": 48,
+    "events.0.devices": 30,
+    "events.1.devices": 15,
+    "links.relay_uplink_kbit_s": 300,
 }
 report_path = SCRATCH / "report.json"
 lab_path = Path(os.environ["SHARDFEED_BINARY"]).with_name("shardfeed-lab")
