@@ -24,7 +24,8 @@ SETTINGS = {
 report_path = SCRATCH / "report.json"
 lab_path = Path(os.environ["SHARDFEED_BINARY"]).with_name("shardfeed-lab")
 command = [lab_path, "run", "scenarios/valley-storm-400.toml", "--report", report_path]
-subprocess.run([*command, *(f"--set={key}={value}" for key, value in SETTINGS.items())])
+options = [f"--set={key}={value}" for key, value in SETTINGS.items()]
+subprocess.run([*command, *options], check=False)
 report = json.loads(report_path.read_text())
 checks = {violation["check"] for violation in report["violations"]}
 require(checks <= {"P4", "unfinished"}, f"the run violated {checks}")
