@@ -21,7 +21,7 @@ use super::control_message::{
 use super::handover::Handover;
 use super::ledger::get_membership_subscription;
 use super::lost_removals::Signer;
-use super::mirrors::KeyPackage;
+use super::mirrors::{KeyPackage, Requester};
 use crate::app::identity::DeviceState;
 use crate::app::{Action, App, CircuitInput};
 use crate::{Error, Result};
@@ -59,6 +59,11 @@ pub(super) struct ControlSession {
     pub(super) awaits_sender_operations: bool,
     /// Whether either side sent `SecretsNeeded`.
     are_secrets_needed: bool,
+    /// The devices for which this mirror awaits `RequestedSecrets`.
+    requesters: Vec<Requester>,
+    /// Whether `outgoing` waits for that answer. The peer would discard it on closing after the verdict.
+    awaits_secrets: bool,
+    has_answered_requesters: bool,
     /// The peer's hello, until this side has given its verdict.
     pub(super) unanswered_hello: Option<Box<Hello>>,
     received_batches: Vec<Vec<u8>>,
@@ -163,9 +168,11 @@ impl App {
             session.outgoing.push_back(ControlMessage::Acknowledged);
         }
         if session.is_writable
+            && !session.awaits_secrets
             && let Some(message) = session.outgoing.pop_front()
         {
             session.is_writable = false;
+            session.awaits_secrets = matches!(message, ControlMessage::Requesters(_));
             self.push_action(Action::SendCircuit {
                 circuit,
                 message: message.encode(),
@@ -262,6 +269,9 @@ impl App {
             has_reported_departure: false,
             awaits_sender_operations: false,
             are_secrets_needed: false,
+            requesters: Vec::new(),
+            awaits_secrets: false,
+            has_answered_requesters: false,
             unanswered_hello: None,
             received_batches: Vec::new(),
             received_packages: Vec::new(),
@@ -387,6 +397,28 @@ impl App {
             (ControlMessage::SecretsNeeded, _) => {
                 session.are_secrets_needed = true;
                 Ok(())
+            }
+            (ControlMessage::Requesters(requesters), _)
+                if session.are_secrets_needed && !session.has_answered_requesters =>
+            {
+                let record = self.get_record(session.group_id)?;
+                let package = match record.state == GroupState::Member
+                    || record.role == Role::Mirror
+                    || session.shares_epoch != Some(true)
+                {
+                    true => None,
+                    false => self.seal_requested_secrets(session.group_id, requesters)?,
+                };
+                session.has_answered_requesters = true;
+                (session.outgoing).push_back(ControlMessage::RequestedSecrets(package));
+                Ok(())
+            }
+            (ControlMessage::RequestedSecrets(package), Some(peer)) if session.awaits_secrets => {
+                session.awaits_secrets = false;
+                let (group_id, sealer_id) = (session.group_id, peer.membership.user_id);
+                package.map_or(Ok(()), |package| {
+                    self.store_requested_secrets(group_id, sealer_id, &session.requesters, &package)
+                })
             }
             (ControlMessage::Hello(hello), None) => self.handle_hello(session, hello),
             (ControlMessage::Undecided, Some(peer)) => self.send_verdict(session, &peer, None),
@@ -581,6 +613,11 @@ impl App {
             session.outgoing.push_back(ControlMessage::SecretsNeeded);
             if !self.is_file_mirror(session.group_id) {
                 self.send_hello_with_heads(session, hello.heads.clone())?;
+            } else if let requesters = self.list_requesters(session, &peer, &hello)?
+                && !requesters.is_empty()
+            {
+                (session.outgoing).push_back(ControlMessage::Requesters(requesters.clone()));
+                session.requesters = requesters;
             }
         }
         session.peer = Some(peer);

@@ -11,7 +11,7 @@ use shardfeed_core::tree::{AuthorityProof, DeviceCertificate};
 use shardfeed_core::{GroupId, Hash};
 
 use super::handover::HandoverMessage;
-use super::mirrors::KeyPackage;
+use super::mirrors::{KeyPackage, Requester};
 use crate::Error;
 
 const CONTROL_VERSION: u8 = 1;
@@ -44,6 +44,10 @@ pub(super) enum ControlMessage {
     CertifierRemoved(Box<DeviceCertificate>),
     /// A member has requested a secret that the peer, a former member, holds and no member has granted.
     SecretsNeeded,
+    /// After a mirror's `SecretsNeeded`: the devices that lack a secret. It sends nothing until the answer.
+    Requesters(Vec<Requester>),
+    /// Answers `Requesters`, with the secrets sealed to those that the sender admits.
+    RequestedSecrets(Option<KeyPackage>),
 }
 
 /// Who the sender is and what it holds.

@@ -296,10 +296,13 @@ impl App {
     ) -> Result<()> {
         let remote_epochs: BTreeMap<_, _> = hello.epochs.iter().copied().collect();
         let certificates = std::mem::take(&mut session.named_recipients);
-        let packages =
+        let mut packages =
             self.list_key_packages(session.group_id, peer, certificates, |epoch_id| {
                 remote_epochs.get(&blind_id(&session.handshake_hash, &epoch_id.0)) == Some(&true)
             })?;
+        if self.get_record(session.group_id)?.role == Role::Mirror && peer.1 != Role::Mirror {
+            packages.extend(self.record_missing_secrets(session, peer.0, hello)?);
+        }
         session
             .outgoing
             .extend(packages.into_iter().map(ControlMessage::KeyPackage));

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use shardfeed_core::group::{
     AdminAction, Attestation, Author, Change, Claim, CutOff, MAX_PREDECESSORS, Membership,
-    Operation, OperationBody, OperationGraph, OperationSource, Roster, VerifiedOperation,
+    Operation, OperationBody, OperationGraph, OperationSource, Role, Roster, VerifiedOperation,
     Visibility,
 };
 use shardfeed_core::log::{EntryKind, PayloadHeader};
@@ -83,6 +83,23 @@ impl Ledger {
         self.is_unconfirmed(author)
             || self.roster.get_role(&author.membership).is_none()
                 && self.has_removed_inviter(author.membership)
+    }
+
+    /// Returns the signer of `invitation` and the role that it offers, if it names `invitee` and no
+    /// operation bars the signer or ends or voids that membership. The signer may be unknown.
+    pub(super) fn verify_invitation(
+        &self,
+        group_id: GroupId,
+        invitee: &Author,
+        invitation: &Attestation,
+    ) -> Option<(Author, Role)> {
+        let (membership, role) = invitation.claim.get_invitee()?;
+        let inviter = invitation.verify_signer(&group_id).ok()?;
+        (membership == invitee.membership
+            && !self.roster.is_removed(&membership)
+            && !self.is_addition_void(invitee)
+            && !invitation.is_signer_barred(&self.roster))
+        .then_some((inviter, role))
     }
 
     /// Whether an operation, in force or not, removes or demotes a direct or indirect inviter of

@@ -191,7 +191,9 @@ pub(super) fn has_keys(
         return Ok(covers_epochs(app.list_available_epochs(group_id)?));
     }
     for user_id in list_readers(app, session, peer)? {
-        if covers_epochs(app.list_packaged_epochs(group_id, user_id)?) {
+        let mut held_ids = app.list_packaged_epochs(group_id, user_id)?;
+        held_ids.extend(app.list_supplied_epochs(group_id, peer.membership.user_id, user_id)?);
+        if covers_epochs(held_ids) {
             return Ok(true);
         }
     }

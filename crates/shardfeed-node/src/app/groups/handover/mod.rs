@@ -228,11 +228,9 @@ impl App {
         peer: &Author,
         hello: &Hello,
     ) -> Result<Option<Role>> {
+        let ledger = self.load_ledger(group_id)?;
         if let Some(invitation) = &hello.invitation
-            && let Some((membership, role)) = invitation.claim.get_invitee()
-            && membership == peer.membership
-            && let Ok(inviter) = invitation.verify_signer(&group_id)
-            && !invitation.is_signer_barred(&self.load_ledger(group_id)?.roster)
+            && let Some((inviter, role)) = ledger.verify_invitation(group_id, peer, invitation)
             // Any member may have become an admin since.
             && let Standing::Active(_, Role::Member | Role::Admin) =
                 self.get_peer_standing(group_id, &inviter)?

@@ -231,18 +231,11 @@ impl App {
         certificates: Vec<DeviceCertificate>,
         is_held: impl Fn(&EpochId) -> bool,
     ) -> Result<Vec<KeyPackage>> {
-        let (ledger, mut epoch_ids) = (
-            self.load_ledger(group_id)?,
-            self.list_available_epochs(group_id)?,
-        );
-        epoch_ids.retain(|epoch_id| ledger.roster.is_known_epoch(epoch_id));
+        let epoch_ids = self.list_sealable_epochs(group_id)?;
         if epoch_ids.iter().all(is_held) {
             return Ok(Vec::new());
         }
         self.save_decryption_key()?;
-        let keys = &self.get_record(group_id)?.keys;
-        let keys = Vec::from_iter(epoch_ids.iter().filter_map(|epoch_id| keys.get(epoch_id)));
-        let (plaintext, context) = (Zeroizing::new(encode_value(&keys)), build_context(group_id));
         let mut by_partition = BTreeMap::<_, Vec<_>>::new();
         for (user_id, key) in self.list_package_recipients(group_id, partitions, certificates)? {
             by_partition
@@ -250,20 +243,43 @@ impl App {
                 .or_default()
                 .push((user_id.0, key));
         }
-        let packages = by_partition
+        by_partition
             .into_iter()
             .filter(|(partition, _)| partitions & 1 << partition != 0)
-            .map(|(partition, recipients)| KeyPackage {
-                partition,
-                epoch_ids: epoch_ids.clone(),
-                ciphertext: MultiRecipientCiphertext::seal(
-                    &context,
-                    &plaintext,
-                    recipients,
-                    &mut self.rng,
-                ),
-            });
-        Ok(packages.collect())
+            .map(|(partition, recipients)| {
+                self.seal_key_package(group_id, partition, epoch_ids.clone(), recipients)
+            })
+            .collect()
+    }
+
+    /// Lists the recorded epochs whose secrets this device holds.
+    pub(super) fn list_sealable_epochs(&mut self, group_id: GroupId) -> Result<BTreeSet<EpochId>> {
+        let (ledger, mut epoch_ids) = (
+            self.load_ledger(group_id)?,
+            self.list_available_epochs(group_id)?,
+        );
+        epoch_ids.retain(|epoch_id| ledger.roster.is_known_epoch(epoch_id));
+        Ok(epoch_ids)
+    }
+
+    /// Seals the secrets of `epoch_ids` to `recipients`, each a user id with the key of a device.
+    pub(super) fn seal_key_package(
+        &mut self,
+        group_id: GroupId,
+        partition: u8,
+        epoch_ids: BTreeSet<EpochId>,
+        recipients: Vec<([u8; 32], EncryptionKey)>,
+    ) -> Result<KeyPackage> {
+        let keys = &self.get_record(group_id)?.keys;
+        let keys = Vec::from_iter(epoch_ids.iter().filter_map(|epoch_id| keys.get(epoch_id)));
+        let (plaintext, context) = (Zeroizing::new(encode_value(&keys)), build_context(group_id));
+        let ciphertext =
+            MultiRecipientCiphertext::seal(&context, &plaintext, recipients, &mut self.rng);
+        Ok(KeyPackage {
+            partition,
+            epoch_ids,
+            ciphertext,
+        })
     }
 
     /// Lists the devices of `partitions` with a log in the group, those of this user and of its invitees, and those

@@ -1,6 +1,7 @@
 //! Handovers to mirrors, and the deletion of a group without members.
 
 use shardfeed_node::App;
+use shardfeed_node::app::groups::GroupState;
 use shardfeed_node::app::identity::IdentitySource;
 
 use crate::groups::devices::revoke_device;
@@ -102,5 +103,45 @@ fn former_member_supplies_a_key_that_no_member_can_open() {
         fixture.end_partition();
         fixture.network.run_for(DELIVERY_TIMEOUT);
         fixture.wait_for_texts(successor, &["last"]);
+    }
+}
+
+#[test]
+fn former_member_supplies_a_key_through_a_mirror_to_a_newcomer_that_its_roster_lacks() {
+    for (seed, generation_count) in [(0, 1), (1, 1), (2, 2), (3, 2)] {
+        let mut fixture = Fixture::new(seed);
+        let [leaver, author] = [LEFT_RELAY; 2].map(|relay| fixture.add_member(relay));
+        fixture.add_left_mirror();
+        fixture.disconnect_founder();
+        fixture.call(leaver, App::leave_group);
+        fixture.start_partition();
+        fixture.send_message(author, "last");
+        fixture.call(author, App::leave_group);
+        fixture.wait_until_purged(author);
+        fixture.network.stop_node(leaver);
+        fixture.network.disconnect(author, LEFT_RELAY);
+        fixture.network.connect(FOUNDER, RIGHT_RELAY);
+        let mut member = FOUNDER;
+        for _ in 0..generation_count {
+            let successor = fixture.add_device(RIGHT_RELAY, IdentitySource::NewUser);
+            let invite_code = fixture.call_with_user(member, App::invite_member, successor);
+            fixture.call(successor, |app, _| app.join_group_by_code(&invite_code));
+            fixture.wait_for_state(successor, GroupState::Member);
+            fixture.call(member, App::leave_group);
+            fixture.network.run_for(DELIVERY_TIMEOUT);
+            fixture.network.stop_node(member);
+            fixture.network.connect(successor, LEFT_RELAY);
+            fixture.network.run_for(DELIVERY_TIMEOUT);
+            fixture.network.disconnect(successor, LEFT_RELAY);
+            member = successor;
+        }
+        assert!(!fixture.list_texts(member).contains("last"));
+        fixture.network.connect(author, LEFT_RELAY);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        fixture.network.stop_node(author);
+        let store = fixture.network.stop_node(LEFT_RELAY);
+        fixture.network.start_node(LEFT_RELAY, store).unwrap();
+        fixture.network.connect(member, LEFT_RELAY);
+        fixture.wait_for_texts(member, &["last"]);
     }
 }
