@@ -10,9 +10,9 @@
 
 **Fix.** The timeout counts running time, from the first contact with a member. It is 10 s, unless the device has used a relay, which will show what the other
 devices did, or another live device has used the user's rights in the group. Then it stays 24 hours. An invite code withdraws a decline that still waits.
-A device without a relay appends `ConfirmDevice` when it joins, so a member's operations show the acceptance to a device that declines.
+A device appends `ConfirmDevice` when it joins, so a member's operations show the acceptance to a device that declines.
 
-Cost: that operation, once per user with several devices and no relay. For such a user, the first additions by another device that neither the leaver nor its
+Cost: that operation, once per user with several devices. For such a user without a relay, the first additions by another device that neither the leaver nor its
 member has heard of now wait for an admin after 10 s, and an acceptance that this member lacks loses to the decline. A device that seldom runs needs longer than a day for 24 hours.
 
 **Why the rest stays open.** Take three histories: the absent device does nothing; it added a member before the departure; it adds one afterwards. The leaver and

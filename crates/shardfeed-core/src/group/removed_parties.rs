@@ -153,11 +153,6 @@ impl RemovedParties {
         parties
     }
 
-    /// Whether a device of `membership` collected the list.
-    pub fn is_reported_by(&self, membership: Membership) -> bool {
-        self.reporter == Some(membership)
-    }
-
     /// Whether the list is no longer than one from [`Self::collect`].
     pub(super) fn is_well_formed(&self) -> bool {
         self.tags.len() <= MAX_TAGS

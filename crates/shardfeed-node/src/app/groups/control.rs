@@ -57,6 +57,8 @@ pub(super) struct ControlSession {
     pub(super) has_reported_departure: bool,
     /// Whether the answer to the peer's handover depends on its operations.
     pub(super) awaits_sender_operations: bool,
+    /// Whether the peer hands over, and this side has not sent `GroupEmpty`.
+    pub(super) owes_empty_report: bool,
     /// Whether either side sent `SecretsNeeded`.
     are_secrets_needed: bool,
     /// The devices for which this mirror awaits `RequestedSecrets`.
@@ -68,7 +70,8 @@ pub(super) struct ControlSession {
     pub(super) unanswered_hello: Option<Box<Hello>>,
     received_batches: Vec<Vec<u8>>,
     received_packages: Vec<KeyPackage>,
-    /// The devices that the peer, a mirror, named as further recipients of key packages.
+    /// The devices that the peer, a mirror, named as further recipients of key packages, or that
+    /// a primary showed as removed.
     pub(super) named_recipients: Vec<DeviceCertificate>,
     /// Whether this mirror holds back its hello until the peer's, to name recipients first.
     withholds_hello: bool,
@@ -268,6 +271,7 @@ impl App {
             proven_epochs: BTreeSet::new(),
             has_reported_departure: false,
             awaits_sender_operations: false,
+            owes_empty_report: false,
             are_secrets_needed: false,
             requesters: Vec::new(),
             awaits_secrets: false,
@@ -595,6 +599,17 @@ impl App {
             session
                 .outgoing
                 .push_back(ControlMessage::Recipients(certificates));
+        }
+        if shares_epoch
+            && hello.is_handing_over
+            && !hello.is_member
+            && standing != Standing::Revoked
+            && !session.has_sent_hello()
+            && self.is_device_linked()
+            && let certificates = self.certify_removed_siblings(session.group_id)?
+            && !certificates.is_empty()
+        {
+            (session.outgoing).push_back(ControlMessage::Recipients(certificates));
         }
         // Operations that this device lacks may put the peer on the roster.
         if matches!(standing, Standing::Active(..))

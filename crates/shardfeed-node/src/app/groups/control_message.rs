@@ -35,6 +35,7 @@ pub(super) enum ControlMessage {
     Verdict(Verdict),
     Handover(HandoverMessage),
     /// Before a mirror's `Hello`: devices of members that have no log, for which to seal secrets.
+    /// Before a primary's `Hello` to the sender of a handover: the removed devices of its user.
     Recipients(Vec<DeviceCertificate>),
     /// Epoch secrets for a mirror to store, or that it stored for the peer.
     KeyPackage(KeyPackage),

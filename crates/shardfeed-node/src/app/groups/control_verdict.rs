@@ -55,7 +55,7 @@ fn may_be_overruled(graph: &OperationGraph, remover_id: UserId, target_id: UserI
 }
 
 /// Whether the heads in `hello` include the sequence of `operation`.
-fn covers_operation(
+pub(super) fn covers_operation(
     session: &ControlSession,
     hello: &Hello,
     operation: &VerifiedOperation,
@@ -295,7 +295,7 @@ impl App {
         peer: (&Author, Role),
     ) -> Result<()> {
         let remote_epochs: BTreeMap<_, _> = hello.epochs.iter().copied().collect();
-        let certificates = std::mem::take(&mut session.named_recipients);
+        let certificates = session.named_recipients.clone();
         let mut packages =
             self.list_key_packages(session.group_id, peer, certificates, |epoch_id| {
                 remote_epochs.get(&blind_id(&session.handshake_hash, &epoch_id.0)) == Some(&true)

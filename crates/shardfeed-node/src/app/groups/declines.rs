@@ -95,15 +95,14 @@ impl App {
         Ok(())
     }
 
-    /// Called after a join. Without a relay, only the membership logs can show the acceptance to a
-    /// device of this user that declines while this one is off.
+    /// Called after a join. Only the membership logs can show the acceptance to a device of this user
+    /// that has no relay, and declines while this one is off.
     pub(super) fn record_acceptance(&mut self, group_id: GroupId) -> Result<()> {
         let (ledger, user_id) = (self.load_ledger(group_id)?, self.get_user_id());
         let record = self.get_record(group_id)?;
         if record.role != Role::Mirror
             && record.membership != record.descriptor.founder.into()
             && self.has_other_live_device()
-            && !self.has_used_relay()?
             && !self.has_live_operation(group_id, &ledger)?
             && self.require_active_device().is_ok()
             && let Some(certificate) = self.store.certify_device(&user_id, self.get_device_id())?

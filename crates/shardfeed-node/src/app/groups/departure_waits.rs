@@ -67,7 +67,7 @@ impl App {
         Ok(self.read_remaining_time(group_id)?.or(Some(LONG_TIMEOUT)))
     }
 
-    pub(super) fn has_used_relay(&self) -> Result<bool> {
+    fn has_used_relay(&self) -> Result<bool> {
         Ok(self.groups.has_reached_relay
             || self.store.get_value::<()>(RELAY_NAMESPACE, &[])?.is_some())
     }

@@ -59,7 +59,8 @@ impl App {
                 .saturating_sub(EARLY_EXCLUSION_CHECKS),
             _ => record.removal_check_count,
         };
-        let check_delay = (record.remover.is_some() && doubling_count < MAX_REMOVAL_CHECKS)
+        let has_ended = record.remover.is_some() || self.is_removed_holder(group_id)?;
+        let check_delay = (has_ended && doubling_count < MAX_REMOVAL_CHECKS)
             .then(|| FIRST_CHECK_DELAY * (1 << doubling_count));
         if let Some(delay) = check_delay {
             self.set_group_deadline(group_id, delay);

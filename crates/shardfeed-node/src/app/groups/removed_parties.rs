@@ -1,7 +1,7 @@
 //! Keeps a device from joining through a party that its inviter or its primary knew to be removed.
 
 use shardfeed_core::GroupId;
-use shardfeed_core::group::{Author, Membership, RemovedParties};
+use shardfeed_core::group::{Author, RemovedParties};
 
 use super::GroupState;
 use super::ledger::Ledger;
@@ -66,41 +66,6 @@ impl App {
             let (_, parties) = self.read_removed_parties(group_id)?;
             parties.is_removal_missing(peer, &ledger.roster, &ledger.graph)
         })
-    }
-
-    /// Returns the memberships that this joining device must exclude again to join through `peer`: all
-    /// other members in `ledger`, if its own user has removed each of them and has no other live device
-    /// that may hold those removals. No party then gets a key through what they have written since.
-    pub(super) fn list_lost_exclusions(
-        &mut self,
-        group_id: GroupId,
-        peer: &Author,
-        ledger: &Ledger,
-    ) -> Result<Vec<Membership>> {
-        if !self.is_reported_removed(group_id, peer, ledger)?
-            || !self.is_device_linked()
-            || self.has_other_live_device()
-        {
-            return Ok(Vec::new());
-        }
-        let (own, (_, parties)) = (
-            self.get_own_author(group_id)?,
-            self.read_removed_parties(group_id)?,
-        );
-        let (roster, graph) = (&ledger.roster, &ledger.graph);
-        let mut others = Vec::from_iter(roster.iter_members().map(|(member, _)| member));
-        others.retain(|member| *member != own.membership);
-        let founder = self.get_record(group_id)?.descriptor.founder.into();
-        let is_complete = parties.is_reported_by(own.membership)
-            && roster.may_hold_keys(&own)
-            && others.contains(&peer.membership)
-            && others.iter().all(|&membership| {
-                let member = Author { membership, ..own };
-                membership != founder
-                    && roster.can_exclude(&own.membership, &membership)
-                    && parties.is_removal_missing(&member, roster, graph)
-            });
-        Ok(if is_complete { others } else { Vec::new() })
     }
 
     /// Returns `None` if the stored register holds `parties`.

@@ -255,7 +255,10 @@ impl App {
         actions
             .into_iter()
             .for_each(|action| self.push_action(action));
-        if !needs_verdict || self.is_departure_deferred(group_id)? {
+        if !needs_verdict
+            || self.is_departure_deferred(group_id)?
+            || !is_handing_over && self.is_removed_holder(group_id)?
+        {
             return self.schedule_removal_check(group_id);
         }
         if needs_epoch && self.is_device_linked() {
@@ -317,6 +320,9 @@ impl App {
         let results: Vec<_> = expired
             .into_iter()
             .map(|(group_id, _)| match self.get_record(group_id)?.state {
+                GroupState::Member if self.is_local_device_removed() => {
+                    self.start_removal_check(group_id)
+                }
                 GroupState::Member => self.start_epoch(group_id),
                 GroupState::Left | GroupState::Excluded => self.start_removal_check(group_id),
                 GroupState::Joining => self.restart_group(group_id),

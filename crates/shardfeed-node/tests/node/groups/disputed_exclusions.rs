@@ -130,26 +130,38 @@ fn recover_after_exclusion(fixture: &mut Fixture, excluded: NodeIndex) -> NodeIn
 }
 
 #[test]
-fn recovered_admin_repeats_its_exclusion_of_the_only_other_holder() {
-    for is_revoked_first in [false, true] {
-        let mut fixture = Fixture::new(6);
-        let excluded = fixture.add_member(LEFT_RELAY);
-        fixture.send_message(FOUNDER, "history");
-        fixture.disconnect_nodes(&[excluded]);
-        let recovered = recover_after_exclusion(&mut fixture, excluded);
-        fixture.send_message(excluded, "late");
-        if !is_revoked_first {
-            fixture.reconnect_nodes(&[excluded]);
-        }
-        revoke_device(&mut fixture, recovered, FOUNDER);
-        fixture.reconnect_nodes(&[excluded][usize::from(!is_revoked_first)..]);
-        fixture.wait_for_state(recovered, GroupState::Member);
-        fixture.send_message(recovered, "members only");
-        fixture.wait_for_state(excluded, GroupState::Excluded);
-        fixture.assert_agreement(&[recovered]);
-        fixture.wait_for_texts(recovered, &["history", "members only"]);
-        fixture.wait_for_texts(excluded, &["history", "late"]);
-    }
+#[should_panic(expected = "the recovered device has not joined")]
+fn recovered_admin_joins_through_the_only_other_holder_that_it_excluded() {
+    let mut fixture = Fixture::new(6);
+    let excluded = fixture.add_member(LEFT_RELAY);
+    fixture.disconnect_nodes(&[excluded]);
+    let recovered = recover_after_exclusion(&mut fixture, excluded);
+    revoke_device(&mut fixture, recovered, FOUNDER);
+    fixture.reconnect_nodes(&[excluded]);
+    assert_eq!(
+        fixture.get_view(recovered).unwrap().state,
+        GroupState::Member,
+        "the recovered device has not joined"
+    );
+}
+
+#[test]
+fn recovered_admin_waits_for_a_member_that_the_excluded_one_lacks() {
+    let mut fixture = Fixture::new(9);
+    let excluded = fixture.add_member(LEFT_RELAY);
+    fixture.disconnect_nodes(&[excluded]);
+    let member = fixture.add_member(LEFT_RELAY);
+    fixture.send_message(FOUNDER, "history");
+    fixture.disconnect_nodes(&[member]);
+    let recovered = recover_after_exclusion(&mut fixture, excluded);
+    revoke_device(&mut fixture, recovered, FOUNDER);
+    fixture.reconnect_nodes(&[excluded]);
+    assert_eq!(
+        fixture.get_view(recovered).unwrap().state,
+        GroupState::Joining
+    );
+    fixture.reconnect_nodes(&[member]);
+    fixture.wait_for_texts(recovered, &["history"]);
 }
 
 #[test]

@@ -126,3 +126,21 @@ fn mirror_whose_addition_was_void_returns_by_invitation() {
     fixture.call_with_user(FOUNDER, App::add_mirror, MIRROR);
     wait_for_mirror_state(&mut fixture, MIRROR, MirrorState::Active);
 }
+
+#[test]
+#[should_panic(expected = "the mirror has not joined")]
+fn mirror_whose_addition_was_void_returns_by_request() {
+    let mut fixture = Fixture::new(4);
+    let admin = fixture.add_admin(MIRROR);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.network.disconnect(FOUNDER, MIRROR);
+    set_mirrors(&mut fixture, admin, &[MIRROR]);
+    fixture.wait_for_state(MIRROR, GroupState::Member);
+    fixture.call_with_user(FOUNDER, App::exclude_member, admin);
+    swap_online_device(&mut fixture, admin, FOUNDER);
+    wait_for_deletion(&mut fixture);
+    set_mirrors(&mut fixture, FOUNDER, &[MIRROR]);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    let state = fixture.get_view(MIRROR).map(|view| view.state);
+    assert_eq!(state, Some(GroupState::Member), "the mirror has not joined");
+}

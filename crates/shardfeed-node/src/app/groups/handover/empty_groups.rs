@@ -6,11 +6,11 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use shardfeed_core::codec::encode_value;
-use shardfeed_core::group::Author;
+use shardfeed_core::group::{Author, Membership, VerifiedOperation};
 use shardfeed_core::{GroupId, UserId};
 
-use super::iter_remaining_members;
 use super::message::HandoverMessage;
+use super::{Handover, iter_remaining_members};
 use crate::app::groups::GroupState;
 use crate::app::groups::control::ControlSession;
 use crate::app::groups::ledger::Ledger;
@@ -19,7 +19,7 @@ use crate::{App, Result};
 
 /// Names a topic's [`DepartureReport`].
 const REPORT_RECORD: &[u8] = b"handover departure report";
-/// The device that reported its user's departure follows it in the name of a mirror's record.
+/// The device that reported its user's departure follows it in the name of a topic's record.
 const REPORTER_RECORD_PREFIX: &[u8] = b"handover departure reporter";
 /// The most sessions in which a former member tries to reach the mirrors, which may be gone.
 const MAX_REPORT_SESSIONS: u8 = 16;
@@ -46,7 +46,73 @@ impl App {
         let (ledger, user_ids) = (self.load_ledger(group_id)?, [self.get_user_id()]);
         let is_alone = iter_remaining_members(&ledger.roster, &user_ids).count() == 0;
         Ok(is_alone
-            && (self.holds_own_departure(group_id)? || self.is_chat_deletion_pending(group_id)?))
+            && (self.holds_own_departure(group_id)? && !self.awaits_sibling_report(group_id)?
+                || self.is_chat_deletion_pending(group_id)?))
+    }
+
+    /// Whether `membership` is this user's, and its departure has left the group without members.
+    pub(super) fn is_last_leaver(
+        &mut self,
+        group_id: GroupId,
+        membership: Membership,
+    ) -> Result<bool> {
+        let ledger = self.load_ledger(group_id)?;
+        let is_own =
+            |operation: &VerifiedOperation| operation.source.author.membership == membership;
+        let frontier = ledger.roster.get_frontier();
+        Ok(membership == self.get_record(group_id)?.membership
+            && iter_remaining_members(&ledger.roster, &[]).count() == 0
+            && ledger.iter_departures().last().is_some_and(is_own)
+            && (ledger.iter_departures())
+                .all(|departure| is_own(departure) || !frontier.contains(&departure.source.id)))
+    }
+
+    /// Whether this user left last, and another of its devices may have invited someone before it heard
+    /// of that. With a mirror the devices need never meet, so none waits for another.
+    fn awaits_sibling_report(&mut self, group_id: GroupId) -> Result<bool> {
+        let (own, record) = (self.get_own_author(group_id)?, self.get_record(group_id)?);
+        if record.get_partner().is_some()
+            || record.mirror_count > 0
+            || self.is_local_device_removed()
+            || !self.is_last_leaver(group_id, own.membership)?
+        {
+            return Ok(false);
+        }
+        for sibling in self.list_sibling_devices(group_id, &own)? {
+            if !self.read_group_value::<bool>(group_id, &build_reporter_name(&sibling))? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Records that the peer of `session`, another device of this user, has left and knows no member.
+    /// It counts only if the peer has this device's report too, because this one may now close the channel.
+    pub(super) fn record_sibling_report(&mut self, session: &ControlSession) -> Result<()> {
+        let group_id = session.group_id;
+        if let Handover::GroupEmpty {
+            is_sender_listed: false,
+        } = session.handover
+            && !session.owes_empty_report
+            && let Some(peer) = session.peer
+            && peer.membership == self.get_record(group_id)?.membership
+        {
+            self.write_group_value(group_id, &build_reporter_name(&peer), &true)?;
+            self.review_group(group_id)?;
+        }
+        Ok(())
+    }
+
+    /// Called when the user's root may have changed. A removed device owes no report.
+    pub(crate) fn review_sibling_reports(&mut self) -> Result<()> {
+        let records = self.groups.registry.iter();
+        let left = records.filter(|(_, record)| record.state == GroupState::Left);
+        for group_id in Vec::from_iter(left.map(|(group_id, _)| group_id)) {
+            if self.awaits_purge(group_id) && self.is_last_member(group_id)? {
+                self.review_group(group_id)?;
+            }
+        }
+        Ok(())
     }
 
     /// Whether this device holds the end of its user's membership, or is the only one to append it.
@@ -66,7 +132,7 @@ impl App {
     /// `ledger` includes all of the sender's operations.
     pub(super) fn report_empty_group(
         &mut self,
-        session: &ControlSession,
+        session: &mut ControlSession,
         peer: &Author,
         ledger: &Ledger,
     ) -> Result<Option<HandoverMessage>> {
@@ -79,6 +145,7 @@ impl App {
         };
         let member_ids = Vec::from_iter(iter_remaining_members(&ledger.roster, &leaver_ids));
         let is_empty = member_ids.is_empty() || self.read_progress(group_id)?.is_group_empty;
+        session.owes_empty_report &= !is_empty;
         // The user of a removed device remains a member.
         let is_sender_last =
             member_ids == [peer.membership.user_id] && session.peer_state == DeviceState::Live;

@@ -139,7 +139,7 @@ impl App {
             return Ok(());
         }
         let Some((peer, role)) = self.find_current_peer(session)? else {
-            return Ok(());
+            return self.record_sibling_report(session);
         };
         // The peer's operations may have put it on the roster since its hello.
         if session.is_peer_unattested
@@ -232,8 +232,14 @@ impl App {
         if let Some(invitation) = &hello.invitation
             && let Some((inviter, role)) = ledger.verify_invitation(group_id, peer, invitation)
             // Any member may have become an admin since.
-            && let Standing::Active(_, Role::Member | Role::Admin) =
-                self.get_peer_standing(group_id, &inviter)?
+            && match self.get_peer_standing(group_id, &inviter)? {
+                Standing::Active(_, role) => role >= Role::Member,
+                // The invitees of the last member's stale device continue the group.
+                Standing::Removed(left) => {
+                    left == inviter.membership && self.is_last_leaver(group_id, left)?
+                }
+                _ => false,
+            }
         {
             return Ok(Some(role));
         }

@@ -54,16 +54,29 @@ impl App {
             return self.is_repeating_handover(group_id);
         }
         let progress = self.read_progress(group_id)?;
-        // A member may have witnessed the declined entries since, and lack their files.
+        // A member may have witnessed the declined entries since, and lack their files. The receiver
+        // of a removed device may have been rolled back.
         let is_offered_again = record.is_checking_removal
             && !progress.is_purge_requested
-            && self.read_group_value::<bool>(group_id, DECLINED_RECORD)?;
+            && (self.is_local_device_removed()
+                || self.read_group_value::<bool>(group_id, DECLINED_RECORD)?);
         Ok(!self.is_own_devices_group(group_id)
             && (!progress.is_complete || is_offered_again)
             && !self
                 .store
                 .list_logs_of_kind(&Topic::Group(group_id), LogKind::Group)?
                 .is_empty())
+    }
+
+    /// Whether this device was retired or revoked, has completed the handover, and keeps its copy.
+    pub(in crate::app::groups) fn is_removed_holder(&self, group_id: GroupId) -> Result<bool> {
+        Ok(self.is_local_device_removed()
+            && matches!(
+                self.get_record(group_id)?.state,
+                GroupState::Member | GroupState::Excluded
+            )
+            && !self.is_purge_requested(group_id)?
+            && self.read_progress(group_id)?.is_complete)
     }
 
     /// Whether the group's messages are deleted after the handover. An excluded user keeps them.
@@ -152,6 +165,9 @@ impl App {
 
     /// Makes a handover that is offered again outlast the removal check that started it.
     pub(super) fn mark_handover_started(&mut self, group_id: GroupId) -> Result<()> {
+        if self.is_removed_holder(group_id)? {
+            return Ok(());
+        }
         self.update_progress(group_id, |progress| progress.is_complete = false)
             .map(drop)
     }
@@ -183,7 +199,9 @@ impl App {
             mirror_ids.all(|mirror_id| [peer_id, self.get_user_id()].contains(mirror_id))
         } else {
             // Another device of its user may have revoked the peer, which may never connect again.
-            session.is_peer_primary && self.list_sibling_devices(group_id, &peer)?.is_empty()
+            let siblings = self.list_sibling_devices(group_id, &peer)?;
+            session.is_peer_primary
+                && (siblings.iter()).all(|sibling| session.has_removal_proof(sibling))
         };
         let is_declined = receipt == Receipt::WithoutLateEntries;
         self.write_group_value(group_id, DECLINED_RECORD, &is_declined)?;

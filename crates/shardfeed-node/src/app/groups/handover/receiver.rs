@@ -18,6 +18,7 @@ use crate::app::groups::control::ControlSession;
 use crate::app::groups::control_message::{
     BlindedId, ControlMessage, Hello, create_protocol_error,
 };
+use crate::app::groups::control_verdict::covers_operation;
 use crate::app::groups::ledger::Ledger;
 use crate::app::identity::DeviceState;
 use crate::{App, Result};
@@ -55,11 +56,21 @@ impl App {
         if hello.has_left {
             self.record_departure_report(group_id, peer)?;
         }
+        session.owes_empty_report = hello.is_handing_over;
         if !self.is_handover_allowed(session, peer, hello)? {
             return Ok(None);
         }
         let ledger = self.load_ledger(group_id)?;
-        if !is_behind && let Some(report) = self.report_empty_group(session, peer, &ledger)? {
+        // Another device of this user that holds the departure takes the report as this device's only.
+        let own = self.get_record(group_id)?.membership;
+        let is_departed_sibling = peer.membership == own
+            && (ledger.iter_departures()).any(|departure| {
+                departure.source.author.membership == own
+                    && covers_operation(session, hello, departure)
+            });
+        if (!is_behind || is_departed_sibling)
+            && let Some(report) = self.report_empty_group(session, peer, &ledger)?
+        {
             return Ok(Some(report));
         }
         let is_own_user_leaving = peer.membership.user_id == self.get_user_id()
@@ -181,7 +192,10 @@ impl Receiver {
             }
             self.receipt = Receipt::Incomplete;
         }
-        if self.receipt != Receipt::Incomplete {
+        // The receipts of a removed device were reset when its removal arrived.
+        if self.receipt != Receipt::Incomplete
+            && !(app.load_ledger(session.group_id)?.roster).is_device_barred(peer)
+        {
             // The sender may now delete its copy, before its departure arrives here.
             app.reset_receipts(Topic::Group(session.group_id))?;
         }

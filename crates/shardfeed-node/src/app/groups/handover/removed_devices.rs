@@ -2,6 +2,8 @@
 //!
 //! It identifies itself with the certificate of its removal, and receives nothing.
 
+use std::collections::BTreeSet;
+
 use shardfeed_core::group::{Author, Role};
 use shardfeed_core::replica::{LogRequest, Replica};
 use shardfeed_core::tree::{AuthorityProof, DeviceCertificate};
@@ -9,15 +11,52 @@ use shardfeed_core::{GroupId, Hash, Topic};
 use shardfeed_store::LogKind;
 
 use super::Handover;
+use crate::app::groups::GroupState;
 use crate::app::groups::admission::Transfer;
 use crate::app::groups::control::ControlSession;
 use crate::app::groups::control_message::{Hello, create_protocol_error};
 use crate::app::groups::control_verdict::BATCH_TARGET_BYTES;
 use crate::app::groups::ledger::get_membership_subscription;
+use crate::app::groups::mirrors::MAX_NAMED_RECIPIENTS;
 use crate::app::identity::DeviceState;
 use crate::{App, Result};
 
+impl ControlSession {
+    /// Whether the peer has sent a certificate that shows the device of `author` as removed.
+    pub(super) fn has_removal_proof(&self, author: &Author) -> bool {
+        let certificates = self.named_recipients.iter();
+        certificates
+            .filter(|certificate| certificate.proof.device_id() == author.device_id)
+            .filter_map(|certificate| certificate.clone().verify().ok())
+            .any(|certificate| {
+                certificate.authority().user_id == author.membership.user_id
+                    && certificate.is_removed()
+            })
+    }
+}
+
 impl App {
+    /// Certifies the removed devices of this primary's user that have a log in the group. The
+    /// roster of a former member may still list them, so that it would wait for their receipts.
+    pub(in crate::app::groups) fn certify_removed_siblings(
+        &mut self,
+        group_id: GroupId,
+    ) -> Result<Vec<DeviceCertificate>> {
+        let (user_id, mut certificates) = (self.get_user_id(), Vec::new());
+        if !self.is_primary() || self.get_record(group_id)?.state != GroupState::Member {
+            return Ok(certificates);
+        }
+        for device_id in BTreeSet::from_iter(self.list_joined_devices(group_id, user_id)?) {
+            if certificates.len() < MAX_NAMED_RECIPIENTS
+                && let Some(certificate) = self.store.certify_device(&user_id, device_id)?
+                && certificate.is_removed()
+            {
+                certificates.push((&certificate).into());
+            }
+        }
+        Ok(certificates)
+    }
+
     /// Whether this device was retired or revoked.
     pub(in crate::app::groups) fn is_local_device_removed(&self) -> bool {
         self.get_local_device_state() >= Some(DeviceState::Retired)

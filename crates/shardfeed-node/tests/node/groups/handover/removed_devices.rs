@@ -8,6 +8,7 @@ use shardfeed_node::testing::NodeIndex;
 use crate::groups::devices::revoke_device;
 use crate::groups::files::{PHOTO_BYTES, Visibility};
 use crate::groups::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY, RIGHT_RELAY};
+use crate::groups::mirror_refills::{copy_store, replace_store};
 
 fn retire_device(fixture: &mut Fixture, target: NodeIndex) {
     let device_id = fixture.call(target, |app, _| Ok(app.get_device_id()));
@@ -135,4 +136,38 @@ fn message_reaches_the_members_although_only_a_revoked_device_confirmed_it() {
         fixture.list_texts(FOUNDER).contains("last"),
         "no member has the leaver's message"
     );
+}
+
+#[test]
+fn retired_device_refills_a_primary_that_was_rolled_back() {
+    for delay in [DELIVERY_TIMEOUT, 20 * DELIVERY_TIMEOUT] {
+        let mut fixture = Fixture::new(5);
+        let laptop = fixture.link_device(FOUNDER, RIGHT_RELAY);
+        let snapshot = copy_store(&mut fixture, FOUNDER);
+        fixture.send_message(laptop, "note");
+        fixture.wait_for_texts(FOUNDER, &["note"]);
+        retire_device(&mut fixture, laptop);
+        fixture.network.run_for(delay);
+        replace_store(&mut fixture, FOUNDER, snapshot);
+        fixture.network.run_for(2 * delay);
+        fixture.wait_for_texts(FOUNDER, &["note"]);
+    }
+}
+
+#[test]
+fn leaver_finishes_after_the_other_device_of_its_receiver_is_removed() {
+    for remove_device in [retire_device, |fixture: &mut Fixture, target| {
+        revoke_device(fixture, FOUNDER, target);
+    }] {
+        let mut fixture = Fixture::new(6);
+        let laptop = fixture.link_device(FOUNDER, LEFT_RELAY);
+        let leaver = fixture.add_member(RIGHT_RELAY);
+        fixture.send_message(leaver, "last");
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        fixture.network.disconnect(laptop, LEFT_RELAY);
+        fixture.call(leaver, App::leave_group);
+        fixture.assert_handing_over(leaver);
+        remove_device(&mut fixture, laptop);
+        fixture.wait_until_purged(leaver);
+    }
 }

@@ -75,3 +75,42 @@ fn every_device_and_the_mirror_purge_after_the_last_member_leaves() {
         }
     }
 }
+
+#[test]
+fn last_member_keeps_its_messages_for_the_invitee_of_a_stale_device() {
+    for is_inviting in [true, false] {
+        let mut fixture = Fixture::new(4);
+        let tablet = fixture.link_device(FOUNDER, LEFT_RELAY);
+        let laptop = fixture.link_device(FOUNDER, RIGHT_RELAY);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        fixture.start_partition();
+        fixture.send_message(FOUNDER, "last");
+        fixture.wait_for_texts(tablet, &["last"]);
+        fixture.call(FOUNDER, App::leave_group);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        let newcomer = is_inviting.then(|| fixture.add_invitee(laptop, RIGHT_RELAY));
+        fixture.end_partition();
+        if let Some(newcomer) = newcomer {
+            fixture.wait_for_texts(newcomer, &["last"]);
+        }
+        for node in [FOUNDER, tablet, laptop] {
+            fixture.wait_until_purged(node);
+        }
+    }
+}
+
+#[test]
+fn last_member_purges_once_its_absent_device_is_retired() {
+    let mut fixture = Fixture::new(5);
+    let [tablet, laptop] = [LEFT_RELAY; 2].map(|relay| fixture.link_device(FOUNDER, relay));
+    fixture.send_message(FOUNDER, "last");
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    let device_id = fixture.call(laptop, |app, _| Ok(app.get_device_id()));
+    fixture.network.stop_node(laptop);
+    fixture.call(FOUNDER, App::leave_group);
+    fixture.assert_handing_over(FOUNDER);
+    fixture.call(FOUNDER, |app, _| app.retire_device(device_id));
+    for node in [FOUNDER, tablet] {
+        fixture.wait_until_purged(node);
+    }
+}
