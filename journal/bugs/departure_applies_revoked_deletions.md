@@ -18,8 +18,8 @@ Two earlier attempts failed. Keeping the tombstones suspended made members diffe
 targets again caused `departure_republishes_deleted_message`.
 
 **Cost and limits.** Each void deletion is a head, which release 0.4.0 never stores. Messages still flow in that group, but members with different releases give each other no receipts until the older one is upgraded; it then restores the message. A leaver with an undecided deletion purges
-later than it otherwise would. Keeping a deletion after the departure erases only that device's copy. A handover compares heads and not payloads, so a leaver that
-has not received the tombstone, or another user who leaves while the author is still a member, does not notice that it holds the last copy.
+later than it otherwise would. Keeping a deletion after the departure erases only that device's copy. A handover compares heads and not payloads, so
+another user who leaves while the author is still a member does not notice that it holds the last copy.
 
 **Test.** `removal_of_the_user_restores_the_target_of_a_late_deletion_in_place` and `leaver_retains_the_last_copy_of_a_late_deletion_until_the_user_decides` in
 `crates/shardfeed-node/tests/node/identity/group_deletions.rs`, and `tests/reproductions/fixed/exclusion_applies_revoked_deletions.py`.

@@ -251,3 +251,51 @@ fn leaver_retains_the_last_copy_of_a_late_deletion_until_the_user_decides() {
         assert_eq!(count_message_logs(&mut fixture, PRIMARY, group_id), 0);
     }
 }
+
+#[test]
+fn leaver_that_is_invited_again_hands_over_an_undone_deletion() {
+    let mut fixture = Fixture::new(5);
+    let (admin, group_id, _) = delete_on_revoked_phone(&mut fixture, false);
+    let author = fixture.author;
+    fixture.call(PRIMARY, |app| app.leave_group(group_id));
+    fixture.run_sync();
+    fixture.call(admin, |app| app.invite_member(group_id, author));
+    fixture.run_sync();
+    fixture.decide_late_entries(PRIMARY, false);
+    fixture.run_sync();
+    for node in [admin, FOLLOWER] {
+        assert_eq!(
+            list_ordered_messages(&mut fixture, node, group_id),
+            ALL_MESSAGES
+        );
+    }
+}
+
+#[test]
+fn leaver_retains_the_target_of_a_late_deletion_that_it_has_not_received() {
+    let mut fixture = Fixture::new(6);
+    let (phone, admin) = (fixture.pair_device(), fixture.network.add_device());
+    fixture.network.connect(admin, RELAY);
+    let group_id = fixture.create_group(admin, &[PRIMARY]);
+    let entry_id = fixture.send_message(PRIMARY, group_id, "first");
+    fixture.sync_and_disconnect(&[PRIMARY]);
+    fixture.revoke_device(PRIMARY, phone);
+    fixture.call(phone, |app| app.delete_entry(entry_id));
+    fixture.sync_and_disconnect(&[phone]);
+    fixture.call(PRIMARY, |app| app.leave_group(group_id));
+    fixture.connect_and_sync(PRIMARY, RELAY);
+    fixture.run_sync();
+    assert_eq!(
+        list_ordered_messages(&mut fixture, admin, group_id),
+        [""; 0]
+    );
+    assert_ne!(count_message_logs(&mut fixture, PRIMARY, group_id), 0);
+
+    fixture.add_member(group_id, admin, PRIMARY);
+    assert_eq!(fixture.list_late_entries(PRIMARY).len(), 1);
+    fixture.decide_late_entries(PRIMARY, false);
+    assert_eq!(
+        list_ordered_messages(&mut fixture, admin, group_id),
+        ["first"]
+    );
+}

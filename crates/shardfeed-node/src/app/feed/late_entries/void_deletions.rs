@@ -43,13 +43,21 @@ impl App {
         roster: &Roster,
         user_id: UserId,
     ) -> Result<()> {
-        let is_member = matches!(roster.get_user_standing(&user_id), Standing::Active(..));
-        if roster.iter_revocations(&user_id).next().is_none()
-            || !is_member && user_id == self.get_user_id()
-        {
+        if roster.iter_revocations(&user_id).next().is_none() {
             return Ok(());
         }
         let logs = self.list_message_logs(group_id, user_id)?;
+        // A user that is invited again can confirm nothing before it has joined.
+        let mut is_member = false;
+        if let Standing::Active(membership, _) = roster.get_user_standing(&user_id) {
+            is_member = user_id == self.get_user_id();
+            for log in &logs {
+                is_member |= self.get_log_author(log)?.membership == membership;
+            }
+        }
+        if !is_member && user_id == self.get_user_id() {
+            return Ok(());
+        }
         let items = match is_member {
             true => Vec::new(),
             false => self.list_late_items(&logs)?,
@@ -73,7 +81,7 @@ impl App {
         Ok(())
     }
 
-    pub(super) fn list_message_logs(
+    pub(crate) fn list_message_logs(
         &self,
         group_id: GroupId,
         user_id: UserId,

@@ -5,6 +5,7 @@
 //! files there, until a remaining member or a mirror confirms all of them.
 
 mod empty_groups;
+mod erasures;
 mod files;
 mod keys;
 mod logs;

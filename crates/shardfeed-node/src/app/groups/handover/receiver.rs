@@ -8,6 +8,7 @@ use shardfeed_core::Topic;
 use shardfeed_core::group::{Author, Role, Standing};
 
 use super::Handover;
+use super::erasures::list_erasures;
 use super::files::SealedFile;
 use super::keys::{certify_readers, has_keys};
 use super::logs::{Import, LogImporter, find_gap, index_logs};
@@ -131,7 +132,7 @@ impl Receiver {
     pub(super) fn handle_message(
         &mut self,
         app: &mut App,
-        session: &ControlSession,
+        session: &mut ControlSession,
         peer: &Author,
         message: HandoverMessage,
     ) -> Result<Option<HandoverMessage>> {
@@ -164,8 +165,16 @@ impl Receiver {
             HandoverMessage::KeyPackage(package) if self.has_requested_keys => {
                 app.store_key_packages(session.group_id, vec![package])?;
             }
+            HandoverMessage::RequireErasures => {}
             HandoverMessage::Finish(epoch_ids) => {
-                return self.answer_finish(app, session, peer, &epoch_ids).map(Some);
+                let answer = self.answer_finish(app, session, peer, &epoch_ids)?;
+                if let erasures = list_erasures(app, session, peer)?
+                    && !erasures.is_empty()
+                {
+                    let message = HandoverMessage::Erasures(erasures);
+                    (session.outgoing).push_back(ControlMessage::Handover(message));
+                }
+                return Ok(Some(answer));
             }
             _ => return Err(create_protocol_error("the receiver does not expect it")),
         }

@@ -114,3 +114,24 @@ fn last_member_purges_once_its_absent_device_is_retired() {
         fixture.wait_until_purged(node);
     }
 }
+
+#[test]
+#[should_panic(expected = "the invitee lacks the message")]
+fn last_member_of_a_mirrored_group_keeps_its_messages_for_the_invitee_of_a_stale_device() {
+    let mut fixture = Fixture::new(6);
+    fixture.link_device(FOUNDER, LEFT_RELAY);
+    let laptop = fixture.link_device(FOUNDER, RIGHT_RELAY);
+    fixture.add_left_mirror();
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.start_partition();
+    fixture.send_message(FOUNDER, "last");
+    fixture.call(FOUNDER, App::leave_group);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    let newcomer = fixture.add_invitee(laptop, RIGHT_RELAY);
+    fixture.end_partition();
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    assert!(
+        fixture.list_texts(newcomer).contains("last"),
+        "the invitee lacks the message"
+    );
+}
