@@ -19,3 +19,4 @@ neighbour that has the path flags the fork for all.
 
 **Test.** `two_followers_tell_a_distant_fork_from_a_stale_head` in `crates/shardfeed-node/tests/node/identity/root_forks.rs`.
 `new_follower_of_a_long_root_flags_a_fork_at_its_start` beside it is an expected failure.
+`tests/reproductions/fixed/distant_root_fork_is_not_flagged.py` runs the original case on real processes.

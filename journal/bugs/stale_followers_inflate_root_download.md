@@ -14,3 +14,4 @@ a peer of release 0.4.0 still has a marker stays unequal on that link.
 
 **Test.** `stale_heads_of_a_long_root_do_not_replicate_and_end_at_a_relay` and `fork_whose_shorter_branch_only_a_follower_holds_is_flagged` in
 `crates/shardfeed-node/tests/node/identity/root_forks.rs`; `tests/reproductions/fixed/upgrade_keeps_displaced_root_head.py`.
+`tests/reproductions/fixed/stale_followers_inflate_root_download.py` runs the original case on real processes.
