@@ -43,7 +43,7 @@ mod wire;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use shardfeed_core::{Instant, SeededRng, Subscription};
+use shardfeed_core::{Instant, SeededRng, Subscription, Topic};
 
 use crate::{BytesByCause, LinkId, PeerInfo, Priority};
 pub use channel::{ChunkId, DeltaFormat, Demand, UpdateKind};
@@ -91,6 +91,8 @@ pub struct Router {
     served: BTreeSet<Subscription>,
     /// Public channels whose subscribers changed since they were last matched.
     unmatched: BTreeSet<Subscription>,
+    /// On a phone, the topic of each public channel by its pseudonym.
+    topics_by_pseudonym: BTreeMap<Topic, Topic>,
     refusals: refusal::Refusals,
     lan: lan::LanSharing,
     circuits: Circuits,
@@ -124,6 +126,7 @@ impl Router {
             local_channel_count: 0,
             served: BTreeSet::new(),
             unmatched: BTreeSet::new(),
+            topics_by_pseudonym: BTreeMap::new(),
             refusals: refusal::Refusals::default(),
             lan,
             circuits: Circuits::default(),
@@ -358,7 +361,7 @@ impl Router {
             Frame::Up { alias, message } => self.handle_child_message(link, alias, message),
             Frame::Down { alias, message } => self.handle_parent_message(link, alias, message),
             Frame::Withdraw(alias) => {
-                self.remove_alias(link, alias);
+                self.handle_withdrawal(link, alias);
                 self.schedule_save(link, TableChange::Aliases);
             }
 

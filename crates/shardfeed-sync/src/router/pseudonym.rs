@@ -9,6 +9,7 @@ use shardfeed_core::{Instant, Subscription, Topic, UserId};
 use super::Router;
 use super::channel::{ChildMessage, PortId};
 use super::keys::ChannelName;
+use super::wire::Alias;
 use crate::LinkId;
 
 /// The start of the user id in a pseudonym. A key with such an id is infeasible to find.
@@ -44,7 +45,7 @@ impl Router {
     /// Moves the devices' ports from the channel of `pseudonymous` to that of `topic`, which has the
     /// same key. A relay that refuses `topic` cannot join the two channels through its store.
     ///
-    /// A relay keeps its port: it may declare both names, and resolves the pseudonym itself.
+    /// At a relay, another relay keeps its port: it may declare both names, and resolves the pseudonym itself.
     pub fn merge_pseudonym(&mut self, now: Instant, pseudonymous: &Subscription, topic: Topic) {
         self.now = now;
         let Some(id) = (self.channels).find_id(&ChannelName::Public(pseudonymous.clone().into()))
@@ -64,12 +65,49 @@ impl Router {
                     .get_alias(PortId::Link(link))
                     .is_some()
             });
-            if !has_port && !self.neighbours[&link].is_relay() {
+            let keeps_port = self.config.is_relay && self.neighbours[&link].is_relay();
+            if !has_port && !keeps_port {
                 self.remove_alias(link, alias);
                 self.add_alias(link, alias, name.clone())
                     .expect("the alias has just been removed");
                 self.handle_child_message(link, alias, ChildMessage::Report(report));
             }
+        }
+    }
+
+    /// Joins the channels of both names after those of `changed` have changed. A relay below this phone
+    /// answers a join request under the pseudonym, and the relay above sees both names on one link.
+    pub(super) fn merge_known_pseudonyms(&mut self, changed: Topic) {
+        let pseudonym = compute_pseudonym(changed);
+        if pseudonym != changed {
+            match self.channels.iter_topic(changed).next() {
+                Some(_) => self.topics_by_pseudonym.insert(pseudonym, changed),
+                None => self.topics_by_pseudonym.remove(&pseudonym),
+            };
+        }
+        if let Some(&topic) = self.topics_by_pseudonym.get(&pseudonym) {
+            let channels = self.channels.iter_topic(pseudonym);
+            for subscription in Vec::from_iter(channels.map(|(_, name)| name.clone())) {
+                self.merge_pseudonym(self.now, &subscription, topic);
+            }
+        }
+    }
+
+    /// Removes `alias`. If the child has declared the same channel under its other name, the port
+    /// continues with that alias.
+    pub(super) fn handle_withdrawal(&mut self, link: LinkId, alias: Alias) {
+        let aliases = &self.neighbours[&link].aliases;
+        let successor = aliases.get(&alias).and_then(|&id| {
+            let channel = self.channels.get(id)?;
+            channel.name.as_subscription()?;
+            let report = (channel.state.get_report(PortId::Link(link)))
+                .filter(|_| channel.alias_count as usize > channel.state.iter_links().count())?;
+            let mut others = aliases.iter().filter(|(other, _)| **other != alias);
+            Some((*others.find(|(_, other_id)| **other_id == id)?.0, report))
+        });
+        self.remove_alias(link, alias);
+        if let Some((alias, report)) = successor {
+            self.handle_child_message(link, alias, ChildMessage::Report(report));
         }
     }
 

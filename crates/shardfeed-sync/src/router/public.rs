@@ -59,6 +59,9 @@ impl Router {
             changed.dedup_by_key(|subscription| subscription.topic);
         }
         for subscription in changed {
+            if !self.config.is_relay {
+                self.merge_known_pseudonyms(subscription.topic);
+            }
             self.match_public_channels(&subscription);
         }
     }

@@ -342,6 +342,25 @@ fn posts_cross_a_tunnel_to_a_refusing_relay() {
 }
 
 #[test]
+fn posts_reach_a_relay_that_shares_a_phone_with_a_refusing_one() {
+    for seed in 0..24 {
+        let mut network = Network::new(seed);
+        let [storing_relay, refusing_relay] = [(); 2].map(|()| network.add_relay());
+        let [author, follower, phone] = [(); 3].map(|()| network.add_device());
+        set_limits(&mut network, refusing_relay, REFUSALS[seed as usize % 2]);
+        let pairs = [
+            (author, phone),
+            (phone, storing_relay),
+            (phone, refusing_relay),
+            (follower, storing_relay),
+        ];
+        connect_pairs(&mut network, &pairs);
+        follow_user(&mut network, follower, author);
+        assert_posts_arrive(&mut network, author, follower);
+    }
+}
+
+#[test]
 fn posts_pass_a_follower_that_refuses_them() {
     for seed in 0..12 {
         let mut network = Network::new(seed);
