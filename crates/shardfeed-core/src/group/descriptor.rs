@@ -162,6 +162,16 @@ impl GroupDescriptor {
         }
     }
 
+    /// Returns what a member sends in a request to a mirror. That is the whole descriptor if the mirror
+    /// needs it to verify the id, and its control secret protects neither a name nor an epoch key.
+    pub fn to_request_form(&self) -> Self {
+        let is_secret_needed = self.id_format == IdFormat::Keyed;
+        match is_secret_needed && self.name.is_empty() && self.derive_initial_key().is_none() {
+            true => self.clone(),
+            false => self.to_mirror_form(),
+        }
+    }
+
     /// Whether this is a result of [`Self::to_mirror_form`].
     pub fn is_mirror_form(&self) -> bool {
         self.derived_values.is_some()
@@ -262,6 +272,17 @@ mod tests {
 
     use super::*;
     use crate::codec::decode_value;
+
+    #[test]
+    fn request_form_reveals_neither_a_name_nor_the_initial_key() {
+        let (founder, secret) = (UserId([1; 32]), Secret::from_bytes([2; 32]));
+        for descriptor in [
+            GroupDescriptor::for_own_devices(founder, &secret),
+            GroupDescriptor::new(secret, founder, GroupKind::AdminsInvite, "a".into()),
+        ] {
+            assert_eq!(descriptor.to_request_form(), descriptor.to_mirror_form());
+        }
+    }
 
     #[test]
     fn mirror_form_with_any_other_value_has_another_group_id() {

@@ -63,6 +63,8 @@ pub(super) struct Hosting {
     joins: JoinQueue,
     /// When each request that has not led to a join expires.
     request_deadlines: BTreeMap<GroupId, Instant>,
+    /// Those of `request_deadlines` whose request proved its id and displaced another descriptor.
+    verified_ids: BTreeSet<GroupId>,
     /// The groups that changed since the last timeout.
     changed_ids: BTreeSet<GroupId>,
 }
@@ -160,10 +162,12 @@ impl App {
         };
         // Only an id that a mirror cannot verify can have two descriptors.
         let is_same_group = record.descriptor.to_mirror_form() == join.descriptor;
-        let is_repeated = is_same_group && record.membership.admission == request.admission;
+        let is_repeated = record.membership.admission == request.admission;
         match record.state {
             _ if record.role != Role::Mirror => Ok(Decision::Refused),
-            _ if !is_same_group && !self.is_request_unfinished(group_id) => Ok(Decision::Refused),
+            _ if !is_same_group => {
+                self.decide_contested_id(user_id, join, !request.descriptor.is_mirror_form())
+            }
             // A mirror that has joined follows the roster, whatever a request states.
             GroupState::Member => self.answer_member(group_id, requester, request),
             GroupState::Left | GroupState::Excluded
@@ -180,6 +184,32 @@ impl App {
                 None => self.record_request(user_id, join),
             },
         }
+    }
+
+    /// Answers a request for a group id under which this mirror has another descriptor. If
+    /// `is_verified`, the mirror has computed the id from the request, so the stored one is forged.
+    fn decide_contested_id(
+        &mut self,
+        user_id: UserId,
+        join: Join,
+        is_verified: bool,
+    ) -> Result<Decision> {
+        let group_id = join.descriptor.compute_group_id();
+        let is_replaceable = match self.is_request_unfinished(group_id) {
+            true => !self.groups.mirrors.hosting.verified_ids.contains(&group_id),
+            false => self.get_record(group_id)?.has_ended() && !self.is_handing_over(group_id)?,
+        };
+        if !is_verified && !is_replaceable {
+            return Ok(Decision::Refused);
+        }
+        if let Some(refusal) = self.check_new_group(user_id)? {
+            return Ok(refusal);
+        }
+        self.delete_ended_group(group_id)?;
+        if is_verified {
+            self.groups.mirrors.hosting.verified_ids.insert(group_id);
+        }
+        self.record_request(user_id, join)
     }
 
     /// Starts the waiting joins that have their turn.
@@ -270,8 +300,6 @@ impl App {
         }
         if self.groups.registry.contains(&group_id) {
             // Only a member's verdict shows which request was genuine, so the last one applies.
-            self.store
-                .register_group(group_id, &descriptor.derive_announcement_key())?;
             self.update_record(group_id, |record| {
                 (record.descriptor, record.membership, record.state) =
                     (descriptor, membership, state);
@@ -368,6 +396,7 @@ impl App {
             );
         }
         for (group_id, _) in expired {
+            self.groups.mirrors.hosting.verified_ids.remove(&group_id);
             if self.is_request_unfinished(group_id) {
                 self.delete_hosted_group(group_id)?;
             }

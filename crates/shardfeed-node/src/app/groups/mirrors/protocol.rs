@@ -28,7 +28,7 @@ pub(super) const MAX_REQUESTED_GROUPS: usize = 256;
 /// One group that a member asks for.
 #[derive(Serialize, Deserialize)]
 pub(super) struct GroupRequest {
-    /// The result of [`GroupDescriptor::to_mirror_form`].
+    /// The result of [`GroupDescriptor::to_request_form`].
     pub(super) descriptor: GroupDescriptor,
     /// The admission of the mirror's membership.
     pub(super) admission: u32,

@@ -276,7 +276,7 @@ impl App {
             }
             let (audit, file_tags) = self.start_audit(group_id, mirror_id)?;
             let request = GroupRequest {
-                descriptor: self.get_record(group_id)?.descriptor.to_mirror_form(),
+                descriptor: self.get_record(group_id)?.descriptor.to_request_form(),
                 admission: self.load_audit_record(group_id, mirror_id)?.admission,
                 member_count: self.count_group_members(group_id) as u32,
                 file_tags,

@@ -5,9 +5,10 @@ use std::time::Duration;
 use rand::SeedableRng;
 use shardfeed_core::codec::{decode_value, encode_value};
 use shardfeed_core::group::{Author, GroupDescriptor, GroupKind};
-use shardfeed_core::{GroupId, Hash, SeededRng};
+use shardfeed_core::{GroupId, Hash, Secret, SeededRng, Topic, UserId};
 use shardfeed_sync::{CircuitId, Role};
 
+use super::MirrorState;
 use super::protocol::{Decision, GroupRequest};
 use crate::app::CircuitInput;
 use crate::app::groups::control_message::{ControlMessage, compute_challenge, compute_epoch_proof};
@@ -190,36 +191,129 @@ fn control_session_stays_in_order_when_another_completes_the_join() {
     result.unwrap();
 }
 
-#[test]
-#[should_panic(expected = "the mirror hosts the stranger's group")]
-fn stranger_cannot_occupy_the_id_of_an_own_devices_group() {
-    let (mut network, _) = create_network();
-    let group_id = network.call(FOUNDER, |app| Ok(app.get_own_devices_group_id()));
-    let group_id = group_id.unwrap().unwrap();
-    let [mirror_id, stranger_id] =
-        [MIRROR, STRANGER].map(|node| network.call(node, |app| Ok(app.get_user_id())).unwrap());
-    let secret = shardfeed_core::Secret::generate(&mut SeededRng::seed_from_u64(1));
-    let other = GroupDescriptor::new(secret, stranger_id, GroupKind::AdminsInvite, String::new());
-    network.connect(STRANGER, MIRROR);
-    let result = network.call(STRANGER, |app| {
-        let descriptor = forge_descriptor(&other, group_id);
-        app.insert_record(GroupRecord {
+/// Makes `node` the founder of the group `descriptor`, and adds the mirror to it.
+fn create_mirrored_group(network: &mut Network, node: NodeIndex, descriptor: GroupDescriptor) {
+    let mirror_id = get_user_id(network, MIRROR);
+    let result = network.call(node, |app| {
+        let group_id = app.insert_record(GroupRecord {
             has_synced: true,
-            ..GroupRecord::new(descriptor, GroupState::Member, stranger_id.into())
+            ..GroupRecord::new(descriptor, GroupState::Member, app.get_user_id().into())
         })?;
         app.start_epoch(group_id)?;
         app.set_mirrors(group_id, &[mirror_id])
     });
     result.unwrap();
     network.run_for(Duration::from_secs(60));
+}
+
+fn get_user_id(network: &mut Network, node: NodeIndex) -> UserId {
+    network.call(node, |app| Ok(app.get_user_id())).unwrap()
+}
+
+/// Describes a group of `founder` with an id in the format of release 0.2.0.
+fn build_legacy_descriptor(
+    network: &mut Network,
+    founder: NodeIndex,
+    kind: GroupKind,
+    name: &str,
+) -> GroupDescriptor {
+    let secret = Secret::generate(&mut SeededRng::seed_from_u64(founder.0 as u64));
+    GroupDescriptor::new(secret, get_user_id(network, founder), kind, name.into())
+}
+
+/// Makes the mirror join a group of the stranger under `group_id`. Returns its descriptor.
+fn occupy_group_id(network: &mut Network, group_id: GroupId) -> GroupDescriptor {
+    let other = build_legacy_descriptor(network, STRANGER, GroupKind::AdminsInvite, "");
+    let forgery = forge_descriptor(&other, group_id);
+    network.connect(STRANGER, MIRROR);
+    create_mirrored_group(network, STRANGER, forgery.clone());
+    assert_eq!(get_state(network, group_id), Some(GroupState::Member));
+    forgery
+}
+
+#[track_caller]
+fn assert_founder_is_hosted(network: &mut Network, group_id: GroupId) {
+    let [hosted, expected] = [MIRROR, FOUNDER].map(|node| {
+        let descriptor = network.call(node, |app| Ok(app.get_record(group_id)?.descriptor.clone()));
+        descriptor.unwrap()
+    });
+    assert_eq!(
+        hosted,
+        expected.to_mirror_form(),
+        "the mirror hosts the stranger's group"
+    );
+    let mirror_id = get_user_id(network, MIRROR);
+    let state = network.call(FOUNDER, |app| app.probe_mirror(group_id, mirror_id));
+    assert_eq!(state.unwrap(), MirrorState::Active);
+}
+
+fn build_legacy_chat(network: &mut Network) -> GroupDescriptor {
+    let partner = network.add_device();
+    let kind = GroupKind::Direct(get_user_id(network, partner));
+    build_legacy_descriptor(network, FOUNDER, kind, "")
+}
+
+#[test]
+fn legacy_direct_chat_replaces_the_group_that_occupies_its_id() {
+    let (mut network, _) = create_network();
+    let descriptor = build_legacy_chat(&mut network);
+    let group_id = descriptor.compute_group_id();
+    occupy_group_id(&mut network, group_id);
+    create_mirrored_group(&mut network, FOUNDER, descriptor);
+    assert_founder_is_hosted(&mut network, group_id);
+
+    let store = network.crash_node(MIRROR);
+    network.start_node(MIRROR, store).unwrap();
+    network.run_for(Duration::from_secs(60));
+    assert_founder_is_hosted(&mut network, group_id);
+    let stranger_id = get_user_id(&mut network, STRANGER);
+    let logs = (network.get_store(MIRROR)).list_author_logs(&Topic::Group(group_id), &stranger_id);
+    assert!(logs.unwrap().is_empty());
+}
+
+#[test]
+fn forged_request_does_not_replace_an_unfinished_one_with_a_verified_id() {
+    let (mut network, _) = create_network();
+    let descriptor = build_legacy_chat(&mut network);
+    let group_id = descriptor.compute_group_id();
+    let forgery = occupy_group_id(&mut network, group_id);
+    assert!(matches!(
+        request_as_stranger(&mut network, descriptor),
+        Decision::Accepted
+    ));
+    let mut renewed = forgery;
+    renewed.kind = GroupKind::MembersInvite;
+    assert!(matches!(
+        request_as_stranger(&mut network, renewed),
+        Decision::Refused
+    ));
+}
+
+#[test]
+fn operator_frees_an_occupied_id_by_leaving_the_group() {
+    let (mut network, _) = create_network();
+    let descriptor = build_legacy_descriptor(&mut network, FOUNDER, GroupKind::AdminsInvite, "a");
+    let group_id = descriptor.compute_group_id();
+    occupy_group_id(&mut network, group_id);
+    network
+        .call(MIRROR, |app| app.leave_group(group_id))
+        .unwrap();
+    network.run_for(Duration::from_secs(60));
+    create_mirrored_group(&mut network, FOUNDER, descriptor);
+    assert_founder_is_hosted(&mut network, group_id);
+}
+
+#[test]
+#[should_panic(expected = "the mirror hosts the stranger's group")]
+fn stranger_cannot_occupy_the_id_of_an_own_devices_group() {
+    let (mut network, _) = create_network();
+    let group_id = network.call(FOUNDER, |app| Ok(app.get_own_devices_group_id()));
+    let group_id = group_id.unwrap().unwrap();
+    let mirror_id = get_user_id(&mut network, MIRROR);
+    occupy_group_id(&mut network, group_id);
     network
         .call(FOUNDER, |app| app.set_default_mirrors(&[mirror_id]))
         .unwrap();
     network.run_for(Duration::from_secs(60));
-    let [hosted, expected] = [MIRROR, FOUNDER].map(|node| {
-        network
-            .call(node, |app| Ok(app.get_record(group_id)?.descriptor.founder))
-            .unwrap()
-    });
-    assert_eq!(hosted, expected, "the mirror hosts the stranger's group");
+    assert_founder_is_hosted(&mut network, group_id);
 }
