@@ -1,17 +1,22 @@
 # A removed party keeps some authority
 
-**Status:** open for a leaver's modified client.
+**Status:** fixed for a revoked device, and for a copy of the device that signed the departure. Open for a leaver's modified client.
 
 **Found by** an independent check of the known issues at fc745e9, by a model that wrote none of the code.
 
-**Symptom.** A device that was revoked without cut-offs could add a user, who then read the group. A leaver's modified client can post, void invitations with low cut-offs, or keep its rights with high ones.
+**Symptom.** A device that was revoked without cut-offs could add a user, who then read the group. A leaver could post from a restored copy of its store. Its modified client can post, void invitations with low cut-offs, or keep its rights with high ones.
 
 **Cause.** Cut-offs are the remover's word, and an author chooses its own predecessors.
 
-**Fix.** Members refuse an addition by such a device from a peer that is not on the roster. The rest was analysed and not built. A leaver's later message equals an unsent one from its other device, which must be delivered. Low cut-offs equal those of a stale device, and high ones equal announced heads that have not arrived. Telling them apart needs a trusted clock or a quorum, and a group must work with any two members.
+**Fix.** Members refuse an addition by such a device from a peer that is not on the roster. In a handover they decline the messages of the device that signed the departure if those lie beyond the departure's cut-offs, which name
+all that it had written. No stored message or roster changes. Cost: a user who leaves from an older backup and then restores a newer one loses the messages that only the newer one held.
+A batch that also holds an undelivered message within the cut-off is taken whole.
 
-A restored copy is no exception. A copy may run beside its original, so a message that it writes offline before the original leaves has the same log, signature and
-predecessors as one that it writes afterwards. Refusing the second deletes the first, which was confirmed as saved. Refusing only the device that signed the departure would
-add that loss and protect nobody, because the leaver can use another of its devices. The leaver reads nothing new either way, and an admin can hide all of its messages.
+The leaver's other devices stay unlimited, because their later messages equal unsent ones, which must be delivered. So does a member that has not heard of the departure. The leaver reads nothing new, and an admin can hide all of its messages.
 
-**Test.** `invitee_of_a_device_that_is_revoked_without_cut_offs_gets_no_key` in `crates/shardfeed-node/tests/node/groups/stale_revocations.rs`. No test shows the choice of cut-offs. `leaver_cannot_post_with_a_copy_of_its_store` in `stale_departures.rs` beside it is expected to fail.
+Keeping a leaver's operations that another user's concurrent operation names as an ancestor was built. It kept the invitees of a departure with low cut-offs, but it let any member restore a former admin's rights and be appointed by it,
+so it was withdrawn. The two histories are the same graph of operations, and so no rule on the graph separates them. High cut-offs likewise equal announced heads that have not arrived. Telling them apart needs a trusted clock or a quorum, and a group must work with any two members.
+
+**Test.** `invitee_of_a_device_that_is_revoked_without_cut_offs_gets_no_key` in `crates/shardfeed-node/tests/node/groups/stale_revocations.rs`; `leaver_cannot_post_with_a_copy_of_its_store` and
+`restored_leaver_ends_its_handover_without_the_messages_after_its_departure` in `stale_departures.rs` beside it. In `crates/shardfeed-core/src/group/tests/conflicts.rs`,
+`departure_without_cut_offs_keeps_an_acknowledged_addition` is expected to fail, and `member_cannot_restore_the_authority_of_an_admin_that_left` shows why the attempt was withdrawn.

@@ -323,3 +323,38 @@ fn concurrent_exclusions_leave_no_safe_epoch_until_one_merges_them() {
     let merging_epoch = left.start_epoch(1);
     assert_eq!(left.compute_roster().get_safe_epochs(), [merging_epoch]);
 }
+
+/// Appends the departure of `user` to `view` from a device that holds none of its operations.
+fn append_departure_without_cut_offs(view: &mut View, user: u8) {
+    let author = get_other_device(view.get_author(user), 100);
+    let change = Change::Remove {
+        membership: author.membership,
+        cut_offs: Vec::new(),
+    };
+    view.append_change(author, change);
+}
+
+#[test]
+#[should_panic(expected = "the departure voids an acknowledged addition")]
+fn departure_without_cut_offs_keeps_an_acknowledged_addition() {
+    let (mut leaver, mut members) = create_partition(3, &[1]);
+    members.add_user(1, 3);
+    members.start_epoch(2);
+    append_departure_without_cut_offs(&mut leaver, 1);
+    members.merge_view(&leaver);
+    assert_eq!(
+        members.list_users(Role::Member),
+        [FOUNDER, 2, 3],
+        "the departure voids an acknowledged addition"
+    );
+}
+
+#[test]
+fn member_cannot_restore_the_authority_of_an_admin_that_left() {
+    let (mut members, mut accomplices) = create_partition(3, &[1]);
+    append_departure_without_cut_offs(&mut members, 1);
+    accomplices.appoint_admin(1, 2);
+    accomplices.start_epoch(2);
+    members.merge_view(&accomplices);
+    assert_eq!(members.list_users(Role::Admin), [FOUNDER]);
+}
