@@ -11,8 +11,8 @@ admin after 75 s, in 2 of 2 runs and 1 of 1 with --exclude. A regression since 4
 **Cause:** By reading: update_pending_invitees in crates/shardfeed-core/src/group/replay.rs lets only the appointer name an
 appointed invitee as not joined, so it ignores the founder's pending_invitees, and the absent invitee counts as an active admin.
 
-**Fix:** Any admin's resignation names an appointed invitee if the appointment is in its causal past. Only a concurrent one is still outweighed.
-This also frees groups that were blocked before. Cost: a build with the earlier rule does not accept the successor until it is upgraded.
+**Fix:** A resigning admin repeats the appointment of an absent invitee whose appointer is no admin, and can then name it.
+A first fix let any admin name it, which [split groups between builds](succession_splits_group_between_releases.md).
 
 **Test:** `member_succeeds_an_invitee_whose_appointer_is_no_admin` in `crates/shardfeed-node/tests/node/groups/stale_departures.rs`;
 `tests/reproductions/fixed/appointed_invitee_blocks_succession.py`.

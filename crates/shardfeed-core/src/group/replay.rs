@@ -1,11 +1,9 @@
 //! Applies operations in causal order and checks each against its author's role.
 
-use std::cell::LazyCell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{AdminAction, Change, GroupDescriptor, GroupKind, Membership, Role, VerifiedOperation};
-use crate::Hash;
 
 /// The founder and the partner of a direct conversation have the ranks below this.
 pub(super) const FIRST_OPERATION_RANK: u32 = 2;
@@ -55,8 +53,8 @@ pub(super) struct Replay {
     active_admins: BTreeSet<Membership>,
     /// The users that a resigning admin named as not joined.
     pub(super) pending_invitees: BTreeSet<Membership>,
-    /// Maps a member to the signer and the id of its last appointment.
-    appointments: BTreeMap<Membership, (Membership, Hash)>,
+    /// Maps a member to the signer of its last appointment. Only that signer can name it as not joined.
+    appointers: BTreeMap<Membership, Membership>,
     /// Whether an operation of version 1 demoted the founder, whom another one can then exclude.
     pub(super) has_legacy_founder_demotion: bool,
 }
@@ -95,7 +93,7 @@ impl Replay {
             };
             replay.is_valid.push(is_valid);
             if is_valid {
-                replay.update_pending_invitees(operation, &operations[..index]);
+                replay.update_pending_invitees(operation);
                 replay.has_legacy_founder_demotion |= operation.is_legacy
                     && matches!(operation.change, Change::Administer(AdminAction::Demote(admin)) if admin == descriptor.founder.into());
                 replay.apply_change(&operation.change, rank);
@@ -107,32 +105,19 @@ impl Replay {
         replay
     }
 
-    /// An appointment outweighs a concurrent resignation of any other admin, which may predate the join.
-    /// `earlier` has the operations before `operation` in causal order.
-    fn update_pending_invitees(
-        &mut self,
-        operation: &VerifiedOperation,
-        earlier: &[&VerifiedOperation],
-    ) {
+    /// An appointment outweighs the resignation of any other admin, which may predate the join.
+    fn update_pending_invitees(&mut self, operation: &VerifiedOperation) {
         let author = operation.source.author.membership;
         if let Change::Appoint(membership) = operation.change {
             self.pending_invitees.remove(&membership);
-            let appointment = (operation.get_signer().membership, operation.source.id);
-            self.appointments.insert(membership, appointment);
+            self.appointers
+                .insert(membership, operation.get_signer().membership);
         } else if self.get_role(&author) == Some(Role::Admin) {
-            let ancestors = LazyCell::new(|| {
-                let mut ids = BTreeSet::from_iter(&operation.predecessors);
-                for ancestor in earlier.iter().rev() {
-                    if ids.contains(&ancestor.source.id) {
-                        ids.extend(&ancestor.predecessors);
-                    }
-                }
-                ids
-            });
             let invitees = operation.pending_invitees.iter();
             self.pending_invitees.extend(invitees.filter(|invitee| {
-                (self.appointments.get(invitee))
-                    .is_none_or(|(appointer, id)| *appointer == author || ancestors.contains(id))
+                self.appointers
+                    .get(invitee)
+                    .is_none_or(|appointer| *appointer == author)
             }));
         }
     }

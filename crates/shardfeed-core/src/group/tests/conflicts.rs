@@ -358,3 +358,22 @@ fn member_cannot_restore_the_authority_of_an_admin_that_left() {
     members.merge_view(&accomplices);
     assert_eq!(members.list_users(Role::Admin), [FOUNDER]);
 }
+
+#[test]
+fn only_the_last_appointer_names_an_admin_as_not_joined() {
+    for is_repeated in [false, true] {
+        let mut view = View::create_group(4, &[1]);
+        let invitee = view.get_author(3).membership;
+        view.appoint_admin(1, 3);
+        view.demote_admin(FOUNDER, 1);
+        if is_repeated {
+            view.appoint_admin(FOUNDER, 3);
+        }
+        view.remove_user(FOUNDER, FOUNDER);
+        view.operations.last_mut().unwrap().pending_invitees = vec![invitee];
+        assert_eq!(
+            view.compute_roster().was_pending_invitee(&invitee),
+            is_repeated
+        );
+    }
+}

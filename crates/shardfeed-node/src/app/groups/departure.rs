@@ -229,6 +229,7 @@ impl App {
                         || ledger.roster.is_suspended(membership))
             });
         let invitees = self.take_pending_invitees(group_id)?;
+        self.repeat_appointments(group_id, &invitees)?;
         for membership in older.chain([current]) {
             self.update_record(group_id, |record| record.membership = membership)?;
             let cut_offs = self.list_own_cut_offs(group_id, membership)?;

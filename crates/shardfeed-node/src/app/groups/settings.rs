@@ -89,6 +89,7 @@ impl App {
         } else {
             Vec::new()
         };
+        self.repeat_appointments(group_id, &pending_invitees)?;
         self.append_resignation(
             group_id,
             Claim::Demoted(target),

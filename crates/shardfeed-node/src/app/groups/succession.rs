@@ -3,7 +3,7 @@
 //! If no admin remains, the roster appoints the member that was added first. It cannot tell whether
 //! that user has joined, so a resigning admin names the users that have not.
 
-use shardfeed_core::group::{Claim, CutOff, Membership, OperationBody, Role};
+use shardfeed_core::group::{Change, Claim, CutOff, Membership, OperationBody, Role};
 use shardfeed_core::{GroupId, Topic};
 use shardfeed_store::LogKind;
 
@@ -59,6 +59,35 @@ impl App {
         let invitees = self.store.get_value(INVITEES_NAMESPACE, &group_id.0)?;
         self.store.delete_value(INVITEES_NAMESPACE, &group_id.0)?;
         Ok(invitees.unwrap_or_default())
+    }
+
+    /// Repeats the appointments of those `pending_invitees` whose appointer is no longer an admin. Only
+    /// the signer of the last appointment can name such a user in a resignation.
+    pub(super) fn repeat_appointments(
+        &mut self,
+        group_id: GroupId,
+        pending_invitees: &[Membership],
+    ) -> Result<()> {
+        let ledger = self.load_ledger(group_id)?;
+        let roster = &ledger.roster;
+        let is_admin = |member: &Membership| {
+            roster.get_role(member) == Some(Role::Admin) && !roster.is_removed(member)
+        };
+        if !is_admin(&self.get_record(group_id)?.membership) {
+            return Ok(());
+        }
+        for &invitee in pending_invitees {
+            if is_admin(&invitee)
+                && !roster.was_pending_invitee(&invitee)
+                && let Some(appointment) = roster.iter_valid_operations(&ledger.graph).rfind(
+                    |operation| matches!(operation.change, Change::Appoint(member) if member == invitee),
+                )
+                && !is_admin(&appointment.get_signer().membership)
+            {
+                self.append_claim(group_id, Claim::Appointed(invitee), Vec::new())?;
+            }
+        }
+        Ok(())
     }
 
     /// Appends `claim`, which is a departure or a demotion. An admin names `pending_invitees` in it.
