@@ -111,3 +111,39 @@ fn restart_waits_until_an_offline_second_device_is_removed() {
     fixture.send_message(recovered, "after");
     fixture.wait_for_texts(recovered, &["after"]);
 }
+
+#[test]
+fn chat_of_a_revoked_device_restarts_beside_a_third_live_device() {
+    for flags in 0..8 {
+        let [is_primary_stale, has_laptop_joined, has_mirror] =
+            [1, 2, 4].map(|flag| flags & flag != 0);
+        let mut fixture = Fixture::new(22);
+        let [phone, laptop] = [(); 2].map(|()| fixture.link_device(FOUNDER, LEFT_RELAY));
+        let partner = fixture.network.add_device();
+        fixture.disconnect_nodes(&[FOUNDER, laptop][..2 - usize::from(has_laptop_joined)]);
+        let group_id = fixture.open_chat(phone, partner);
+        fixture.choose_mirrors(phone, &[LEFT_RELAY][usize::from(!has_mirror)..]);
+        fixture.send_message(phone, "first");
+        fixture.disconnect_nodes(&[phone, laptop][..1 + usize::from(has_laptop_joined)]);
+        if !is_primary_stale {
+            fixture.reconnect_nodes(&[FOUNDER]);
+        }
+        revoke_device(&mut fixture, FOUNDER, phone);
+        fixture.reconnect_nodes(&[FOUNDER][usize::from(!is_primary_stale)..]);
+        assert_eq!(fixture.open_chat(FOUNDER, partner), group_id);
+        fixture.wait_for_state(FOUNDER, GroupState::Member);
+        fixture.send_message(FOUNDER, "second");
+        fixture.network.connect(partner, LEFT_RELAY);
+        fixture.accept_invitation(partner);
+        fixture.reconnect_nodes(&[laptop]);
+        fixture.send_message(laptop, "third");
+        for node in [FOUNDER, laptop, partner] {
+            fixture.wait_for_value(true, |fixture| {
+                let texts = fixture.list_texts(node);
+                texts.contains("second")
+                    && texts.contains("third")
+                    && (texts.contains("first") || !has_laptop_joined)
+            });
+        }
+    }
+}
