@@ -2,15 +2,21 @@
 //!
 //! An offline device may have resumed the conversation, and a departure cannot be undone. A deletion
 //! is therefore a setting that names the operations which its device held. Each device without a
-//! later operation erases its copy and repeats the setting. The user departs once every live device
-//! has done so. A later operation voids the deletion, and the devices join again.
+//! later addition of the partner erases its copy and repeats the setting with its own operations. The
+//! user departs once every live device has done so. A later addition voids the deletion, as does an
+//! announced operation until a deletion covers it, and the devices join again.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
 
 use shardfeed_core::codec::encode_value;
-use shardfeed_core::group::{Author, CutOff, GroupKind, Membership};
-use shardfeed_core::{GroupId, Hash};
+use shardfeed_core::group::{Author, Change, CutOff, GroupKind, Membership, Role};
+use shardfeed_core::log::PayloadHeader;
+use shardfeed_core::{GroupId, Hash, Topic};
+use shardfeed_store::LogKind;
 
 use super::GroupState;
-use super::register::{CHAT_DELETION_TAG, REGISTER_NAMESPACE, Register, Setting};
+use super::register::{CHAT_DELETION_TAG, REGISTER_NAMESPACE, Register, Setting, Settings};
 use crate::app::identity::DeviceState;
 use crate::{App, Result};
 
@@ -18,6 +24,16 @@ use crate::{App, Result};
 const PENDING_NAMESPACE: &str = "pending chat deletions/v1";
 /// Earlier builds mapped a deleted conversation to its membership and the ids of the held operations.
 const LEGACY_NAMESPACE: &str = "conditional departures/v1";
+/// Maps a group to the membership that the user deleted on this device, while that deletion is void.
+const VOID_NAMESPACE: &str = "void chat deletions/v1";
+/// Maps a log of the own-devices group to the last sequence that was searched for skipped deletions.
+const SCANNED_NAMESPACE: &str = "scanned chat deletions/v1";
+
+/// Whether one of `heads` is the operation `known`, or follows it in its log.
+fn covers_operation(heads: &[CutOff], known: &CutOff) -> bool {
+    (heads.iter())
+        .any(|head| head == known || head.log_id == known.log_id && head.sequence > known.sequence)
+}
 
 impl App {
     /// Deletes the conversation on this device, and on each other one that has not resumed it.
@@ -48,23 +64,38 @@ impl App {
         {
             return Ok(false);
         }
-        let (author, mut deletions) = (
+        let (author, deletions) = (
             self.get_own_author(group_id)?,
             self.list_valid_deletions(group_id)?,
         );
-        let is_shared = deletions.iter().any(|(deleter, _)| *deleter == author);
-        let Some((_, heads)) = deletions.pop() else {
+        if deletions.is_empty() {
             if !is_active {
                 self.store.delete_value(PENDING_NAMESPACE, &group_id.0)?;
+                if self.get_details(group_id)?.is_deleted {
+                    (self.store).put_value(VOID_NAMESPACE, &group_id.0, &membership)?;
+                }
                 self.cancel_departure(group_id)?;
             }
             return Ok(!is_active);
-        };
+        }
+        // The other devices cannot tell whether an operation that only this one holds is a resumption.
+        let held_heads = self.list_held_heads(group_id, |_| true)?;
+        let is_shared = deletions.iter().any(|(deleter, heads)| {
+            *deleter == author && (held_heads.iter()).all(|held| covers_operation(heads, held))
+        });
         if !is_shared {
-            self.share_chat_deletion(group_id, heads)?;
+            let mut heads = Vec::from_iter(deletions.into_iter().flat_map(|(_, heads)| heads));
+            heads.extend(held_heads);
+            heads.sort_by_key(|head| head.sequence);
+            let last_heads = BTreeMap::from_iter(heads.into_iter().map(|head| (head.log_id, head)));
+            self.share_chat_deletion(group_id, last_heads.into_values().collect())?;
         }
         if is_active {
             self.mark_chat_deletion_pending(group_id, membership)?;
+            if self.store.get_value(VOID_NAMESPACE, &group_id.0)? == Some(membership) {
+                self.store.delete_value(VOID_NAMESPACE, &group_id.0)?;
+                self.update_details(group_id, |details| details.is_deleted = true)?;
+            }
         }
         Ok(false)
     }
@@ -91,6 +122,45 @@ impl App {
                 self.share_group(group_id)?;
                 self.review_group(group_id)?;
             }
+        }
+        Ok(())
+    }
+
+    /// Applies the deletions in the entries since the last start, which a build without
+    /// [`Setting::ChatDeletion`] may have skipped.
+    pub(super) fn import_skipped_chat_deletions(&mut self) -> Result<()> {
+        let Some(group_id) = self.get_own_devices_group_id() else {
+            return Ok(());
+        };
+        if self.store.is_disk_nearly_full() {
+            return Ok(());
+        }
+        for log in (self.store).list_logs_of_kind(&Topic::Group(group_id), LogKind::Group)? {
+            let (key, last_sequence) = (log.head.log_id.0, log.get_visible_length());
+            let scanned_sequence = self.store.get_value(SCANNED_NAMESPACE, &key)?.unwrap_or(0);
+            let writer_id = self.get_log_author(&log)?.device_id;
+            if scanned_sequence >= last_sequence
+                || writer_id == self.get_device_id()
+                || self.is_writer_distrusted(writer_id)?
+            {
+                continue;
+            }
+            let (keys, mut registers) = (&self.get_record(group_id)?.keys, Vec::new());
+            (self.store).visit_entries(log.key, scanned_sequence + 1..=last_sequence, |entry| {
+                if let Ok((_, body)) = PayloadHeader::split_payload(&entry.payload)
+                    && let Some(content) = keys.open_content(&log.author, body)
+                    && let Some(settings) = Settings::try_decode(&content)
+                {
+                    registers.extend(
+                        (settings.0.into_iter()).filter(|register| {
+                            matches!(register.setting, Setting::ChatDeletion(..))
+                        }),
+                    );
+                }
+                ControlFlow::Continue(())
+            })?;
+            self.merge_settings(Settings(registers))?;
+            (self.store).put_value(SCANNED_NAMESPACE, &key, &last_sequence)?;
         }
         Ok(())
     }
@@ -160,7 +230,8 @@ impl App {
         Ok(heads.into_iter().map(|(_, head)| head).collect())
     }
 
-    /// Lists the deletions of the present membership that cover every held or announced operation.
+    /// Lists the deletions of the present membership that cover every held addition of a member, and
+    /// every announced operation that this device lacks.
     fn list_valid_deletions(&mut self, group_id: GroupId) -> Result<Vec<(Author, Vec<CutOff>)>> {
         let prefix = encode_value(&(CHAT_DELETION_TAG, group_id.0));
         let registers = (self.store).list_values::<Register>(REGISTER_NAMESPACE, &prefix)?;
@@ -168,15 +239,16 @@ impl App {
             return Ok(Vec::new());
         }
         let membership = self.get_record(group_id)?.membership;
+        let ledger = self.load_ledger(group_id)?;
         let mut known_heads = self.list_announced_heads(group_id, membership)?;
-        known_heads.extend(self.list_held_heads(group_id, |_| true)?);
-        let is_complete = |heads: &[CutOff]| {
-            known_heads.iter().all(|known| {
-                (heads.iter()).any(|head| {
-                    head == known || head.log_id == known.log_id && head.sequence > known.sequence
-                })
+        known_heads.retain(|head| ledger.graph.get(&head.hash).is_none());
+        known_heads.extend(self.list_held_heads(group_id, |id| {
+            ledger.graph.get(id).is_some_and(|operation| {
+                matches!(operation.change, Change::Add { role, .. } | Change::Admit { role, .. } if role != Role::Mirror)
             })
-        };
+        })?);
+        let is_complete =
+            |heads: &[CutOff]| (known_heads.iter()).all(|known| covers_operation(heads, known));
         let deletions = registers
             .into_iter()
             .filter_map(|(_, register)| match register.setting {
@@ -188,5 +260,51 @@ impl App {
                 _ => None,
             });
         Ok(deletions.collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::app::AppConfig;
+    use crate::app::identity::IdentitySource;
+    use crate::testing::Network;
+
+    #[test]
+    fn deletion_that_an_earlier_build_skipped_is_imported_at_the_start() -> Result<()> {
+        let mut network = Network::new(1);
+        let (relay, phone) = (network.add_relay(), network.add_device());
+        let identity = IdentitySource::Link(network.call(phone, App::create_link_code)?);
+        let tablet = network.add_node(AppConfig {
+            identity,
+            ..AppConfig::default()
+        });
+        network.connect(phone, relay);
+        network.connect(tablet, relay);
+        network.run_for(Duration::from_secs(60));
+        let setting = network.call(phone, |app| {
+            let author = Author {
+                membership: app.get_user_id().into(),
+                device_id: app.get_device_id(),
+            };
+            let setting = Setting::ChatDeletion(GroupId([1; 32]), author, Vec::new());
+            app.share_setting(setting.clone()).map(|()| setting)
+        })?;
+        network.run_for(Duration::from_secs(60));
+        network.call(tablet, |app| {
+            assert!(app.read_register(&setting)?.is_some());
+            (app.store).delete_value(REGISTER_NAMESPACE, &setting.compute_key())?;
+            Ok(())
+        })?;
+        let store = network.stop_node(tablet);
+        network.start_node(tablet, store)?;
+        assert!(
+            network
+                .call(tablet, |app| app.read_register(&setting))?
+                .is_some()
+        );
+        Ok(())
     }
 }

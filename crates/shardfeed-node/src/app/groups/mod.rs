@@ -130,6 +130,7 @@ impl App {
         self.start_join_requests()?;
         self.start_offers()?;
         self.resume_departure_waits()?;
+        self.import_skipped_chat_deletions()?;
         self.finish_postponed_departures()
     }
 

@@ -104,3 +104,31 @@ fn each_device_erases_at_once_and_the_mirror_after_the_last_one() {
         assert_eq!(fixture.get_view(laptop), None);
     }
 }
+
+#[test]
+fn deletion_outlasts_a_change_of_the_mirror_on_offline_devices() {
+    for (has_mirror, stale_count) in [(false, 1), (true, 1), (false, 2), (true, 2)] {
+        let EndedChat {
+            mut fixture,
+            laptop,
+            tablet,
+            ..
+        } = create_ended_chat(has_mirror);
+        let stale_nodes = &[tablet, FOUNDER][..stale_count];
+        fixture.disconnect_nodes(stale_nodes);
+        fixture.call(laptop, App::delete_chat);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        for &node in stale_nodes {
+            fixture.choose_mirrors(node, &[LEFT_RELAY][usize::from(has_mirror)..]);
+        }
+        fixture.reconnect_nodes(stale_nodes);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        for node in [FOUNDER, laptop, tablet] {
+            assert_eq!(fixture.count_ciphertexts(node), 0);
+        }
+        assert_eq!(fixture.get_view(laptop), None);
+        if !has_mirror {
+            assert_eq!(fixture.count_ciphertexts(LEFT_RELAY), 0);
+        }
+    }
+}
