@@ -23,3 +23,6 @@ call, still closes all links.
 
 **Test:** `tests/reproductions/fixed/full_disk_invitation_resets_all_links.py`. The simulated disk fails a statement instead of the
 commit, so `groups::paths::membership_changes_close_no_link_of_a_node_whose_disk_is_full` passes without the fix; it covers the recovery.
+
+`a_node_on_a_full_disk_starts_serves_and_recovers` waited for the log line of a failed commit, which this fix removes. It now waits for the refusal that
+the member sees, and checks for 5 s that the message has no receipt.

@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::path::Path;
+use std::time::Duration;
 
 use serde_json::json;
 
@@ -67,14 +68,16 @@ fn a_node_on_a_full_disk_starts_serves_and_recovers() {
     let follower = TestNode::start_device(&[&node]);
     follower.follow_user(&node);
     follower.wait_for_texts("purpose=posts", &posts);
-    let count_failures = || node.read_log().matches("commit failed").count();
-    let failure_count = count_failures();
     member.send_message(&group_id, "during");
-    wait_until("storing the message fails", || {
-        count_failures() > failure_count
+    wait_until("the node refuses the message", || {
+        member.get("/v1/peers")["peers"][0]["refused_by_peer"]["store_full"].as_u64() > Some(0)
     });
-    let timeline = member.get(&format!("/v1/timeline?{group_query}"));
-    assert_eq!(timeline["entries"][0]["stored_elsewhere"], false);
+    for _ in 0..50 {
+        let timeline = member.get(&format!("/v1/timeline?{group_query}"));
+        assert_eq!(timeline["entries"][0]["stored_elsewhere"], false);
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    assert_eq!(node.list_texts(&group_query), ["before"]);
 
     fs::remove_file(filler_path).unwrap();
     node.send_message(&group_id, "after");
