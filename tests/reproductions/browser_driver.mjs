@@ -15,6 +15,7 @@ import {
   mkdirSync,
   mkdtempSync,
   openSync,
+  readdirSync,
   readFileSync,
   rmSync,
   writeFileSync,
@@ -25,7 +26,7 @@ import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 
-const { chromium } = createRequire(join(process.cwd(), "package.json"))("playwright-core");
+const { chromium, firefox } = createRequire(join(process.cwd(), "package.json"))("playwright-core");
 
 export { sleep };
 export const SCRATCH = mkdtempSync(join(tmpdir(), "shardfeed-"));
@@ -256,6 +257,56 @@ export class Browser extends ApiClient {
     Browser.running.delete(this);
     return this.context.close();
   }
+}
+
+/** Opens appUrl in a new Firefox profile. The browser is /usr/bin/firefox or $FIREFOX. */
+export async function createFirefoxDevice(appUrl, profileDirectory, firefoxUserPrefs) {
+  mkdirSync(profileDirectory);
+  const context = await firefox.launchPersistentContext(profileDirectory, {
+    channel: "moz-firefox",
+    executablePath: process.env.FIREFOX ?? "/usr/bin/firefox",
+    firefoxUserPrefs: { "dom.storageManager.prompt.testing": true, ...firefoxUserPrefs },
+  });
+  const page = await context.newPage();
+  const device = Object.assign(new Browser(), { appUrl, profileDirectory, context, page });
+  await device.loadApp();
+  await device.call("POST", "/v1/entries", { purpose: "profile", content: { name: "phone" } });
+  await device.page.evaluate(async () => void (await navigator.serviceWorker.ready));
+  await device.loadApp();
+  return device;
+}
+
+/** Lists the files below directory that contain text in UTF-8 or UTF-16. */
+export function listFilesWithText(directory, text) {
+  const patterns = ["utf8", "utf16le"].map((encoding) => Buffer.from(text, encoding));
+  return readdirSync(directory, { recursive: true }).filter((path) => {
+    try {
+      const bytes = readFileSync(join(directory, path));
+      return patterns.some((pattern) => bytes.includes(pattern));
+    } catch (error) {
+      if (!["EISDIR", "ENOENT", "ENXIO"].includes(error.code)) throw error;
+      return false;
+    }
+  });
+}
+
+/**
+ * Types a post on browser, sends it once the draft is on disk, deletes it and closes the browser.
+ * Returns the files of the profile that still contain its text.
+ */
+export async function listRemnantsOfDeletedPost(browser) {
+  const marker = "Kx9Wv3Jm5Tb1Yh";
+  const listFiles = () => listFilesWithText(browser.profileDirectory, marker);
+  const text = `Zq7${marker}8Pd`;
+  await browser.page.locator(".composer textarea").fill(text);
+  const isInLocalStorage = () => listFiles().some((path) => /Local Storage|\/ls\//.test(path));
+  await waitUntil(isInLocalStorage, "local storage writes the draft", 180);
+  await sendDraft(browser.page, text);
+  const [{ entry_id }] = await browser.listEntries();
+  await browser.call("DELETE", `/v1/entries/${entry_id}`);
+  await pollUntil(() => listFiles().length === 0, 20);
+  await browser.stop();
+  return listFiles();
 }
 
 /**

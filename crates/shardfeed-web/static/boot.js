@@ -4,6 +4,7 @@ import { isIosBrowserTab, waitForAdmission } from "./admission.js";
 import { LIVENESS_CHANNEL } from "./channels.js";
 import { NodeClient } from "./client.js";
 import { showNotice, showProgress } from "./notices.js";
+import { createStartReserve, releaseStartReserve } from "./start-reserve.js";
 import {
   applyUpdate,
   followRollback,
@@ -19,6 +20,8 @@ const DISMISSED_KEY = "shardfeed.storageNoticeDismissed";
 /** The store's files stay locked for a moment after the previous worker has ended. */
 const RESTART_DELAY_MS = 200;
 const MAX_FAILURE_COUNT = 8;
+/** The errors with which browsers refuse to open a file on a full disk. */
+const STORAGE_ERROR_PATTERN = /UnknownError|QuotaExceededError/;
 const PING_INTERVAL_MS = 2000;
 const MAX_MISSED_PING_COUNT = 3;
 
@@ -61,6 +64,7 @@ function startNode() {
     if (downloadShare) showProgress(downloadShare);
     if (!nodeId) return;
     failureCount = 0;
+    if (isNodeHere) createStartReserve();
     // The engine has loaded, so the browser's cache already holds it.
     installServiceWorker();
   });
@@ -76,11 +80,13 @@ function startNode() {
   function handleFailure(detail) {
     console.warn("the node failed", detail);
     stopWorker();
+    const isStorageError = STORAGE_ERROR_PATTERN.test(detail);
+    if (isStorageError) releaseStartReserve(failureCount);
     if (++failureCount < MAX_FAILURE_COUNT) {
       setTimeout(startWorker, RESTART_DELAY_MS * failureCount);
     } else {
       notice?.remove();
-      notice = showNotice("failed", { detail });
+      notice = showNotice(isStorageError ? "storage_failed" : "failed", { detail });
     }
   }
 

@@ -7,36 +7,12 @@
  * deletion succeeds and frees the file, and a post is saved.
  */
 
-import { mkdirSync } from "node:fs";
-import { createRequire } from "node:module";
 import { join } from "node:path";
 import * as driver from "../browser_driver.mjs";
 
-const { firefox } = createRequire(join(process.cwd(), "package.json"))("playwright-core");
-
-/** Opens appUrl in a new Firefox profile. The browser is /usr/bin/firefox or $FIREFOX. */
-async function createFirefoxDevice(appUrl, profileDirectory, firefoxUserPrefs) {
-  mkdirSync(profileDirectory);
-  const context = await firefox.launchPersistentContext(profileDirectory, {
-    channel: "moz-firefox",
-    executablePath: process.env.FIREFOX ?? "/usr/bin/firefox",
-    firefoxUserPrefs: { "dom.storageManager.prompt.testing": true, ...firefoxUserPrefs },
-  });
-  const device = Object.assign(new driver.Browser(), {
-    appUrl,
-    context,
-    page: await context.newPage(),
-  });
-  await device.loadApp();
-  await device.call("POST", "/v1/entries", { purpose: "profile", content: { name: "phone" } });
-  await device.page.evaluate(async () => void (await navigator.serviceWorker.ready));
-  await device.loadApp();
-  return device;
-}
-
 const relay = await driver.Node.createRelay("relay");
 // An origin gets a fifth of this limit, which is in KiB.
-const phone = await createFirefoxDevice(relay.appUrl, join(driver.SCRATCH, "profile"), {
+const phone = await driver.createFirefoxDevice(relay.appUrl, join(driver.SCRATCH, "profile"), {
   "dom.quotaManager.temporaryStorage.fixedLimit": 250 * 1024,
   "dom.storageManager.prompt.testing.allow": false,
 });

@@ -31,6 +31,7 @@ const HOST_TAGS: &str = r#"<link rel="manifest" href="/host/manifest.webmanifest
     <link rel="modulepreload" href="/host/client.js" />
     <link rel="modulepreload" href="/host/channels.js" />
     <link rel="modulepreload" href="/host/notices.js" />
+    <link rel="modulepreload" href="/host/start-reserve.js" />
     <link rel="modulepreload" href="/host/updates.js" />"#;
 const ENGINE_PATH: &str = "/host/engine_bg.wasm";
 const ENGINE_PART_PREFIX: &str = "/host/engine-parts/";

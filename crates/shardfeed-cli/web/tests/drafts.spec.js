@@ -1,6 +1,13 @@
 /** Drafts, recordings and uploads whose send does not complete normally. */
 
-import { clickButton, expect, followLinks, submitComposer, test } from "./fixtures.js";
+import {
+  clickButton,
+  expect,
+  followLinks,
+  submitComposer,
+  submitDialog,
+  test,
+} from "./fixtures.js";
 
 /** A TIFF, whose metadata the node cannot remove. */
 const SCAN = {
@@ -74,3 +81,76 @@ test("leaving the screen during the microphone prompt records nothing", {
   await prompt.evaluate(({ grantAccess }) => grantAccess());
   await expect.poll(() => prompt.evaluate(({ stream }) => stream.active)).toBe(false);
 });
+
+test("a draft outlives the merge of two direct chats, and is deleted with the chat", async ({
+  cluster,
+}) => {
+  const relay = await cluster.startNode("--relay");
+  const nodes = [await cluster.startMember("Mei", relay), await cluster.startMember("Lan", relay)];
+  await relay.stop();
+  const pages = await Promise.all(nodes.map((node) => cluster.openApp(node)));
+  for (const [index, page] of pages.entries()) {
+    await page.goto(`/#/users/${nodes[1 - index].userId}`);
+    await clickButton(page, "Message");
+    await submitComposer(page, `First from ${index}`);
+    await page.getByRole("textbox").fill("Unsent");
+    await page.locator(".composer input[type=file]").setInputFiles(createFile("plan"));
+  }
+  await relay.start();
+  for (const page of pages) await expect(page.getByRole("article")).toHaveCount(2);
+  for (const page of pages) {
+    await followLinks(page, "Chats");
+    await expect(page.locator(".item")).toHaveCount(1);
+    await followLinks(page, "Unsent");
+    await page.reload();
+    await expect(page.getByRole("textbox")).toHaveValue("Unsent");
+    await expect(page.locator(".chosen")).toContainText("plan");
+  }
+
+  const [mei] = pages;
+  await followLinks(mei, "Members");
+  await submitDialog(mei, "Delete chat");
+  await mei.goto(`/#/users/${nodes[1].userId}`);
+  await clickButton(mei, "Message");
+  await expect(mei.getByRole("textbox")).toHaveValue("");
+  await expect(mei.locator(".chosen")).toHaveCount(0);
+});
+
+test("a direct chat shows the draft that 0.3.0 saved under its group id", async ({ cluster }) => {
+  const [mei, lan] = [await cluster.startMember("Mei"), await cluster.startMember("Lan")];
+  const { group_id } = await mei.callApi("POST", "/v1/groups/direct", { user_id: lan.userId });
+  const page = await cluster.openApp(mei);
+  const key = `shardfeed.draft.${mei.userId}.${group_id}`;
+  await page.evaluate((key) => localStorage.setItem(key, "Unsent"), key);
+  await page.reload();
+  await followLinks(page, "Chats", "Unsent");
+  await expect(page.getByRole("textbox")).toHaveValue("Unsent");
+});
+
+for (const origin of ["another tab", "the API"]) {
+  test(`an account that ${origin} erases leaves no draft in an open tab`, async ({ cluster }) => {
+    const node = await cluster.startMember("Mei");
+    await node.publishEntry("posts", { text: "Old post" });
+    const page = await cluster.openApp(node);
+    await page.getByRole("textbox").fill("Private");
+    await page.locator(".composer input[type=file]").setInputFiles(createFile("private"));
+    await expect(page.getByText("Old post")).toBeVisible();
+    const phrase = `${"abandon ".repeat(11)}about`;
+    if (origin === "the API") {
+      await node.callApi("POST", "/v1/devices/join", { phrase, discard: true });
+    } else {
+      const otherPage = await page.context().newPage();
+      await otherPage.goto("/#/devices");
+      await clickButton(otherPage, "Use another account");
+      await otherPage.getByLabel("Link code or recovery phrase").fill(phrase);
+      await clickButton(otherPage, "Continue");
+      await clickButton(otherPage, "Erase and continue");
+    }
+    await expect(page.getByText("Old post")).toBeHidden();
+    await expect(page.locator(".chosen")).toHaveCount(0);
+    await clickButton(page, "Later");
+    await expect(page.getByRole("textbox")).toHaveValue("");
+    await expect(page.locator(".chosen")).toHaveCount(0);
+    expect(await page.evaluate(() => Object.values(localStorage))).not.toContain("Private");
+  });
+}

@@ -45,14 +45,18 @@ export function getDraftKey(scope) {
   return `shardfeed.draft.${status.user_id}.${scope}`;
 }
 
+/** @param {string} prefix */
+export function createPrefixRange(prefix) {
+  return IDBKeyRange.bound(prefix, `${prefix}\uffff`);
+}
+
 /**
  * Lists the keys in IndexedDB that start with `prefix`.
  * @param {string} prefix
  * @returns {Promise<string[]>}
  */
 export async function listSavedKeys(prefix) {
-  const range = IDBKeyRange.bound(prefix, `${prefix}\uffff`);
-  return (await accessDraftStore((store) => store.getAllKeys(range))) ?? [];
+  return (await accessDraftStore((store) => store.getAllKeys(createPrefixRange(prefix)))) ?? [];
 }
 
 /**
@@ -63,15 +67,37 @@ export async function saveDraftState(scope) {
   const key = getDraftKey(scope);
   const revision = Math.max(Number(localStorage.getItem(key + REVISION_SUFFIX)) + 1, Date.now());
   localStorage.setItem(key + REVISION_SUFFIX, String(revision));
-  const fields = FIELD_SUFFIXES.map((suffix) => [suffix, localStorage.getItem(key + suffix)]);
-  await accessDraftStore((store) => store.put(Object.fromEntries(fields), key + STATE_SUFFIX));
+  const fields = Object.fromEntries(
+    FIELD_SUFFIXES.map((suffix) => [suffix, localStorage.getItem(key + suffix)]),
+  );
+  // A replaced value stays in the free pages or the log of IndexedDB, but a blob is a file that is deleted.
+  // Revision 0 makes a release that does not read `blob` skip the record.
+  const record =
+    fields[""] || fields[".submission"]
+      ? { [REVISION_SUFFIX]: "0", blob: new Blob([JSON.stringify(fields)]) }
+      : fields;
+  await accessDraftStore((store) => store.put(record, key + STATE_SUFFIX));
+}
+
+/**
+ * Returns the fields that `saveDraftState` saved under `stateKey`, or `null` if they are unreadable.
+ * @param {string} stateKey
+ */
+async function readDraftState(stateKey) {
+  const record = await accessDraftStore((store) => store.get(stateKey));
+  try {
+    return record?.blob ? JSON.parse(await record.blob.text()) : record;
+  } catch (error) {
+    console.warn("cannot read a saved draft", error);
+    return null;
+  }
 }
 
 /** Copies each draft back of which local storage has an older revision. */
 export async function restoreDraftStates() {
   const restoreState = async (/** @type {string} */ stateKey) => {
     const key = stateKey.slice(0, -STATE_SUFFIX.length);
-    const fields = await accessDraftStore((store) => store.get(stateKey));
+    const fields = await readDraftState(stateKey);
     const localRevision = Number(localStorage.getItem(key + REVISION_SUFFIX));
     if (!fields || Number(fields[REVISION_SUFFIX]) <= localRevision) return;
     for (const suffix of FIELD_SUFFIXES) {
@@ -81,6 +107,15 @@ export async function restoreDraftStates() {
   };
   const keys = await listSavedKeys(getDraftKey(""));
   await Promise.all(keys.filter((key) => key.endsWith(STATE_SUFFIX)).map(restoreState));
+}
+
+/** Lists the scopes of the drafts that have text or files. */
+export async function listUnsentScopes() {
+  const prefix = getDraftKey("");
+  return [...Object.keys(localStorage), ...(await listSavedKeys(prefix))]
+    .filter((key) => key.startsWith(prefix))
+    .map((key) => key.slice(prefix.length))
+    .filter((scope) => !scope.includes("."));
 }
 
 /** Lists the scopes of the drafts that are being published. */

@@ -4,8 +4,10 @@ import { ApiError, createRandomId, publishEntry, uploadFile } from "./api.js";
 import { requestConfirmation } from "./components/dialog.js";
 import {
   accessDraftStore,
+  createPrefixRange,
   getDraftKey,
   listSubmittedScopes,
+  listUnsentScopes,
   restoreDraftStates,
   saveDraftState,
 } from "./draft-store.js";
@@ -25,6 +27,19 @@ const MAX_FILE_COUNT = 20;
 
 /** @type {Map<string, Draft>} */
 const drafts = new Map();
+/** The scopes that had a draft when the page started. @type {string[]} */
+let initialScopes = [];
+
+/**
+ * Returns the scope of the draft of `chat`. The listed `group_id` of a direct chat changes when its groups
+ * merge, so that scope names the other user, unless an earlier release left a draft under `group_id`.
+ * @param {Group} chat
+ */
+export function getChatScope({ group_id, direct_user_id }) {
+  return direct_user_id && !initialScopes.includes(group_id)
+    ? `direct-${direct_user_id}`
+    : group_id;
+}
 
 /** @param {string} scope */
 export function getDraftText(scope) {
@@ -35,7 +50,7 @@ export async function clearDrafts() {
   for (const key of Object.keys(localStorage)) {
     if (key.startsWith(getDraftKey(""))) localStorage.removeItem(key);
   }
-  await accessDraftStore((store) => store.clear());
+  await accessDraftStore((store) => store.delete(createPrefixRange(getDraftKey(""))));
 }
 
 /** @param {string} scope The id of a group or post, or any other name of a place to write. */
@@ -48,6 +63,7 @@ export function getDraft(scope) {
 /** Restores the drafts, and completes the submissions that a closed page left in any of them. */
 export async function resumeSubmissions() {
   await restoreDraftStates();
+  initialScopes = await listUnsentScopes();
   Promise.all(listSubmittedScopes().map((scope) => getDraft(scope).restoration)).then(
     discardUnusedUploads,
   );
@@ -114,6 +130,12 @@ class Draft extends EventTarget {
       ...this.files,
       ...files.map((file) => ({ ...file, id: createRandomId() })),
     ]);
+  }
+
+  /** Deletes the text and the files. */
+  async discardContent() {
+    await this.#setFiles([]);
+    await this.setText("");
   }
 
   /** @param {OutgoingFile} file */

@@ -7,11 +7,17 @@ import { formatError } from "./errors.js";
 import { language, translate } from "./i18n.js";
 import { getRoute, getViewKey, markHistoryEntry } from "./navigation.js";
 import { startPrefetch } from "./prefetch.js";
-import { refreshStatus, startRefreshing, status, useQuery } from "./session.js";
+import {
+  refreshStatus,
+  setAccountChangeHandler,
+  startRefreshing,
+  status,
+  useQuery,
+} from "./session.js";
 import { html, renderPage, useEffect } from "./ui.js";
 import { ChatsView } from "./views/chats.js";
 import { ConversationView } from "./views/conversation.js";
-import { DevicesView } from "./views/devices.js";
+import { DevicesView, handleAccountChange } from "./views/devices.js";
 import { HostedGroupsView } from "./views/hosted-groups.js";
 import { MembersView } from "./views/members.js";
 import { NetworkView } from "./views/network.js";
@@ -103,6 +109,7 @@ function Navigation({ currentTab }) {
 async function startApp() {
   await importToken();
   startPrefetch();
+  setAccountChangeHandler(handleAccountChange);
   await refreshStatus();
   await runFirstStart();
   await resumeSubmissions();

@@ -31,9 +31,25 @@ const queries = new Set();
 /** Runs after each load of the status, before any view shows it. */
 let handleStatus = async () => {};
 
+/** Runs before the page reloads for another user or device. @type {(next: Status) => Promise<void>} */
+let handleAccountChange = async () => {};
+
+/** Reloads the page if the node has another user or device, so `status` never changes either. */
 export async function refreshStatus() {
-  status = await fetchJson("/v1/status");
+  /** @type {Status} */
+  const next = await fetchJson("/v1/status");
+  if (status && (next.user_id !== status.user_id || next.device_id !== status.device_id)) {
+    await handleAccountChange(next);
+    location.reload();
+    await new Promise(() => {});
+  }
+  status = next;
   await handleStatus();
+}
+
+/** @param {(next: Status) => Promise<void>} handler */
+export function setAccountChangeHandler(handler) {
+  handleAccountChange = handler;
 }
 
 /** @param {() => Promise<void>} handler */

@@ -122,7 +122,7 @@ export function Composer({
       <div class="row align-end tight">
         <${FileButton} icon="attach" label=${translate("attachFile")} multiple handleFiles=${addFiles} />
         ${renderIconButton("microphone", translate("recordVoice"), openRecorder)}
-        <textarea ref=${textArea} rows="1" dir="auto" placeholder=${placeholder} aria-label=${placeholder} value=${draft.text}
+        <textarea ref=${textArea} rows="1" dir="auto" autocomplete="off" placeholder=${placeholder} aria-label=${placeholder} value=${draft.text}
           onInput=${(/** @type {{currentTarget: HTMLTextAreaElement}} */ event) => draft.setText(event.currentTarget.value)}
           onKeyDown=${handleKey} onPaste=${handlePaste} />
         <button class="primary" disabled=${Boolean(draft.sending)}>${submitLabel}</button>

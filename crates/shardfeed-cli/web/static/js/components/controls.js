@@ -4,6 +4,35 @@ import { formatError, reportError } from "../errors.js";
 import { html, useRef, useState } from "../ui.js";
 import { renderIcon } from "./icons.js";
 
+const DOUBLE_TAP_MS = 400;
+const DOUBLE_TAP_PIXELS = 24;
+
+/** @type {PointerEvent | undefined} */
+let lastPress;
+let isSecondTap = false;
+document.addEventListener(
+  "pointerdown",
+  (press) => {
+    isSecondTap =
+      press.pointerType === "touch" &&
+      lastPress !== undefined &&
+      press.timeStamp - lastPress.timeStamp < DOUBLE_TAP_MS &&
+      Math.hypot(press.clientX - lastPress.clientX, press.clientY - lastPress.clientY) <
+        DOUBLE_TAP_PIXELS;
+    lastPress = press;
+  },
+  { capture: true },
+);
+
+/**
+ * Whether `event` repeats the previous click, whose action may have moved another control under the
+ * pointer. A browser need not count taps in `detail`, which is 0 for a key.
+ * @param {MouseEvent} event
+ */
+export function isRepeatedClick({ detail }) {
+  return detail > 1 || (detail === 1 && isSecondTap);
+}
+
 /**
  * Returns whether an action is running, and a function that runs one unless another is.
  * @param {(error: unknown) => void} handleError
@@ -31,7 +60,9 @@ function useAction(handleError) {
 /** @param {{action: () => unknown, disabled?: boolean, children: Child}} props Others become attributes. */
 export function Button({ action, disabled, children, ...attributes }) {
   const [isBusy, runAction] = useAction(reportError);
-  return html`<button type="button" disabled=${isBusy || disabled} onClick=${() => runAction(action)} ...${attributes}>${children}</button>`;
+  const handleClick = (/** @type {MouseEvent} */ event) =>
+    isRepeatedClick(event) || runAction(action);
+  return html`<button type="button" disabled=${isBusy || disabled} onClick=${handleClick} ...${attributes}>${children}</button>`;
 }
 
 /**

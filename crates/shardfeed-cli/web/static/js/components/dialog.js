@@ -2,7 +2,7 @@
 
 import { translate } from "../i18n.js";
 import { html, render } from "../ui.js";
-import { Form, renderButton } from "./controls.js";
+import { Form, isRepeatedClick, renderButton } from "./controls.js";
 
 /**
  * @param {string} title
@@ -18,7 +18,7 @@ export function openDialog(title, renderBody, className = "") {
   let hasReceivedClick = false;
   /** @param {MouseEvent} event */
   const ignoreRepeatedClick = (event) => {
-    hasReceivedClick ||= event.detail <= 1;
+    hasReceivedClick ||= !isRepeatedClick(event);
     if (hasReceivedClick) return;
     event.preventDefault();
     event.stopPropagation();

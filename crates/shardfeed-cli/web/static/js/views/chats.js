@@ -14,7 +14,7 @@ import {
   showUserDialog,
 } from "../components/user.js";
 import { summarizeEntry } from "../content.js";
-import { getDraftText } from "../drafts.js";
+import { getChatScope, getDraftText } from "../drafts.js";
 import { formatTimestamp, translate } from "../i18n.js";
 import { sendChange, status } from "../session.js";
 import { html } from "../ui.js";
@@ -152,7 +152,7 @@ export function ChatsView() {
 /** @param {Chat} chat */
 function summarizeChat(chat) {
   const { last_message: message, direct_user_id, waiting_for } = chat;
-  const draft = getDraftText(chat.group_id);
+  const draft = getDraftText(getChatScope(chat));
   if (draft && chat.can_post)
     return html`<span class="danger">${translate("draft")}</span> ${draft}`;
   if (!message)

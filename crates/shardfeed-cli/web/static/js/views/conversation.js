@@ -15,6 +15,7 @@ import { renderList, useTimeline } from "../components/list.js";
 import { useReadTracking } from "../components/reading.js";
 import { getDeviceState, Screen } from "../components/screen.js";
 import { formatUser } from "../components/user.js";
+import { getChatScope, getDraft } from "../drafts.js";
 import { findTranslation, translate } from "../i18n.js";
 import { getScrollKeeper, getViewState } from "../navigation.js";
 import { sendChange, status, useQuery } from "../session.js";
@@ -194,7 +195,8 @@ function WaitingNotice({ chat }) {
  * suspended device cannot end a membership.
  * @param {Group} group
  */
-export function createRemovalCommand({ group_id, state, direct_user_id, member_count }) {
+export function createRemovalCommand(group) {
+  const { group_id, state, direct_user_id, member_count } = group;
   const isActive = state === "member" || state === "joining";
   if (isActive && (status.is_removed || status.is_suspended)) return null;
   const leaveHint = state === "member" && member_count === 1 ? "leaveLastHint" : "leaveHint";
@@ -204,7 +206,10 @@ export function createRemovalCommand({ group_id, state, direct_user_id, member_c
     consequence: translate(isActive ? leaveHint : "deleteChatHint"),
     async action() {
       if (isActive) await sendChange("POST", `${path}/leave`);
-      if (!isActive || direct_user_id) await sendChange("DELETE", path);
+      if (!isActive || direct_user_id) {
+        await sendChange("DELETE", path);
+        await getDraft(getChatScope(group)).discardContent();
+      }
       location.hash = "#/chats";
     },
   };
@@ -248,5 +253,5 @@ function renderFooter(chat, handleSent) {
     return renderHint(translate(`error_device_${deviceState}`));
   if (!chat.can_post) return renderHint(translate("error_only_admins_post"));
   return html`
-    <${Composer} scope=${chat.group_id} groupId=${chat.group_id} placeholder=${translate("writeMessage")} submitLabel=${translate("send")} handleSent=${handleSent} />`;
+    <${Composer} scope=${getChatScope(chat)} groupId=${chat.group_id} placeholder=${translate("writeMessage")} submitLabel=${translate("send")} handleSent=${handleSent} />`;
 }

@@ -27,8 +27,32 @@ import { addTitle, formatTitle } from "./chats.js";
  * @typedef {Entry & {kind: "entry" | "deletion" | "departure" | SettingKind, subject: string}} LateEntry
  */
 
+/** The call of this page that links or recovers the device. @type {Promise<void> | undefined} */
+let pendingJoin;
+
+/**
+ * Deletes the drafts of an account that another tab or client has erased. A join by this page reloads it itself.
+ * @param {Status} next
+ */
+export async function handleAccountChange(next) {
+  if (
+    await pendingJoin?.then(
+      () => true,
+      () => false,
+    )
+  )
+    await new Promise(() => {});
+  if (next.user_id !== status.user_id && next.device_id !== status.device_id) await clearDrafts();
+}
+
 /** @param {object} body */
-async function joinUser(body) {
+function joinUser(body) {
+  pendingJoin = joinAndReload(body);
+  return pendingJoin;
+}
+
+/** @param {object} body */
+async function joinAndReload(body) {
   await sendJson("POST", "/v1/devices/join", body);
   // The drafts of the former account must not outlive it.
   if ((await fetchJson("/v1/status")).device_id !== status.device_id) await clearDrafts();

@@ -1,0 +1,13 @@
+# A device in Firefox did not start on a full disk
+
+**Status:** fixed.
+
+**Found by:** an independent check of the browser device and the clients at 5727263, by a model that wrote none of the code.
+
+**Symptom:** Every start failed with "acquire sync access handle: UnknownError", and the page did not name the cause.
+
+**Cause:** Firefox needs free space to open a file of the origin for synchronous access.
+
+**Fix:** In Firefox the page keeps four IndexedDB databases of 256 KiB. Each failed start deletes one, and a successful start creates them again. If none is left, the page asks the user to free space.
+
+**Test:** `tests/reproductions/fixed/firefox_does_not_start_on_full_disk.mjs`.

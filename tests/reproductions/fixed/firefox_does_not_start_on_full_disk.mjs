@@ -1,0 +1,44 @@
+/**
+ * Steps: a browser device in Firefox with persistent storage has a post. Other data fills its disk, and the user opens
+ * the app again. With --control 20 MB stay free. The script needs permission to create a mount namespace.
+ *
+ * Expected: STO7 ("reads and starts work") and docs/browser.md ("The disk is full: writes are refused, and files stay
+ * readable"), as in Chromium. The app opens and lists the post.
+ * Got: the node fails with "acquire sync access handle: UnknownError" at each attempt. After 40 s the page still says
+ * "Downloading Shardfeed" and does not name the full disk. Nothing is lost: the app opens once there is room.
+ * Cause: Firefox refuses createSyncAccessHandle on a full disk. open_store in crates/shardfeed-web/src/store_files.rs
+ * needs such handles even to read, and handleFailure in static/boot.js neither frees the reserve nor names the cause.
+ */
+
+import { statfsSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import * as driver from "../browser_driver.mjs";
+
+const diskDirectory = driver.mountSmallDisk(250);
+const relay = await driver.Node.createRelay("relay");
+const phone = await driver.createFirefoxDevice(relay.appUrl, join(diskDirectory, "profile"), {
+  "dom.storageManager.prompt.testing.allow": true,
+});
+await phone.publish("saved");
+await driver.sleep(3000);
+let failureCount = 0;
+// The second start follows one that has used the reserve.
+for (let startIndex = 0; startIndex < 2; startIndex++) {
+  await phone.page.goto("about:blank");
+  // Firefox frees some space when it closes the origin's databases.
+  for (let round = 0; round < 4; round++) {
+    await driver.sleep(3000);
+    const { bavail, bsize } = statfsSync(diskDirectory);
+    const size = Math.max(bavail * bsize - (driver.IS_CONTROL ? 20e6 : 0), 0);
+    writeFileSync(join(diskDirectory, "other data"), Buffer.alloc(size), { flag: "a" });
+  }
+  await phone.loadApp().catch(() => {});
+  const isListed = await driver.pollUntil(
+    async () => (await phone.listTexts()).includes("saved"),
+    40,
+  );
+  console.log(`page: ${JSON.stringify((await phone.page.innerText("body")).slice(0, 280))}`);
+  failureCount += Number(!isListed);
+}
+await driver.applyTimeout(phone.stop(), 10);
+await driver.reportFailures("starts that cannot read the post", failureCount);
