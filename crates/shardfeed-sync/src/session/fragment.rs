@@ -46,6 +46,17 @@ pub(super) struct PartialBatch {
 }
 
 impl PartialBatch {
+    pub(super) fn from_bytes(bytes: Vec<u8>) -> Self {
+        Self {
+            bytes,
+            is_open: false,
+        }
+    }
+
+    pub(super) fn get_bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
     pub(super) fn get_length(&self) -> usize {
         self.bytes.len()
     }

@@ -24,7 +24,7 @@ pub const MAX_PENDING_TOPICS: usize = 500_000;
 pub const MAX_REFUSED_TOPICS: usize = 250_000;
 /// Refused authors that one pull names.
 pub const MAX_REFUSED_AUTHORS: usize = 256;
-/// Incomplete batches that a node keeps after their sessions have ended.
+/// Incomplete batches that a node keeps after their sessions have ended, and that a relay prefetches.
 pub const MAX_PARTIAL_BATCHES: usize = 16;
 /// Bytes of replies that a peer has caused and not read.
 pub const MAX_OUTBOX_BYTES: usize = 16 * 1024 * 1024;

@@ -22,6 +22,7 @@ mod negotiate;
 mod node;
 mod opening;
 mod outbox;
+mod prefetch;
 mod pull;
 mod recency;
 mod refusal;

@@ -11,6 +11,7 @@ use super::index::TopicIndex;
 use super::limits::MAX_PARTIAL_BATCHES;
 use super::locks::TopicLocks;
 use super::negotiate::Binding;
+use super::prefetch::Prefetches;
 use super::recency::FirstFetch;
 use super::refusal::LocalRefusals;
 use super::response_cache::ResponseCache;
@@ -62,6 +63,7 @@ pub(super) struct NodeState {
     pub(super) urgent_topics: BTreeSet<Topic>,
     /// The fragments of interrupted pulls.
     pub(super) partial_batches: LruCache<Topic, PartialBatch>,
+    pub(super) prefetches: Prefetches,
     /// The arrival position up to which sessions have been told of changes.
     pub(super) committed_position: u64,
     /// The topics that received a live entry since the last commit.
@@ -93,6 +95,7 @@ impl NodeState {
             excerpted_topics: BTreeSet::new(),
             urgent_topics: BTreeSet::new(),
             partial_batches: LruCache::new(MAX_PARTIAL_BATCHES),
+            prefetches: Prefetches::default(),
             committed_position: 0,
             live_topics: BTreeSet::new(),
             events: VecDeque::new(),

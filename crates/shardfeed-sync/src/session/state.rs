@@ -14,6 +14,7 @@ use super::negotiate::PublicTagCache;
 use super::node::NodeState;
 use super::opening::{Opening, SavedState};
 use super::outbox::Outbox;
+use super::prefetch::PREFETCH_TARGET;
 use super::pull::Pulls;
 use super::refusal::AnnouncedRefusals;
 use super::root_checks::RootChecks;
@@ -358,7 +359,10 @@ impl Session {
                 self.handle_responses(node, replica, (shared, frame), reader)?
             }
             (TopicFrame::Fragment { offset, bytes }, Some(shared)) => {
-                self.handle_fragment(node, &shared, offset, bytes)?
+                self.handle_fragment(node, replica, &shared, offset, bytes)?
+            }
+            (TopicFrame::Fragment { bytes, .. }, None) if target == PREFETCH_TARGET => {
+                self.handle_prefetch_message(node, replica, bytes)?
             }
             (TopicFrame::Refusal(reason), Some(shared)) => {
                 self.handle_refusal(node, shared.subscription.topic, reason)?
@@ -401,6 +405,9 @@ impl Session {
             };
             return Ok(Some((priority, message)));
         }
+        if bulk_allowed && let Some(message) = node.prefetches.create_chunk_message(self.id) {
+            return Ok(Some((Priority::CatchUp, message)));
+        }
         self.update_cursor(node);
         self.save_after_first_sync(node, replica);
         Ok(None)
@@ -441,5 +448,6 @@ impl Session {
             self.unregister_slot(node, slot.id);
         }
         node.locks.remove_session(self.id);
+        node.prefetches.remove_session(self.id);
     }
 }

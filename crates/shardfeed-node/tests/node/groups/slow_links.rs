@@ -11,7 +11,7 @@ use shardfeed_node::testing::{Network, NodeIndex, PathConditions};
 
 use super::fixture::{DELIVERY_TIMEOUT, Fixture};
 use super::paths::{SETTLING_DURATION, connect_pairs, create_group};
-use crate::refusals::{count_author_bytes, follow_user, publish_posts};
+use crate::refusals::{count_author_bytes, follow_user, publish_posts, wait_for_bytes};
 
 const SLOW_PATH: PathConditions = PathConditions {
     delay: Duration::from_millis(150),
@@ -71,6 +71,68 @@ fn a_large_message_crosses_six_slow_links() {
             (seed, fixture.count_ciphertexts(phones[6]))
         });
     }
+}
+
+/// Returns a network with an author, `relay_count` relays and a follower on a chain of slow links, and those nodes.
+fn create_relay_chain(relay_count: usize) -> (Network, Vec<NodeIndex>) {
+    let mut network = Network::new(1);
+    let (author, reader) = (network.add_device(), network.add_device());
+    let relays = Vec::from_iter((0..relay_count).map(|_| network.add_relay()));
+    let nodes = [&[author], &relays[..], &[reader]].concat();
+    for pair in nodes.windows(2) {
+        network.set_conditions(pair[0], pair[1], SLOW_PATH);
+        match pair[0] == author {
+            true => network.connect(author, pair[1]),
+            false => network.connect(pair[1], pair[0]),
+        }
+    }
+    follow_user(&mut network, reader, author);
+    network.run_for(DELIVERY_TIMEOUT);
+    (network, nodes)
+}
+
+fn publish_large_post(network: &mut Network, author: NodeIndex) {
+    let posts = create_entries(Audience::Public(POSTS_PURPOSE.into()), 1, 120_000);
+    (network.call(author, |app| app.publish_entries(&posts))).unwrap();
+}
+
+/// The first post also creates its log. Each link carries a post about once.
+#[test]
+fn large_posts_cross_four_relays_on_slow_links() {
+    let (mut network, nodes) = create_relay_chain(4);
+    let (author, reader) = (nodes[0], nodes[5]);
+    for post_count in 1..=3 {
+        publish_large_post(&mut network, author);
+        wait_for_bytes(&mut network, reader, author, post_count * 120_000);
+    }
+    for node in nodes {
+        let byte_count = network.get_engine(node).get_traffic().bytes_received;
+        assert!(byte_count < 3 * 160_000, "{byte_count} bytes");
+    }
+}
+
+#[test]
+fn a_ring_of_relays_stores_and_circulates_nothing_of_an_interrupted_post() {
+    let (mut network, nodes) = create_relay_chain(4);
+    let (author, relays, reader) = (nodes[0], &nodes[1..5], nodes[5]);
+    network.set_conditions(relays[0], relays[3], SLOW_PATH);
+    network.connect(relays[0], relays[3]);
+    network.run_for(SETTLING_DURATION);
+    publish_large_post(&mut network, author);
+    network.run_for(Duration::from_secs(10));
+    network.disconnect(author, relays[0]);
+    network.run_for(3 * DELIVERY_TIMEOUT);
+    for &relay in relays {
+        let byte_count = network.get_engine(relay).get_traffic().bytes_received;
+        assert!(
+            (30_000..120_000).contains(&byte_count),
+            "{byte_count} bytes"
+        );
+        assert!(count_author_bytes(&mut network, relay, author) < 10_000);
+    }
+    network.set_conditions(author, relays[1], SLOW_PATH);
+    network.connect(author, relays[1]);
+    wait_for_bytes(&mut network, reader, author, 120_000);
 }
 
 #[test]

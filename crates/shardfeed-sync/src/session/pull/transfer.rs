@@ -123,7 +123,15 @@ impl Session {
     ) -> Result {
         let topic = shared.subscription.topic;
         let refusals = node.refusals.refresh_topic(replica, topic, None)?;
-        if let Some(batch) = node.partial_batches.remove(&topic) {
+        let batches = [
+            node.partial_batches.remove(&topic),
+            node.prefetches.find_prefix(&topic),
+        ];
+        if let Some(batch) = batches
+            .into_iter()
+            .flatten()
+            .max_by_key(PartialBatch::get_length)
+        {
             self.pulls.partial_batches.insert(topic, batch);
         }
         let prefix =
@@ -286,6 +294,7 @@ impl Session {
     pub(in crate::session) fn handle_fragment(
         &mut self,
         node: &mut NodeState,
+        replica: &mut dyn Replica,
         shared: &SharedTopic,
         offset: usize,
         bytes: &[u8],
@@ -293,11 +302,18 @@ impl Session {
         self.pulls.get_active(shared)?;
         self.progressed_at = node.now;
         (node.locks).record_fragment(&shared.subscription.topic, self.id, bytes.len());
-        let batches = &mut self.pulls.partial_batches;
-        batches
-            .entry(shared.subscription.topic)
-            .or_default()
-            .add_fragment(offset, bytes)?;
+        let (batches, topic) = (&mut self.pulls.partial_batches, shared.subscription.topic);
+        let batch = batches.entry(topic).or_default();
+        batch.add_fragment(offset, bytes)?;
+        if node.config.is_relay {
+            (node.prefetches).record_fragments(
+                node.now,
+                replica,
+                self.id,
+                topic,
+                batch.get_bytes(),
+            )?;
+        }
         check_limit("incomplete batches", batches.len(), 2 * MAX_PARTIAL_BATCHES)
     }
 

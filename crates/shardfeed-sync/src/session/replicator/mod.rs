@@ -213,6 +213,7 @@ impl Replicator {
         let live_topics = std::mem::take(&mut self.node.live_topics);
         for change in changes {
             let topic = change.topic;
+            self.node.prefetches.remove_topic(&topic);
             let mut committed = CommittedChange::new(change, live_topics.contains(&topic));
             for (id, target) in self.list_sessions(topic) {
                 let has_output = self.run_or_report(id, |session, node| {
@@ -331,10 +332,11 @@ impl Replicator {
         message
     }
 
-    /// Whether responses wait for `link`.
+    /// Whether responses or prefetched bytes wait for `link`.
     pub fn has_backlog(&self, link: LinkId) -> bool {
-        (self.sessions.get(&SessionId::Link(link)))
-            .is_some_and(|session| !session.responses.is_empty())
+        let id = SessionId::Link(link);
+        (self.sessions.get(&id)).is_some_and(|session| !session.responses.is_empty())
+            || self.node.prefetches.has_chunk(id)
     }
 
     /// Returns the next event.
@@ -488,6 +490,14 @@ impl Replicator {
                     .map_or(Ok(()), |shared| session.abandon_pull(&shared))
             });
             self.ready.extend(result.map(|()| id));
+        }
+        for user_id in std::mem::take(&mut self.node.prefetches.extended_users) {
+            for id in self.mesh_links.iter().map(|link| SessionId::Link(*link)) {
+                if let Some(session) = self.sessions.get_mut(&id) {
+                    session.offer_prefetch(&self.node, user_id);
+                    self.ready.insert(id);
+                }
+            }
         }
         for topic in std::mem::take(&mut self.node.newly_followed_topics) {
             for link in &self.mesh_links {
