@@ -37,6 +37,9 @@ struct Frame {
     salts: [u32; 2],
     /// Whether its checksum continues the one stored in the previous frame.
     has_valid_checksum: bool,
+    /// Whether it equals the previous frame but for its checksum. In a host's file system SQLite pads
+    /// each commit with such copies of its last frame.
+    is_padding: bool,
 }
 
 /// The frames of a WAL file.
@@ -77,6 +80,7 @@ impl Wal {
             false => (get_page_size(), cfg!(target_endian = "big")),
         };
         let (mut frames, mut bytes) = (Vec::new(), vec![0; FRAME_HEADER_BYTES + page_bytes]);
+        let mut previous_bytes = bytes.clone();
         while fill_buffer(&mut reader, &mut bytes)? {
             let [page_number, page_count, salts @ ..] = decode_words::<4>(&bytes);
             let expected = [&bytes[..8], &bytes[FRAME_HEADER_BYTES..]]
@@ -90,7 +94,10 @@ impl Wal {
                 page_count,
                 salts,
                 has_valid_checksum: checksum == expected && page_number > 0,
+                is_padding: bytes[..16] == previous_bytes[..16]
+                    && bytes[FRAME_HEADER_BYTES..] == previous_bytes[FRAME_HEADER_BYTES..],
             });
+            std::mem::swap(&mut bytes, &mut previous_bytes);
         }
         Ok(Self::from_frames(
             frames,
@@ -115,7 +122,7 @@ impl Wal {
             .count();
         // A frame from before the last checkpoint has neither of the salts.
         let lost_commit_count = (frames[valid_count..].iter())
-            .filter(|frame| frame.page_count > 0)
+            .filter(|frame| frame.page_count > 0 && !frame.is_padding)
             .filter(|frame| frame.salts[0] == salts[0] || frame.salts[1] == salts[1])
             .count();
         // A crash leaves the end of the file or an earlier frame after the start of a commit. Anything else
@@ -267,4 +274,40 @@ fn extend_checksum(mut sums: [u32; 2], bytes: &[u8], is_big_endian: bool) -> [u3
         sums[index % 2] = sums[0].wrapping_add(sums[1]).wrapping_add(word);
     }
     sums
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PAGE_BYTES: usize = 512;
+
+    /// Encodes a WAL with a frame for each `(page_number, page_count, fill byte)` of `frames`.
+    fn encode_wal(frames: &[(u32, u32, u8)]) -> Vec<u8> {
+        let encode_words =
+            |words: &[u32]| Vec::from_iter(words.iter().flat_map(|word| word.to_be_bytes()));
+        let mut output = encode_words(&[MAGIC, 3_007_000, PAGE_BYTES as u32, 0, 7, 8]);
+        let mut checksum = extend_checksum([0; 2], &output, false);
+        output.extend(encode_words(&checksum));
+        for &(page_number, page_count, byte) in frames {
+            let (header, page) = (
+                encode_words(&[page_number, page_count, 7, 8]),
+                [byte; PAGE_BYTES],
+            );
+            checksum = extend_checksum(checksum, &[&header[..8], &page].concat(), false);
+            output.extend([&header[..], &encode_words(&checksum), &page].concat());
+        }
+        output
+    }
+
+    #[test]
+    fn padding_of_an_overwritten_commit_is_no_second_commit() {
+        for (last_byte, expected) in [(4, WalState::InvalidLastCommit), (5, WalState::Damaged)] {
+            let mut bytes = encode_wal(&[(2, 0, 2), (3, 0, 3), (4, 4, 4), (4, 4, last_byte)]);
+            let overwrite = encode_wal(&[(1, 4, 1)]);
+            bytes[..overwrite.len()].copy_from_slice(&overwrite);
+            let wal = Wal::from_reader(&bytes[..], || PAGE_BYTES).unwrap();
+            assert_eq!(wal.state, expected);
+        }
+    }
 }

@@ -54,8 +54,12 @@ pub(crate) async fn open_store(
             Store::check_hosted_wal(BufReader::with_capacity(WAL_BUFFER_BYTES, file))
         })?;
         // Another identity makes the store count as restored, so that it writes new logs.
-        let suffix: &[u8] = if drops_commit { b"+wal" } else { b"" };
-        Store::open_hosted(&[file_identity, suffix].concat(), rng)
+        // It is random, because the previous start may also have dropped a commit.
+        let suffix = drops_commit.then(|| js_sys::Math::random().to_le_bytes());
+        Store::open_hosted(
+            &[file_identity, suffix.as_slice().as_flattened()].concat(),
+            rng,
+        )
     });
     let store = match intact {
         None | Some(Err(StoreError::Damaged(_))) => rebuild_store(&pool, file_identity, rng)?,
