@@ -1,5 +1,6 @@
 //! Passes events between the router, the replicator and the application.
 
+use shardfeed_core::Topic;
 use shardfeed_sync::router::{ChannelId, CloseReason, RouterEvent};
 use shardfeed_sync::session::{ReplicatorEvent, SessionError, SessionId};
 use shardfeed_sync::{CircuitId, LinkId};
@@ -99,10 +100,7 @@ impl Engine {
             } => {
                 self.set_topic_refused(Some(link), topic, is_refused);
                 if is_refused {
-                    self.run_isolated(|engine| {
-                        log_failure("reset receipts", engine.app.reset_receipts(topic));
-                        log_failure("reset file copies", engine.reset_relay_copies(link, topic));
-                    });
+                    self.reset_refused_receipts(link, topic);
                 }
             }
             ReplicatorEvent::ClaimRequested {
@@ -135,15 +133,26 @@ impl Engine {
                 self.set_urgent(channel, false);
                 self.cancel_deferred_join(topic);
                 let result = self.run_isolated(|engine| engine.app.handle_topic_synced(topic));
+                (self.disk_probe.unrecorded_syncs).extend(result.is_none().then_some(topic));
                 log_failure("process a synced topic", result.unwrap_or(Ok(())));
             }
             ReplicatorEvent::PeerStored { topic, position } => {
                 let result = self.run_isolated(|Self { app, .. }| {
                     (app.handle_peer_stored(topic, position)).and(app.handle_root_compared(topic))
                 });
+                (self.disk_probe.unrecorded_syncs).extend(result.is_none().then_some(topic));
                 log_failure("record a peer's receipt", result.unwrap_or(Ok(())));
             }
         }
+    }
+
+    /// Discards the receipts of `topic`, because the peer of `link` refuses it and may have dropped it.
+    pub(super) fn reset_refused_receipts(&mut self, link: LinkId, topic: Topic) {
+        let outcome = self.run_isolated(|engine| {
+            log_failure("reset receipts", engine.app.reset_receipts(topic));
+            log_failure("reset file copies", engine.reset_relay_copies(link, topic));
+        });
+        (self.disk_probe.unrecorded_refusals).extend(outcome.is_none().then_some((link, topic)));
     }
 
     /// Whether a direct circuit of the service `channel` on `link` would repeat a mirror's repair. Each

@@ -1,13 +1,13 @@
 //! Refuses replicated data while the disk is full. Each failed commit closes every link, so a node that
 //! kept importing would forward nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use shardfeed_core::Instant;
+use shardfeed_core::{Instant, Topic};
 use shardfeed_store::{Store, StoreError};
 
-use super::{Engine, log_failure};
+use super::{Engine, LinkId, log_failure};
 use crate::app::Service;
 
 /// Holds the value of a probe until its second commit.
@@ -29,6 +29,10 @@ pub(super) struct DiskProbe {
     succeeded_at: Option<Instant>,
     /// When the refusal of each service expires.
     refused_services: BTreeMap<Service, Instant>,
+    /// The topics whose receipt or end of sync was rolled back. A session reports each only once.
+    pub(super) unrecorded_syncs: BTreeSet<Topic>,
+    /// The refusals by peers whose reset of receipts was rolled back.
+    pub(super) unrecorded_refusals: BTreeSet<(LinkId, Topic)>,
 }
 
 impl DiskProbe {
@@ -76,6 +80,13 @@ impl Engine {
             self.disk_probe.refused_services.clear();
             self.replicator.set_disk_full(false);
             self.replicator.retry_refused(now, &mut self.app.store);
+            for (link, topic) in std::mem::take(&mut self.disk_probe.unrecorded_refusals) {
+                self.reset_refused_receipts(link, topic);
+            }
+            // The peer is asked again, because its receipt may have been reset since.
+            for topic in std::mem::take(&mut self.disk_probe.unrecorded_syncs) {
+                self.renew_receipt(topic);
+            }
         }
     }
 
