@@ -365,12 +365,15 @@ impl Importer<'_, '_> {
         Ok(self.store.save_root_history(entry, &proofs.histories)?)
     }
 
-    /// Only an earlier release exports a displaced head, and counts it in its fingerprint.
     fn import_displaced_head(&mut self, entry: &RootEntry) -> Result<Insertion, ReplicaError> {
         self.check_topic(Topic::User(entry.user_id), "displaced head")?;
+        if !self.is_admitted(entry.user_id, true)? {
+            return Ok(Insertion::Refused);
+        }
         let entry = entry.clone().verify().map_err(ImportError::from)?;
-        self.store.check_displaced_head(&entry, self.batch.origin)?;
-        Ok(Insertion::Refused)
+        Ok(self
+            .store
+            .insert_displaced_marker(&entry, self.batch.origin)?)
     }
 
     fn import_branch_certificate(

@@ -4,21 +4,21 @@
 //! fetch it. Its holder offers it to neighbours as a root check until one sends the proof.
 
 use shardfeed_core::batch::{BatchRecord, BatchWriter, RootHistory, decode_batch};
-use shardfeed_core::replica::{Origin, ReplicaError, RootCheck};
+use shardfeed_core::crypto::compute_hash;
+use shardfeed_core::replica::{Head, Origin, ReplicaError, RootCheck};
 use shardfeed_core::tree::{MetafeedEntry, Record, RootEntry, Verified, VerifiedRootEntry};
-use shardfeed_core::{Topic, UserId};
+use shardfeed_core::{LogId, Topic, UserId};
 
+use super::Insertion;
 use super::import::ImportError;
-use super::markers::Marker;
+use super::markers::{Marker, MarkerOwner};
 use super::root_head::{find_ancestor, find_root_conflict, verify_history};
-use crate::{LogKind, RecordOwner, Store, StoreError};
+use crate::{RecordOwner, Store, StoreError};
 
 /// A [`HeadSource`] and the big-endian rank follow it in a record's name.
 const RECORD_PREFIX: &[u8] = b"undecided";
 /// Its keys are the users that have such records.
 const USERS_NAMESPACE: &str = "displaced heads/users/v1";
-/// Has a value once no marker holds a displaced head.
-const CONVERSION_NAMESPACE: &str = "displaced heads/converted/v1";
 /// Limits the heads of [`HeadSource::Peer`] per user. The peer keeps one that is refused.
 const MAX_RECEIVED_HEAD_COUNT: usize = 32;
 /// The number of one user's heads that a neighbour is offered before it answers any.
@@ -77,7 +77,7 @@ impl Store {
 
     /// Records a fork that a peer's displaced head `entry` proves, and returns the path from the head
     /// to its sequence. If the store has no such path, it keeps `entry` for its other peers.
-    pub(super) fn check_displaced_head(
+    fn check_displaced_head(
         &mut self,
         entry: &VerifiedRootEntry,
         origin: Origin,
@@ -121,22 +121,33 @@ impl Store {
         Ok(())
     }
 
-    /// Replaces the replicated markers in which earlier releases kept displaced heads.
-    pub fn convert_displaced_markers(&mut self) -> Result<(), StoreError> {
-        if self.get_value::<()>(CONVERSION_NAMESPACE, &[])?.is_some() {
-            return Ok(());
+    /// Stores the marker in which an earlier release keeps the displaced head `entry`, and records a fork
+    /// that it proves. That release counts the marker in its fingerprint, and a receipt needs equal ones.
+    pub(super) fn insert_displaced_marker(
+        &mut self,
+        entry: &VerifiedRootEntry,
+        origin: Origin,
+    ) -> Result<Insertion, StoreError> {
+        let user_id = entry.user_id;
+        if (self.get_root_head(&user_id)?).is_none_or(|head| head.rank() < entry.rank()) {
+            return Ok(Insertion::Unlinked);
         }
-        let condition = "kind = ? AND logs.sequence = 1 AND logs.hash IS NOT NULL";
-        for row in self.select_logs(condition, [LogKind::Marker as u8])? {
-            if let Marker::DisplacedHead(entry) = self.read_marker(&row)? {
-                self.delete_log(&row)?;
-                let entry = Verified::from_trusted(*entry);
-                if self.find_root_hash(&entry.user_id, entry.rank())? != Some(entry.hash()) {
-                    self.save_displaced_head(&entry, HeadSource::Local, Origin::Local)?;
-                }
-            }
+        self.check_displaced_head(entry, origin)?;
+        let parts = [&user_id.0[..], &entry.rank().to_le_bytes()];
+        let head = Head {
+            log_id: LogId(compute_hash("shardfeed v1 displaced head id", &parts).0),
+            sequence: 1,
+            hash: entry.hash(),
+        };
+        if let Some(row) = self.get_log(&Topic::User(user_id), &head.log_id)?
+            && let Marker::DisplacedHead(stored) = self.read_marker(&row)?
+        {
+            let stored = Verified::from_trusted(*stored);
+            self.record_root_conflict(find_root_conflict(&stored, entry, None), origin)?;
         }
-        self.put_value(CONVERSION_NAMESPACE, &[], &())
+        let marker = Marker::DisplacedHead(Box::new(RootEntry::clone(entry)));
+        self.advance_marker(MarkerOwner::for_user(user_id), head, &marker, origin)
+            .map(Insertion::from_changed)
     }
 
     pub(super) fn build_root_checks(&self) -> Result<Vec<RootCheck>, StoreError> {

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use shardfeed_core::replica::Replica;
+use shardfeed_core::replica::{Origin, Replica};
 use shardfeed_node::app::feed::LogKind;
 use shardfeed_node::app::identity::DeviceState;
 use shardfeed_node::testing::NodeIndex;
@@ -233,6 +233,42 @@ fn stale_heads_of_a_long_root_do_not_replicate_and_end_at_a_relay() {
         assert_eq!(count_root_checks(&mut fixture, node), 0);
         fixture.assert_view(&[node, RELAY], &[], &[]);
     }
+}
+
+/// Earlier releases count a displaced head in their fingerprints, and a receipt needs equal ones.
+#[test]
+fn displaced_head_of_an_earlier_release_replicates_and_outlives_a_restart() {
+    let mut fixture = Fixture::new(1);
+    let stale = add_follower(&mut fixture);
+    sync_once(&mut fixture, stale, RELAY);
+    fixture.network.disconnect(FOLLOWER, RELAY);
+    append_root_entries(&mut fixture, 0..300);
+    let later = add_follower(&mut fixture);
+    sync_once(&mut fixture, later, RELAY);
+    sync_once(&mut fixture, stale, later);
+    let check = fixture.call(stale, |app| {
+        Ok(app.get_store().list_root_checks().unwrap().remove(0))
+    });
+    let subscription = check.topic.into();
+    let read_fingerprint = |fixture: &mut Fixture, node| {
+        fixture.call(node, |app| {
+            Ok(app.get_store().get_fingerprint(&subscription).unwrap())
+        })
+    };
+    let initial_fingerprint = read_fingerprint(&mut fixture, PRIMARY);
+    fixture.call(RELAY, |app| {
+        let store = app.get_store();
+        Ok(store
+            .import_batch(&subscription, &check.batch, Origin::Bundle)
+            .unwrap())
+    });
+    let store = fixture.copy_store(RELAY);
+    fixture.replace_store(RELAY, store);
+    fixture.run_sync();
+    let fingerprint = read_fingerprint(&mut fixture, RELAY);
+    assert_ne!(fingerprint, initial_fingerprint);
+    assert_eq!(read_fingerprint(&mut fixture, PRIMARY), fingerprint);
+    fixture.assert_view(&[PRIMARY, RELAY], &[], &[]);
 }
 
 #[test]
