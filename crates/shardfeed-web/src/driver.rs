@@ -7,7 +7,6 @@ use axum::Router;
 use js_sys::Promise;
 use shardfeed_api::ApiState;
 use shardfeed_core::{Instant, SeededRng};
-use shardfeed_node::app::AppConfig;
 use shardfeed_node::engine::{
     AddressKind, Clock, DialConfig, Engine, EngineConfig, Input, LinkId, Output,
 };
@@ -77,11 +76,6 @@ pub async fn start_device(
     store.set_cache_size(PAGE_CACHE_BYTES)?;
     store.get_blobs().set_cache_quota(FILE_CACHE_BYTES);
     let config = EngineConfig {
-        app: AppConfig {
-            // A copy that preserves modification times has the same `file_identity`.
-            republishes_branches: true,
-            ..AppConfig::default()
-        },
         peers: vec![relay_address.parse()?],
         dial: DialConfig {
             address_kind: AddressKind::Web,

@@ -21,7 +21,7 @@ const DISMISSED_KEY = "shardfeed.storageNoticeDismissed";
 const RESTART_DELAY_MS = 200;
 const MAX_FAILURE_COUNT = 8;
 /** The errors with which browsers refuse to open a file on a full disk. */
-const STORAGE_ERROR_PATTERN = /UnknownError|QuotaExceededError/;
+const STORAGE_ERROR_PATTERN = /UnknownError|NotFoundError|QuotaExceededError/;
 const PING_INTERVAL_MS = 2000;
 const MAX_MISSED_PING_COUNT = 3;
 

@@ -29,9 +29,6 @@ pub struct AppConfig {
     pub identity: IdentitySource,
     /// Which groups the node mirrors.
     pub mirrors: groups::MirrorConfig,
-    /// Whether the device publishes again the entries that a fork of its own log has hidden. It is for
-    /// a host that cannot detect every restore of its store.
-    pub republishes_branches: bool,
 }
 
 /// One device's user, feeds and groups.

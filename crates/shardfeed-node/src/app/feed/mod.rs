@@ -23,7 +23,6 @@ mod reactions;
 mod read_marks;
 mod receipts;
 mod reindexer;
-mod republishing;
 mod scan;
 mod search;
 mod storage;
@@ -54,7 +53,7 @@ pub(crate) use self::terms::normalize_text;
 pub use self::timeline::{MAX_REACTION_COUNT, Timeline, TimelineEntry, TimelineQuery};
 pub use self::unread::{MAX_UNREAD_COUNT, UnreadCount, UnreadList};
 use super::Action;
-use crate::{App, Error, Event, Result};
+use crate::{App, Event, Result};
 
 /// The purpose of posts: `{text, reply_to?, attachments?}`.
 pub const POSTS_PURPOSE: &str = "posts";
@@ -88,7 +87,6 @@ pub(crate) struct Feed {
 
 impl App {
     pub(crate) fn start_feed(&mut self) -> Result<()> {
-        self.store.convert_displaced_markers()?;
         self.load_storage_policy()?;
         self.load_follows()?;
         self.load_unconfirmed_writes()?;
@@ -125,13 +123,6 @@ impl App {
             .collect::<BTreeSet<_>>()
         {
             self.emit_entries_event(topic);
-            if self.config.republishes_branches {
-                match self.republish_branches(topic) {
-                    Err(error @ Error::Store(_)) => return Err(error),
-                    Err(error) => tracing::warn!(%error, ?topic, "cannot republish a branch"),
-                    Ok(()) => {}
-                }
-            }
         }
         self.schedule_indexing();
         for log_id in self.store.take_new_forks() {

@@ -17,7 +17,6 @@ mod recovered_state;
 mod recovery;
 mod refused_calls;
 mod replaced_primaries;
-mod republishing;
 mod restored_links;
 mod restores;
 mod revocations;

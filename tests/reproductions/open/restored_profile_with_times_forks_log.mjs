@@ -1,8 +1,9 @@
 /**
  * Steps: as in fixed/restored_profile_forks_log.mjs, but the copy preserves modification times.
  *
- * Expected: the relay lists all three posts. The log forks, because the modification time is the only identity of a
- * file that a browser exposes, and the device publishes the posts of both branches again.
+ * Expected: the restored device writes a new log, so the relay lists all three posts.
+ * Got: the log forks.
+ * Cause: the modification time is the only identity of a file that a browser exposes.
  */
 
 import { cpSync } from "node:fs";
