@@ -11,3 +11,6 @@ commit was recovered.
 invalidates the rest.
 
 **Test:** `tests/reproductions/fixed/refused_post_appears_after_reload.mjs`.
+
+**Regression:** The check of a browser's WAL counted the padding of the overwritten commit as further commits, so it rebuilt the store and recovered
+the post. A frame that repeats the previous one now counts once (`padding_of_an_overwritten_commit_is_no_second_commit`).

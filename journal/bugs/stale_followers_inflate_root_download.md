@@ -8,9 +8,8 @@ those 60 entries.
 **Cause.** Each head that its holder could not check was a marker that all subscribers replicated for good.
 
 **Fix.** Such a head is a local record outside the fingerprint. A device offers each neighbour at most 4 per user, and deletes one when it gets the
-ancestry proof. Existing markers are converted at the first start. Sending heads only to holders of the whole root was rejected, because evidence may reach
-them only through another follower. Costs: a head crosses only links between subscribers, not forwarders; a rebuild drops it; and a topic for which
-a peer of release 0.4.0 still has a marker stays unequal on that link.
+ancestry proof. Existing markers [still replicate](old_displaced_marker_blocks_receipts.md). Sending heads only to holders of the whole root was rejected, because evidence may reach
+them only through another follower. Costs: a head crosses only links between subscribers, not forwarders, and a rebuild drops it.
 
 **Test.** `stale_heads_of_a_long_root_do_not_replicate_and_end_at_a_relay` and `fork_whose_shorter_branch_only_a_follower_holds_is_flagged` in
 `crates/shardfeed-node/tests/node/identity/root_forks.rs`; `tests/reproductions/fixed/upgrade_keeps_displaced_root_head.py`.

@@ -18,6 +18,7 @@ import {
   readdirSync,
   readFileSync,
   rmSync,
+  statfsSync,
   writeFileSync,
 } from "node:fs";
 import { createRequire } from "node:module";
@@ -327,6 +328,20 @@ export function mountSmallDisk(sizeMebibytes) {
   execFileSync("mount", ["-t", "tmpfs", "-o", `size=${sizeMebibytes}m`, "tmpfs", directory]);
   process.prependListener("exit", () => spawnSync("umount", ["--lazy", directory]));
   return directory;
+}
+
+/** Fills the disk of directory up to freeBytes for durationSeconds, because Firefox frees space as it closes databases. */
+export async function keepDiskFull(directory, durationSeconds, freeBytes = 0) {
+  for (let second = 0; second < durationSeconds; second++) {
+    await sleep(1000);
+    const { bavail, bsize } = statfsSync(directory);
+    const bytes = Buffer.alloc(Math.max(bavail * bsize - freeBytes, 0));
+    try {
+      writeFileSync(join(directory, "other data"), bytes, { flag: "a" });
+    } catch (error) {
+      if (error.code !== "ENOSPC") throw error;
+    }
+  }
 }
 
 /** Writes a file of sizeBytes random bytes that has no known media format, and returns its path. */

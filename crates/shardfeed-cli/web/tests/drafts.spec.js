@@ -148,7 +148,7 @@ for (const origin of ["another tab", "the API"]) {
     }
     await expect(page.getByText("Old post")).toBeHidden();
     await expect(page.locator(".chosen")).toHaveCount(0);
-    await clickButton(page, "Later");
+    await clickButton(page, "Not now");
     await expect(page.getByRole("textbox")).toHaveValue("");
     await expect(page.locator(".chosen")).toHaveCount(0);
     expect(await page.evaluate(() => Object.values(localStorage))).not.toContain("Private");

@@ -133,14 +133,12 @@ impl Engine {
                 self.set_urgent(channel, false);
                 self.cancel_deferred_join(topic);
                 let result = self.run_isolated(|engine| engine.app.handle_topic_synced(topic));
-                (self.disk_probe.unrecorded_syncs).extend(result.is_none().then_some(topic));
                 log_failure("process a synced topic", result.unwrap_or(Ok(())));
             }
             ReplicatorEvent::PeerStored { topic, position } => {
                 let result = self.run_isolated(|Self { app, .. }| {
                     (app.handle_peer_stored(topic, position)).and(app.handle_root_compared(topic))
                 });
-                (self.disk_probe.unrecorded_syncs).extend(result.is_none().then_some(topic));
                 log_failure("record a peer's receipt", result.unwrap_or(Ok(())));
             }
         }

@@ -29,8 +29,8 @@ pub(super) struct DiskProbe {
     succeeded_at: Option<Instant>,
     /// When the refusal of each service expires.
     refused_services: BTreeMap<Service, Instant>,
-    /// The topics whose receipt or end of sync was rolled back. A session reports each only once.
-    pub(super) unrecorded_syncs: BTreeSet<Topic>,
+    /// Whether the handling of a peer's input was rolled back while its link stayed open.
+    has_dropped_input: bool,
     /// The refusals by peers whose reset of receipts was rolled back.
     pub(super) unrecorded_refusals: BTreeSet<(LinkId, Topic)>,
 }
@@ -83,9 +83,10 @@ impl Engine {
             for (link, topic) in std::mem::take(&mut self.disk_probe.unrecorded_refusals) {
                 self.reset_refused_receipts(link, topic);
             }
-            // The peer is asked again, because its receipt may have been reset since.
-            for topic in std::mem::take(&mut self.disk_probe.unrecorded_syncs) {
-                self.renew_receipt(topic);
+            // A session reports a receipt once, and both ends of a refused service have backed off.
+            if std::mem::take(&mut self.disk_probe.has_dropped_input) {
+                self.reset_protocols(&"the disk has room for the input that was dropped");
+                log_failure("reload the application state", self.reload_if_stale());
             }
         }
     }
@@ -104,6 +105,7 @@ impl Engine {
         match self.split().1.commit_writes() {
             Err(StoreError::DiskFull) => {
                 self.traffic.failed_commit_count += 1;
+                self.disk_probe.has_dropped_input = true;
                 self.app.truncate_actions(action_count);
                 self.reload_at = Some(self.app.now);
                 self.close_service_circuits();

@@ -118,15 +118,21 @@ fn a_ring_of_relays_stores_and_circulates_nothing_of_an_interrupted_post() {
     network.set_conditions(relays[0], relays[3], SLOW_PATH);
     network.connect(relays[0], relays[3]);
     network.run_for(SETTLING_DURATION);
+    let list_byte_counts = |network: &Network| {
+        let engines = relays.iter().map(|relay| network.get_engine(*relay));
+        Vec::from_iter(engines.map(|engine| engine.get_traffic().bytes_received))
+    };
+    let initial_counts = list_byte_counts(&network);
     publish_large_post(&mut network, author);
-    network.run_for(Duration::from_secs(10));
+    network.run_for(Duration::from_secs(4));
+    // The bytes that the author has already written still arrive.
     network.disconnect(author, relays[0]);
     network.run_for(3 * DELIVERY_TIMEOUT);
-    for &relay in relays {
-        let byte_count = network.get_engine(relay).get_traffic().bytes_received;
+    let final_counts = list_byte_counts(&network);
+    for (index, &relay) in relays.iter().enumerate() {
         assert!(
-            (30_000..120_000).contains(&byte_count),
-            "{byte_count} bytes"
+            (30_000..120_000).contains(&(final_counts[index] - initial_counts[index])),
+            "{initial_counts:?} bytes before, {final_counts:?} after"
         );
         assert!(count_author_bytes(&mut network, relay, author) < 10_000);
     }
