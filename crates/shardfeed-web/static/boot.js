@@ -81,7 +81,7 @@ function startNode() {
     console.warn("the node failed", detail);
     stopWorker();
     const isStorageError = STORAGE_ERROR_PATTERN.test(detail);
-    if (isStorageError) releaseStartReserve(failureCount);
+    if (isStorageError) releaseStartReserve();
     if (++failureCount < MAX_FAILURE_COUNT) {
       setTimeout(startWorker, RESTART_DELAY_MS * failureCount);
     } else {

@@ -4,9 +4,11 @@
  */
 
 /** Each failed start releases one part, so that others remain if the freed space is taken. */
-const PART_COUNT = 4;
+const PART_COUNT = 8;
 const PART_BYTES = 256 * 1024;
 const RANDOM_BYTES = 65_536;
+
+let releaseCount = 0;
 
 /** @param {number} index */
 function formatPartName(index) {
@@ -30,7 +32,7 @@ export function createStartReserve() {
   }
 }
 
-/** @param {number} index An index without a part has no effect. */
-export function releaseStartReserve(index) {
-  indexedDB.deleteDatabase(formatPartName(index));
+/** Deletes the next part. */
+export function releaseStartReserve() {
+  indexedDB.deleteDatabase(formatPartName(releaseCount++ % PART_COUNT));
 }

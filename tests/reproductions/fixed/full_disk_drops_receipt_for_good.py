@@ -21,7 +21,16 @@ if "--in-namespace" not in sys.argv:
     command = ["unshare", "--map-root-user", "--mount", sys.executable, "-B", *sys.argv]
     os.execvp("unshare", [*command, "--in-namespace"])
 
-from driver import SCRATCH, Node, Proxy, create_group, poll_until, report_failures, require, wait_until
+from driver import (
+    SCRATCH,
+    Node,
+    Proxy,
+    create_group,
+    poll_until,
+    report_failures,
+    require,
+    wait_until,
+)
 
 IS_CONTROL = "--control" in sys.argv
 directory = SCRATCH / "device"
@@ -56,7 +65,9 @@ time.sleep(10)
 
 
 def list_unconfirmed_texts() -> set[str]:
-    confirmed = device.get_stored_elsewhere_texts() | device.get_stored_elsewhere_texts(group_id=group_id)
+    confirmed = device.get_stored_elsewhere_texts() | device.get_stored_elsewhere_texts(
+        group_id=group_id
+    )
     return {"post", "message"} - confirmed
 
 
