@@ -53,6 +53,13 @@ impl App {
             && !self.is_departure_shared(group_id, record.membership)?)
     }
 
+    /// Whether the user has left, and a deletion of the conversation is valid. The departure may have
+    /// arrived first, and then no deletion is pending.
+    pub(super) fn has_left_deleted_chat(&mut self, group_id: GroupId) -> Result<bool> {
+        Ok(self.get_record(group_id)?.state == GroupState::Left
+            && !self.list_valid_deletions(group_id)?.is_empty())
+    }
+
     /// Leaves on a valid deletion, and joins again once none is valid. Returns whether it has
     /// reviewed the group.
     pub(super) fn review_chat_deletion(&mut self, group_id: GroupId) -> Result<bool> {

@@ -3,8 +3,10 @@
 use shardfeed_core::UserId;
 use shardfeed_node::App;
 use shardfeed_node::app::groups::GroupState;
+use shardfeed_node::app::identity::IdentitySource;
 use shardfeed_node::testing::NodeIndex;
 
+use super::devices::revoke_device;
 use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY};
 
 struct EndedChat {
@@ -131,4 +133,25 @@ fn deletion_outlasts_a_change_of_the_mirror_on_offline_devices() {
             assert_eq!(fixture.count_ciphertexts(LEFT_RELAY), 0);
         }
     }
+}
+
+#[test]
+fn device_that_gets_the_deletion_with_the_departure_erases_its_copy() {
+    let EndedChat {
+        mut fixture,
+        laptop,
+        tablet,
+        ..
+    } = create_ended_chat(true);
+    let phrase = fixture.call(FOUNDER, |app, _| app.get_recovery_phrase());
+    let tablet_id = fixture.call(tablet, |app, _| Ok(app.get_device_id()));
+    fixture.disconnect_nodes(&[laptop, tablet]);
+    fixture.call(FOUNDER, App::delete_chat);
+    fixture.disconnect_nodes(&[FOUNDER]);
+    let recovered = fixture.add_device(LEFT_RELAY, IdentitySource::Recover(phrase));
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    revoke_device(&mut fixture, recovered, FOUNDER);
+    fixture.reconnect_nodes(&[tablet]);
+    fixture.call(recovered, |app, _| app.confirm_device(tablet_id));
+    fixture.wait_for_value(0, |fixture| fixture.count_ciphertexts(tablet));
 }

@@ -128,19 +128,25 @@ fn mirror_whose_addition_was_void_returns_by_invitation() {
 }
 
 #[test]
-#[should_panic(expected = "the mirror has not joined")]
-fn mirror_whose_addition_was_void_returns_by_request() {
+fn mirror_whose_addition_was_void_returns_by_request_only_to_a_current_roster() {
     let mut fixture = Fixture::new(4);
     let admin = fixture.add_admin(MIRROR);
+    let stale = fixture.add_member(MIRROR);
     fixture.network.run_for(DELIVERY_TIMEOUT);
     fixture.network.disconnect(FOUNDER, MIRROR);
     set_mirrors(&mut fixture, admin, &[MIRROR]);
     fixture.wait_for_state(MIRROR, GroupState::Member);
+    fixture.disconnect_nodes(&[stale]);
     fixture.call_with_user(FOUNDER, App::exclude_member, admin);
     swap_online_device(&mut fixture, admin, FOUNDER);
     wait_for_deletion(&mut fixture);
-    set_mirrors(&mut fixture, FOUNDER, &[MIRROR]);
+
+    swap_online_device(&mut fixture, FOUNDER, stale);
+    fixture.call(stale, App::list_members);
     fixture.network.run_for(DELIVERY_TIMEOUT);
     let state = fixture.get_view(MIRROR).map(|view| view.state);
-    assert_eq!(state, Some(GroupState::Member), "the mirror has not joined");
+    assert_ne!(state, Some(GroupState::Member));
+    swap_online_device(&mut fixture, stale, FOUNDER);
+    set_mirrors(&mut fixture, FOUNDER, &[MIRROR]);
+    wait_for_mirror_state(&mut fixture, MIRROR, MirrorState::Active);
 }

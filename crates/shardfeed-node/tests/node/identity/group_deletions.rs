@@ -299,3 +299,27 @@ fn leaver_retains_the_target_of_a_late_deletion_that_it_has_not_received() {
         ["first"]
     );
 }
+
+#[test]
+fn departure_does_not_restore_a_message_that_the_revoked_device_wrote_and_deleted() {
+    let mut fixture = Fixture::new(3);
+    let (phone, admin) = (fixture.pair_device(), fixture.network.add_device());
+    fixture.network.connect(admin, RELAY);
+    let group_id = fixture.create_group(admin, &[FOLLOWER, PRIMARY]);
+    let entry_id = fixture.send_message(PRIMARY, group_id, "message");
+    fixture.sync_and_disconnect(&[PRIMARY, admin]);
+    fixture.revoke_device(PRIMARY, phone);
+    let forged_id = fixture.send_message(phone, group_id, "forged");
+    for entry_id in [entry_id, forged_id] {
+        fixture.call(phone, |app| app.delete_entry(entry_id));
+    }
+    fixture.sync_and_disconnect(&[phone]);
+    for node in [PRIMARY, admin] {
+        fixture.connect_and_sync(node, RELAY);
+    }
+    fixture.call(PRIMARY, |app| app.leave_group(group_id));
+    fixture.run_sync();
+    for node in [admin, FOLLOWER] {
+        assert_eq!(fixture.list_messages(node, group_id), ["message"]);
+    }
+}

@@ -47,7 +47,8 @@ impl App {
         let is_alone = iter_remaining_members(&ledger.roster, &user_ids).count() == 0;
         Ok(is_alone
             && (self.holds_own_departure(group_id)? && !self.awaits_sibling_report(group_id)?
-                || self.is_chat_deletion_pending(group_id)?))
+                || self.is_chat_deletion_pending(group_id)?
+                || self.has_left_deleted_chat(group_id)?))
     }
 
     /// Whether `membership` is this user's, and its departure has left the group without members.
