@@ -72,6 +72,7 @@ pub use self::peer_address::{AddressKind, PeerAddress, PeerCode};
 pub use self::peers::MAX_PEERS;
 pub use self::refusals::RefusedTopics;
 pub use self::relay_info::RelayInfoConfig;
+pub(crate) use self::relay_info::has_relay_info;
 pub use self::status::{PeerStatus, TrafficCounters};
 use self::step::Steps;
 pub use self::storer::Storer;

@@ -22,6 +22,13 @@ const LEGACY_NAMESPACE: &str = "relay info";
 /// The largest number of addresses in a relay info.
 const MAX_ADDRESS_COUNT: usize = 32;
 
+/// Whether `store` has the info of a relay, which shows that this node has reached one that it dials.
+pub(crate) fn has_relay_info(store: &Store) -> Result<bool> {
+    type LegacyRelayInfo = (UserId, Vec<(PeerKey, String)>);
+    Ok(!store.list_values::<RelayInfo>(NAMESPACE, &[])?.is_empty()
+        || !(store.list_values::<LegacyRelayInfo>(LEGACY_NAMESPACE, &[])?).is_empty())
+}
+
 /// One port of a relay.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct RelayAddress {

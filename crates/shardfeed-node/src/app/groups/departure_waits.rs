@@ -9,6 +9,7 @@ use shardfeed_core::group::Role;
 use shardfeed_core::{GroupId, Topic};
 
 use super::GroupState;
+use crate::engine::has_relay_info;
 use crate::{App, Result};
 
 /// Maps a group whose departure waits to its id and an unused number.
@@ -67,9 +68,11 @@ impl App {
         Ok(self.read_remaining_time(group_id)?.or(Some(LONG_TIMEOUT)))
     }
 
+    /// The stores of earlier builds lack [`RELAY_NAMESPACE`], but have the infos of their relays.
     fn has_used_relay(&self) -> Result<bool> {
         Ok(self.groups.has_reached_relay
-            || self.store.get_value::<()>(RELAY_NAMESPACE, &[])?.is_some())
+            || self.store.get_value::<()>(RELAY_NAMESPACE, &[])?.is_some()
+            || has_relay_info(&self.store)?)
     }
 
     /// Ends every wait if the synced `topic` carries the user's settings.
