@@ -58,6 +58,22 @@ impl SnapshotState {
     }
 }
 
+impl LockedDirectory {
+    /// Called before a rebuild, which replaces the database file and later overwrites the payloads in
+    /// the damaged one. It cancels a snapshot that has yet to read that file.
+    pub(crate) fn detach_snapshot_database(&self) {
+        let mut state = self.lock_snapshot_state();
+        state.database_file = None;
+        if state.needs_database {
+            tracing::warn!(
+                reason = "the store is damaged and is rebuilt",
+                "cancelled a backup"
+            );
+            state.release_snapshot(&self.path);
+        }
+    }
+}
+
 /// One snapshot's access to the [`SnapshotState`]. Reading it yields the database file.
 #[derive(Clone)]
 struct SnapshotHandle {

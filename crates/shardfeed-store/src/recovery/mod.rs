@@ -87,8 +87,7 @@ impl Store {
         let mut store = match result {
             Err(StoreError::Damaged(reason)) => {
                 tracing::error!(reason, "the store is damaged; rebuilding it");
-                // The rebuilt database is another file.
-                directory.lock_snapshot_state().database_file = None;
+                directory.detach_snapshot_database();
                 Self::rebuild(&directory.path, page_bytes, incarnation, rng)?
             }
             result => result?,

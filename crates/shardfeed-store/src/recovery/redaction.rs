@@ -35,7 +35,8 @@ struct RedactedDatabase {
     pages: PageReader,
     /// The last page whose topics and logs were read.
     indexed_page_number: u32,
-    topics: BTreeMap<i64, Topic>,
+    /// The candidates for each key. A damaged cell, or one of another index, can look like a topic.
+    topics: BTreeMap<i64, BTreeSet<Topic>>,
     /// The id is `None` for a log that only its entries name.
     log_ids: BTreeMap<LogKey, Option<LogId>>,
     /// The pages that the current pass has yet to read.
@@ -142,7 +143,9 @@ impl RedactedDatabase {
                     continue;
                 }
                 match Row::from_cell(cell) {
-                    Some(Row::Topic { key, topic }) => _ = self.topics.insert(key, topic),
+                    Some(Row::Topic { key, topic }) => {
+                        _ = self.topics.entry(key).or_default().insert(topic)
+                    }
                     Some(Row::Log { key, columns, .. }) => {
                         let log_id = match &columns[LOG_ID_COLUMN] {
                             Blob(bytes) => bytes[..].try_into().ok().map(LogId),
@@ -208,15 +211,16 @@ impl RedactedDatabase {
         sequence: u64,
         hash: Hash,
     ) -> Result<bool, StoreError> {
-        if let Some(topic) = self.topics.get(&(log.0 >> 32))
-            && let Some(Some(log_id)) = self.log_ids.get(&log)
-            && let Some(log) = store.get_log(topic, log_id)?
-            && sequence <= log.head.sequence
-            && store
-                .get_entry(log.key, sequence)?
-                .is_some_and(|entry| entry.hash == hash)
-        {
-            return Ok(true);
+        for topic in self.topics.get(&(log.0 >> 32)).into_iter().flatten() {
+            if let Some(Some(log_id)) = self.log_ids.get(&log)
+                && let Some(log) = store.get_log(topic, log_id)?
+                && sequence <= log.head.sequence
+                && store
+                    .get_entry(log.key, sequence)?
+                    .is_some_and(|entry| entry.hash == hash)
+            {
+                return Ok(true);
+            }
         }
         Ok(store.find_erased_entry_log(&hash)?.is_some())
     }

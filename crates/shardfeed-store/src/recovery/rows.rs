@@ -77,7 +77,6 @@ impl Row {
     }
 
     fn from_table_cell(key: i64, mut columns: Vec<Value>) -> Option<Self> {
-        let log = LogKey(key);
         match &mut columns[..] {
             [
                 Null,
@@ -104,13 +103,13 @@ impl Row {
                 (*checksum == i64::from(entry.compute_checksum(log)))
                     .then_some(Self::Entry { log, entry })
             }
-            [Null, Blob(value), Integer(checksum)]
-                if has_checksum(&[&key.to_le_bytes(), value], *checksum) =>
-            {
+            [Null, Blob(value), Integer(checksum)] => {
+                let mut key = key.to_le_bytes();
+                let checksum = correct_bit_error([&mut key, value], *checksum)?;
                 Some(Self::Certificate {
-                    log,
+                    log: LogKey(i64::from_le_bytes(key)),
                     value: take(value),
-                    checksum: *checksum,
+                    checksum,
                 })
             }
             [Null, Blob(topic), Integer(_), Integer(_)] => Some(Self::Topic {
@@ -143,7 +142,7 @@ impl Row {
                 columns[0] = Integer(key);
                 match columns[LOG_AUTHOR_COLUMN] {
                     Integer(author_key) => Some(Self::Log {
-                        key: log,
+                        key: LogKey(key),
                         author_key,
                         columns,
                     }),
@@ -170,14 +169,13 @@ impl Row {
                     value: take(value),
                 })
             }
-            [Integer(owner), Blob(name), Blob(value), Integer(checksum)]
-                if has_checksum(&[name, value], *checksum) =>
-            {
+            [Integer(owner), Blob(name), Blob(value), Integer(checksum)] => {
+                let checksum = correct_bit_error([name, value], *checksum)?;
                 Some(Self::Record {
                     owner: *owner,
                     name: take(name),
                     value: take(value),
-                    checksum: *checksum,
+                    checksum,
                 })
             }
             [Blob(bytes), Integer(key)] => Some(match bytes[..].try_into() {
@@ -194,6 +192,31 @@ impl Row {
             _ => None,
         }
     }
+}
+
+/// Returns the checksum of `fields` if they match `checksum` after the correction of at most one bit.
+/// Intact entries cannot be verified without their certificates, of which a node may have no other copy.
+fn correct_bit_error(fields: [&mut [u8]; 2], checksum: i64) -> Option<i64> {
+    /// The search takes quadratic time.
+    const ROW_BYTES_MAX: usize = 4_096;
+    let computed = compute_checksum(&[fields[0], fields[1]]);
+    if (computed ^ checksum as i32).count_ones() <= 1 {
+        return Some(computed.into());
+    }
+    if fields[0].len() + fields[1].len() > ROW_BYTES_MAX {
+        return None;
+    }
+    for field_index in 0..fields.len() {
+        for bit_index in 0..fields[field_index].len() * 8 {
+            let (byte_index, mask) = (bit_index / 8, 1 << (bit_index % 8));
+            fields[field_index][byte_index] ^= mask;
+            if has_checksum(&[fields[0], fields[1]], checksum) {
+                return Some(checksum);
+            }
+            fields[field_index][byte_index] ^= mask;
+        }
+    }
+    None
 }
 
 fn has_checksum(fields: &[&[u8]], checksum: i64) -> bool {
