@@ -124,18 +124,17 @@ impl BlobWriter {
                     upload = source.apply_edits(&edits)?;
                 }
             }
-            Ok(StoredBlob {
-                size: upload.get_size(),
-                blob_id: upload.finish(self.group_id)?,
-            })
+            let size = upload.get_size();
+            let (blob_id, is_new) = upload.persist_upload(self.group_id)?;
+            Ok((StoredBlob { size, blob_id }, is_new))
         });
-        let blob = finish.await.ok_or(Error::Stopped)??;
+        let (blob, is_new) = finish.await.ok_or(Error::Stopped)??;
         let result = (self.node)
             .call_engine(move |engine| engine.call(|app| app.record_upload(blob.blob_id)))
             .await;
         if result.is_err() {
             let removal = (self.node).call_engine(move |engine| {
-                engine.call(|app| app.remove_refused_upload(blob.blob_id))
+                engine.call(|app| app.remove_refused_upload(blob.blob_id, is_new))
             });
             if let Err(error) = removal.await {
                 tracing::warn!(%error, blob_id = %blob.blob_id, "cannot remove a refused upload");

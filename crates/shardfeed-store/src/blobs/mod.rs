@@ -422,15 +422,24 @@ impl BlobUpload {
     }
 
     /// Makes the upload durable as a public file, or as a private file of `group_id`.
-    pub fn finish(mut self, group_id: Option<GroupId>) -> Result<BlobId, StoreError> {
+    pub fn finish(self, group_id: Option<GroupId>) -> Result<BlobId, StoreError> {
+        Ok(self.persist_upload(group_id)?.0)
+    }
+
+    /// Like [`Self::finish`], and also returns whether the user's files lacked an equal one.
+    pub fn persist_upload(
+        mut self,
+        group_id: Option<GroupId>,
+    ) -> Result<(BlobId, bool), StoreError> {
         let blob = std::mem::take(&mut self.hasher).finish(group_id);
         self.store
             .write_range(self.path, self.offset, &blob.trailer)?;
         self.store.write_range(self.path, 0, &blob.header)?;
+        let is_new = !self.store.contains((BlobArea::Own, blob.blob_id));
         self.store.set_unattached(blob.blob_id, true);
         self.store
             .persist_file(self.path, (BlobArea::Own, blob.blob_id))?;
-        Ok(blob.blob_id)
+        Ok((blob.blob_id, is_new))
     }
 }
 

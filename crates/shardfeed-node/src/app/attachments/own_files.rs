@@ -35,16 +35,16 @@ impl App {
             .put_value(UPLOAD_NAMESPACE, &blob_id.0, &blob_id)?)
     }
 
-    /// Removes the file of an upload that could not be recorded, unless an entry or an earlier upload
-    /// has the same one. It needs no write, because the disk may be full.
-    pub(crate) fn remove_refused_upload(&mut self, blob_id: BlobId) -> Result<()> {
+    /// Removes the file of an upload that could not be recorded, if it `is_new` and no entry or
+    /// concurrent upload has the same one. It needs no write, because the disk may be full.
+    pub(crate) fn remove_refused_upload(&mut self, blob_id: BlobId, is_new: bool) -> Result<()> {
         if (self
             .store
             .get_value::<BlobId>(UPLOAD_NAMESPACE, &blob_id.0)?)
         .is_none()
         {
             self.store.get_blobs().set_unattached(blob_id, false);
-            if self.list_blob_references(blob_id)?.is_empty() {
+            if is_new && self.list_blob_references(blob_id)?.is_empty() {
                 self.store
                     .get_blobs()
                     .remove_files(blob_id, &[BlobArea::Own])?;
