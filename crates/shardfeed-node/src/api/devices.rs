@@ -87,7 +87,10 @@ impl Node {
     /// Like [`Self::join_user`], but first erases whatever this device holds of its current user.
     pub async fn replace_user(&self, source: IdentitySource) -> Result<()> {
         self.call_engine(|engine| engine.join_user(source, true))
-            .await
+            .await?;
+        // The files are deleted only after that commit. The join stands even if this wait fails.
+        while let Ok(true) = self.call(|app| Ok(app.is_deleting_user_files())).await {}
+        Ok(())
     }
 
     /// Makes this device the primary.

@@ -79,6 +79,6 @@ fn discarding_the_user_deletes_the_earlier_databases() {
         json!({"phrase": phrase, "discard": true}),
     );
     for name in ["upgrade-backup-3", "damaged-1", "damaged-2"] {
-        crate::harness::wait_until(name, || !node.data_directory().join(name).exists());
+        assert!(!node.data_directory().join(name).exists(), "{name}");
     }
 }

@@ -102,6 +102,12 @@ impl App {
         self.record_release(Release::User { has_other_user })
     }
 
+    /// Whether the deletions of [`Self::release_all_files`] are pending, and no full disk delays them.
+    pub(crate) fn is_deleting_user_files(&self) -> bool {
+        matches!(self.attachments.releases.last(), Some(Release::User { .. }))
+            && !self.store.is_disk_full()
+    }
+
     pub(super) fn record_release(&mut self, release: Release) -> Result<()> {
         self.attachments.releases.insert(release);
         Ok(self
