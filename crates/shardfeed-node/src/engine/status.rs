@@ -125,7 +125,7 @@ impl Engine {
             }
             let mut link = self.find_listed_link(peer).or(peer.get_link());
             listed_links.extend(link);
-            let moved_address = self.find_move_from_reused_address(peer);
+            let moved_address = self.find_move_from_reused_address(address, peer);
             if moved_address.is_some() {
                 link = (peer.record.pinned_key)
                     .and_then(|key| self.connections.find_links(key).next());

@@ -12,6 +12,8 @@ use crate::engine::relay_info::RelayAddress;
 /// Maps the address that the user added to the one at which the relay last answered. The prefix
 /// `peers` keeps it when the device joins another user.
 const NAMESPACE: &str = "peers/moved/v1";
+/// Maps that address to a key that it presented while the relay was answering elsewhere.
+const FOREIGN_KEY_NAMESPACE: &str = "peers/foreign keys/v1";
 
 impl Engine {
     /// Returns the `moved_address` of the peer at `address`, which is about to pin `key`.
@@ -38,7 +40,10 @@ impl Engine {
         let (store, key) = (&mut self.app.store, address.as_bytes());
         match moved_address {
             Some(moved_address) => store.put_value(NAMESPACE, key, &moved_address)?,
-            None => drop(store.delete_value(NAMESPACE, key)?),
+            None => {
+                store.delete_value(NAMESPACE, key)?;
+                store.delete_value(FOREIGN_KEY_NAMESPACE, key)?;
+            }
         }
         Ok(())
     }
@@ -68,7 +73,37 @@ impl Engine {
                 self.save_moved_address(&address, moved_address)?;
             }
         }
+        self.record_foreign_keys(key)
+    }
+
+    /// Records the other keys at the first addresses of the moved relays that are connected, or that
+    /// have just answered with `answered_key`.
+    fn record_foreign_keys(&mut self, answered_key: PeerKey) -> Result<()> {
+        for (address, peer) in &self.peers {
+            if peer.moved_address.is_some()
+                && peer.has_key_changed()
+                && (peer.record.pinned_key == Some(answered_key)
+                    || self.is_pinned_key_connected(peer))
+                && !self.has_foreign_key(address, peer)
+                && let Some(key) = peer.current_key
+            {
+                (self.app.store).put_value(FOREIGN_KEY_NAMESPACE, address.as_bytes(), &key)?;
+            }
+        }
         Ok(())
+    }
+
+    fn is_pinned_key_connected(&self, peer: &Peer) -> bool {
+        (peer.record.pinned_key)
+            .is_some_and(|key| self.connections.find_links(key).next().is_some())
+    }
+
+    fn has_foreign_key(&self, address: &str, peer: &Peer) -> bool {
+        (self
+            .app
+            .store
+            .get_value(FOREIGN_KEY_NAMESPACE, address.as_bytes()))
+        .is_ok_and(|key| key == peer.current_key)
     }
 
     /// Returns the address at which the relay `peer` last answered after a move, if it presents another
@@ -82,15 +117,17 @@ impl Engine {
     }
 
     /// Returns the address at which the relay `peer` last answered, if another node has taken its first
-    /// address since. That node's key is not the relay's new one.
+    /// `address` since. A key that appeared there only after the relay's last answer may be its new one.
     pub(in crate::engine) fn find_move_from_reused_address<'a>(
         &self,
+        address: &str,
         peer: &'a Peer,
     ) -> Option<&'a str> {
         let moved = peer
             .moved_address
             .as_ref()
-            .filter(|_| peer.has_key_changed());
+            .filter(|_| peer.has_key_changed())
+            .filter(|_| self.is_pinned_key_connected(peer) || self.has_foreign_key(address, peer));
         moved.map(|moved| moved.address.as_str())
     }
 
