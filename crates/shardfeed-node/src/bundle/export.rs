@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use rand::RngExt;
 use shardfeed_core::replica::{Cursor, Export, LogRequest, Replica};
-use shardfeed_core::{Hash, Secret, Topic};
+use shardfeed_core::{Hash, Topic};
 
 use super::BundleOptions;
 use super::format::{FrameWriter, Item};
@@ -228,7 +228,7 @@ impl ExportState {
             ));
         }
         let Some(batch) = app.store.export_batch(&mut export, STEP_BYTES)? else {
-            return seal.map_or(Ok(()), |seal| self.end_private_topic(app, topic, &seal.key));
+            return seal.map_or(Ok(()), |seal| self.end_private_topic(app, topic, &seal));
         };
         match &seal {
             Some(BundleSeal { key, .. }) => self
@@ -240,9 +240,10 @@ impl ExportState {
         Ok(())
     }
 
-    fn end_private_topic(&mut self, app: &mut App, topic: Topic, key: &Secret) -> Result<()> {
+    fn end_private_topic(&mut self, app: &mut App, topic: Topic, seal: &BundleSeal) -> Result<()> {
+        let key = &seal.key;
         if let Topic::Group(group_id) = topic {
-            for sealed in app.seal_epoch_keys(group_id)? {
+            for sealed in app.seal_epoch_keys(seal)? {
                 self.writer
                     .write_sealed_item(key, &Item::EpochKey(group_id, sealed));
             }

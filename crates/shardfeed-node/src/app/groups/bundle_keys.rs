@@ -41,6 +41,8 @@ pub(crate) struct BundleSeal {
     pub(crate) control_key: Secret,
     /// The epoch key that yields `key`, sealed to each device that may lack it.
     pub(crate) offers: Vec<Vec<u8>>,
+    /// The group's current epoch key, or one that was drawn for this export.
+    epoch_key: EpochKey,
     removal_digest: Hash,
 }
 
@@ -136,6 +138,7 @@ impl App {
             key,
             control_key,
             offers,
+            epoch_key,
             removal_digest,
         }))
     }
@@ -195,11 +198,17 @@ impl App {
         Ok(sealed_keys)
     }
 
-    /// Seals every held epoch key under the current one.
-    pub(crate) fn seal_epoch_keys(&self, group_id: GroupId) -> Result<Vec<Vec<u8>>> {
-        let Some(current_key) = self.get_key_after_rekey(group_id)? else {
+    /// Seals every held epoch key under that of `seal`, if the group has been rekeyed. A leaver has no
+    /// current key, but may be the only holder of the key of its last messages.
+    pub(crate) fn seal_epoch_keys(&self, seal: &BundleSeal) -> Result<Vec<Vec<u8>>> {
+        let (group_id, current_key) = (seal.group_id, &seal.epoch_key);
+        let record = self.get_record(group_id)?;
+        let is_leaver = record.state == GroupState::Left
+            && record.uncopied_revocations.is_empty()
+            && record.keys.iter().count() > 1;
+        if !is_leaver && self.get_key_after_rekey(group_id)?.is_none() {
             return Ok(Vec::new());
-        };
+        }
         let seal_key = |key: &EpochKey| {
             // A mirror holds the sync key, so no read key may be sealed under it.
             let key = if current_key.can_read() {
@@ -208,17 +217,12 @@ impl App {
                 key.to_sync_only()
             };
             seal_deterministic(
-                &derive_wrapping_key(&current_key),
+                &derive_wrapping_key(current_key),
                 &group_id.0,
                 &Zeroizing::new(encode_value(&key)),
             )
         };
-        Ok(self
-            .get_record(group_id)?
-            .keys
-            .iter()
-            .map(|(_, key)| seal_key(key))
-            .collect())
+        Ok(record.keys.iter().map(|(_, key)| seal_key(key)).collect())
     }
 
     /// Encodes the key packages of a group that has been rekeyed, each with its MAC under `sync_key`.
