@@ -9,7 +9,7 @@
 **Cause:** The purge and the refetch gave the cursor's entry a new position. Only a restore or a rebuild made an id rewind.
 
 **Fix:** A device records the last sequence and the first position of every log that a purge, an eviction or a fork shortens, and
-the id of a refetched entry rewinds to there. Cost: about 60 bytes for each such log. A relay records none, because strangers can
-make it evict any number of logs.
+the id of a refetched entry rewinds to there. Cost: about 60 bytes for each such log. For relays, see
+`relay_entry_cursor_skips_after_unblock`.
 
 **Test:** `tests/reproductions/fixed/entry_cursor_skips_after_rejoin.py`.

@@ -311,3 +311,38 @@ fn a_follower_keeps_what_its_relay_evicts() {
     assert_eq!(list_timeline(&mut network, follower).len(), 10);
     assert!(!get_first_peer(&network, follower).synced);
 }
+
+#[test]
+fn entry_id_cursor_on_a_relay_skips_nothing_after_an_eviction() {
+    for is_reversed in [false, true] {
+        let (mut network, relay) = create_network(1);
+        let author = add_author(&mut network, relay, 500_000);
+        let publish_entry = |network: &mut Network, purpose: &str| {
+            let entry = NewEntry::new(Audience::Public(purpose.into()), &serde_json::json!({}));
+            let entry = network.call(author, |app| app.publish_entry(&entry));
+            network.run_for(SYNC_DURATION);
+            entry.unwrap().entry_id
+        };
+        let list_ids = |network: &mut Network, after: Option<String>| {
+            let query = EntryQuery {
+                order: EntryOrder::Arrival,
+                ..EntryQuery::default()
+            };
+            let page = PageRequest { limit: None, after };
+            let list = network.call(relay, |app| app.list_entries(&query, &page));
+            Vec::from_iter(list.unwrap().entries.iter().map(|entry| entry.entry_id))
+        };
+        let purposes = ["first", "second"];
+        let [cursor_id, unread_id] = [is_reversed, !is_reversed].map(|index| {
+            for purpose in purposes {
+                publish_entry(&mut network, purpose);
+            }
+            publish_entry(&mut network, purposes[usize::from(index)])
+        });
+        set_budget(&mut network, relay, 400_000);
+        assert_evicted(&mut network, relay, &[author]);
+        set_budget(&mut network, relay, BUDGET_BYTES);
+        wait_for_bytes(&mut network, relay, author, 500_000);
+        assert!(list_ids(&mut network, Some(cursor_id.to_string())).contains(&unread_id));
+    }
+}

@@ -8,7 +8,7 @@ use shardfeed_core::{Hash, LogId};
 
 use crate::{LogKey, LogRow, Store, StoreError};
 
-/// Maps the result of [`compute_key`] to a [`RemovedEntries`].
+/// Maps the result of [`Store::compute_removal_key`] to a [`RemovedEntries`].
 const NAMESPACE: &str = "volatile/removed entries";
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -16,33 +16,36 @@ struct RemovedEntries {
     last_sequence: u64,
     /// Each removed entry had a greater position.
     start_position: u64,
-    /// The store's position at the last removal.
+    /// The store's position at the first removal.
     end_position: u64,
 }
 
-/// The key does not reveal a log that the user has removed.
-fn compute_key(log_id: &LogId) -> Vec<u8> {
-    compute_hash("shardfeed v1 removed log", &[&log_id.0]).0[..8].to_vec()
-}
+/// The length of a key on a device.
+const KEY_BYTES: usize = 8;
+/// Strangers can make a relay evict any number of logs, so its logs share 65,536 keys. A collision
+/// can only repeat entries.
+const RELAY_KEY_BYTES: usize = 2;
 
 impl Store {
-    /// Called before the entries of `log` from `first_sequence` on are removed. A relay records nothing,
-    /// because strangers can make it evict any number of logs.
+    /// The key does not reveal a log that the user has removed.
+    fn compute_removal_key(&self, log_id: &LogId) -> Vec<u8> {
+        let key_bytes = self.link_id_salt.map_or(KEY_BYTES, |_| RELAY_KEY_BYTES);
+        compute_hash("shardfeed v1 removed log", &[&log_id.0]).0[..key_bytes].to_vec()
+    }
+
+    /// Called before the entries of `log` from `first_sequence` on are removed.
     pub(crate) fn record_removed_entries(
         &mut self,
         log: &LogRow,
         first_sequence: u64,
     ) -> Result<(), StoreError> {
-        if !log.has_application_entries()
-            || self.link_id_salt.is_some()
-            || first_sequence > log.head.sequence
-        {
+        if !log.has_application_entries() || first_sequence > log.head.sequence {
             return Ok(());
         }
         let Some(position) = self.find_arrival_position(log.key, first_sequence.max(1))? else {
             return Ok(());
         };
-        let key = compute_key(&log.head.log_id);
+        let key = self.compute_removal_key(&log.head.log_id);
         let earlier = self.get_value::<RemovedEntries>(NAMESPACE, &key)?;
         let removed = RemovedEntries {
             last_sequence: earlier
@@ -51,7 +54,7 @@ impl Store {
             start_position: earlier
                 .map_or(u64::MAX, |earlier| earlier.start_position)
                 .min(position - 1),
-            end_position: self.counters.position,
+            end_position: earlier.map_or(self.counters.position, |earlier| earlier.end_position),
         };
         self.put_value(NAMESPACE, &key, &removed)
     }
@@ -66,8 +69,10 @@ impl Store {
         })?;
         if let Some((key, sequence)) = address
             && let Some(log) = self.get_log_by_key(key)?
-            && let Some(removed) =
-                self.get_value::<RemovedEntries>(NAMESPACE, &compute_key(&log.head.log_id))?
+            && let Some(removed) = self.get_value::<RemovedEntries>(
+                NAMESPACE,
+                &self.compute_removal_key(&log.head.log_id),
+            )?
             && sequence <= removed.last_sequence
             && position > removed.end_position
         {
@@ -82,8 +87,10 @@ impl Store {
         for log in self.select_logs("fork_sequence IS NOT NULL", [])? {
             for branch in self.list_branches(&log)? {
                 if self.database.query_value(sql, (branch.key.0, entry_id.0))? == Some(true) {
-                    let removed = self
-                        .get_value::<RemovedEntries>(NAMESPACE, &compute_key(&log.head.log_id))?;
+                    let removed = self.get_value::<RemovedEntries>(
+                        NAMESPACE,
+                        &self.compute_removal_key(&log.head.log_id),
+                    )?;
                     return Ok(match removed {
                         Some(removed) => Some(removed.start_position),
                         None => self

@@ -146,8 +146,8 @@ impl App {
         Ok(cursor)
     }
 
-    /// Records from which of `items` a client can continue. They are the page after `cursor`, or after
-    /// a cursor that is no entry id.
+    /// Records from which of `items` a client can continue. They are the page after `cursor`, or the
+    /// first page.
     pub(super) fn record_page_boundaries(
         &mut self,
         items: &[ContentEntry],

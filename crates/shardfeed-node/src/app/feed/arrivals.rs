@@ -9,6 +9,9 @@ use crate::{App, Result};
 /// Only the position of the [`EntryCursor`] counts. Release 0.3.0 issued that without a start.
 type ArrivalCursor = (EntryCursor, Option<StartRecord>);
 
+/// The fewest entries that are read from the store after a read that left the page empty.
+const RETRY_FETCH_COUNT_MIN: usize = 256;
+
 impl App {
     pub(super) fn list_arrived_entries(
         &mut self,
@@ -19,6 +22,7 @@ impl App {
         let id_cursor = entry_id
             .map(|entry_id| self.resolve_entry_cursor(entry_id))
             .transpose()?;
+        let uses_resume = page.after.is_some() && id_cursor.is_none();
         let position = match &id_cursor {
             Some(cursor) => cursor.position,
             None => self.resolve_arrival_position(page)?,
@@ -27,28 +31,46 @@ impl App {
             page.get_limit()?,
             id_cursor.as_ref().and_then(|cursor| cursor.omitted_id),
         );
-        let mut page = (self.store).list_entries_by_visibility(
-            filter,
-            position,
-            limit + usize::from(omitted_id.is_some()),
-        )?;
-        let mut last_cursor = page.next.or(page.items.last().map(|item| item.cursor));
-        page.items
-            .retain(|item| Some(item.entry.hash) != omitted_id);
-        if page.items.len() > limit {
-            page.items.truncate(limit);
-            page.next = page.items.last().map(|item| item.cursor);
-            last_cursor = page.next;
+        let (mut items, mut entries) = (Vec::new(), Vec::new());
+        let (mut end_position, mut has_next) = (position, true);
+        let mut fetch_count = limit + usize::from(omitted_id.is_some());
+        // A client that continues by entry id cannot pass an empty page.
+        while has_next && entries.is_empty() {
+            let page =
+                (self.store).list_entries_by_visibility(filter, end_position, fetch_count)?;
+            let mut page_end = page.next;
+            has_next = page.next.is_some();
+            for item in page.items {
+                if entries.len() == limit {
+                    (page_end, has_next) = (None, true);
+                    break;
+                }
+                end_position = item.cursor.position;
+                if Some(item.entry.hash) != omitted_id
+                    && let Some(entry) = self.decode_entry(&item)?
+                {
+                    entries.push(entry);
+                    items.push(item);
+                }
+            }
+            end_position = page_end.map_or(end_position, |cursor| cursor.position);
+            fetch_count = fetch_count.max(RETRY_FETCH_COUNT_MIN);
+            if uses_resume {
+                break;
+            }
         }
-        self.record_page_boundaries(&page.items, id_cursor.as_ref())?;
+        // The pages of a client that uses `resume` must not change what an id means to another.
+        if !uses_resume {
+            self.record_page_boundaries(&items, id_cursor.as_ref())?;
+        }
         let cursor = EntryCursor {
-            position: last_cursor.map_or(position, |cursor| cursor.position),
+            position: end_position,
             ..EntryCursor::default()
         };
         let resume = encode_cursor((cursor, self.store.read_last_start()?));
         Ok(EntryList {
-            entries: self.decode_entries(&page.items)?,
-            next: page.next.map(|_| resume.clone()),
+            entries,
+            next: has_next.then(|| resume.clone()),
             resume: Some(resume),
         })
     }

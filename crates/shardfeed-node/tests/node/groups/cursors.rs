@@ -288,3 +288,46 @@ fn client_that_processes_parts_of_pages_reaches_the_end_after_a_restore() {
         assert_eq!(processed_ids.len(), 24);
     }
 }
+
+/// A client holds the id of the last message before a restore, and misses a new message that the refill
+/// stores before that one. Another client reads all pages first, and continues by `resume` or by entry id.
+fn assert_second_client_skips_nothing(uses_resume: bool) {
+    for author_index in 0..2 {
+        let (mut fixture, mut other_client) = create_fixture();
+        let (node, authors) = (other_client.node, [FOUNDER, fixture.add_member(LEFT_RELAY)]);
+        fixture.send_message(FOUNDER, "in the backup");
+        other_client.read_new_texts(&mut fixture);
+        let mut backup = fixture.network.get_store(node).copy_to_memory().unwrap();
+        backup
+            .renew_incarnation(&mut rand::SeedableRng::seed_from_u64(2))
+            .unwrap();
+        fixture.send_message(authors[author_index], "read");
+        other_client.read_new_texts(&mut fixture);
+        let entries = fixture.list_entries(node);
+        let mut client = Reader {
+            node,
+            after: Some(entries[1].entry_id.to_string()),
+        };
+        if !uses_resume {
+            other_client.after = Some(entries[0].entry_id.to_string());
+        }
+        fixture.network.stop_node(node);
+        fixture.send_message(authors[1 - author_index], "unread");
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        fixture.network.start_node(node, backup).unwrap();
+        other_client.read_new_texts(&mut fixture);
+        let texts = client.read_new_texts(&mut fixture);
+        assert!(texts.contains(&"unread".into()), "a message is skipped");
+    }
+}
+
+#[test]
+fn client_that_uses_resume_does_not_move_the_entry_id_cursor_of_another() {
+    assert_second_client_skips_nothing(true);
+}
+
+#[test]
+#[should_panic(expected = "a message is skipped")]
+fn two_clients_with_entry_id_cursors_skip_nothing_after_a_restore() {
+    assert_second_client_skips_nothing(false);
+}
