@@ -1,7 +1,7 @@
 //! Which follower's device keeps a public file, so that its author can ask that device again.
 //!
 //! A device that was rolled back, restored or lost no longer knows whose files it kept. It confirms under a
-//! tag that every device of its user can compute again from the author's id, and that tells others nothing.
+//! tag that every device of its user recognizes, also without the author's id, and that tells others nothing.
 
 use std::collections::BTreeSet;
 
@@ -14,7 +14,7 @@ use crate::{App, Result};
 /// Keyed by a [`ReaderTag`] and the key of a reference that this reader has confirmed.
 const NAMESPACE: &str = "volatile/files/readers";
 
-/// Names one device of another user toward one author.
+/// Names one device of another user toward one author: a nonce of 4 bytes, and a hash of that and the device.
 pub(crate) type ReaderTag = [u8; 8];
 
 /// What a [`ReaderTag`] is to this device.
@@ -33,7 +33,21 @@ impl App {
         let group_id = self
             .get_own_devices_group_id()
             .filter(|_| author != self.get_user_id())?;
-        Some(compute_tag(&("reader", group_id, author, device_id)))
+        self.complete_reader_tag(
+            compute_tag(&("reader", group_id, author, device_id)),
+            device_id,
+        )
+    }
+
+    /// Returns the tag of this user's device `device_id` that starts with `nonce`.
+    fn complete_reader_tag(&self, nonce: [u8; 4], device_id: DeviceId) -> Option<ReaderTag> {
+        let hash = compute_tag(&(
+            "reader device",
+            self.get_own_devices_group_id()?,
+            nonce,
+            device_id,
+        ));
+        [nonce, hash].as_flattened().try_into().ok()
     }
 
     /// Returns the tag under which this node confirms the files of `topic`, if it does so as a reader.
@@ -46,15 +60,23 @@ impl App {
         }
     }
 
-    pub(crate) fn identify_reader(&self, author: UserId, tag: ReaderTag) -> Result<ReaderRelation> {
-        match self.get_local_reader_tag(Topic::User(author)) {
-            Some(local_tag) if local_tag == tag => return Ok(ReaderRelation::ThisDevice),
-            Some(_) => {}
-            None => return Ok(ReaderRelation::Unrelated),
+    /// Returns the topic whose files this device keeps under `tag`, if it keeps any.
+    pub(crate) fn find_reader_topic(&self, tag: ReaderTag) -> Result<Option<Topic>> {
+        let mut topics = self.measure_kept_files(None)?.into_keys();
+        Ok(topics.find(|topic| self.get_local_reader_tag(*topic) == Some(tag)))
+    }
+
+    pub(crate) fn identify_reader(&self, tag: ReaderTag) -> Result<ReaderRelation> {
+        let nonce = std::array::from_fn(|index| tag[index]);
+        let has_tag = |device_id| self.complete_reader_tag(nonce, device_id) == Some(tag);
+        if self.config.is_relay {
+            return Ok(ReaderRelation::Unrelated);
+        } else if has_tag(self.get_device_id()) {
+            return Ok(ReaderRelation::ThisDevice);
         }
         let is_removed = self.list_devices()?.iter().any(|device| {
             matches!(device.state, DeviceState::Revoked | DeviceState::Retired)
-                && self.compute_reader_tag(author, device.device_id) == Some(tag)
+                && has_tag(device.device_id)
         });
         Ok(match is_removed {
             true => ReaderRelation::RemovedDevice,

@@ -1,14 +1,15 @@
 //! Requests the inventories of other nodes.
 //!
 //! A device checks on each connection that its relay still keeps the files that it confirmed. A mirror
-//! fetches the files that only the group's other mirrors keep. A device asks a reader again and again
-//! while a file has no other keeper.
+//! fetches the files that only the group's other mirrors keep. A device asks a follower or a member again and
+//! again while no relay or mirror keeps a file.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use shardfeed_core::codec::encode_value;
-use shardfeed_core::{BlobId, Instant, PeerKey, Topic, UserId};
+use shardfeed_core::group::Author;
+use shardfeed_core::{BlobId, GroupId, Instant, PeerKey, Topic, UserId};
 use shardfeed_store::BlobArea;
 use shardfeed_sync::files::{RouteEvent, RouteId, Scope};
 use shardfeed_sync::{LinkKind, PeerInfo};
@@ -35,11 +36,14 @@ const ACTIVE_FETCH_COUNT_MAX: usize = 8;
 const QUEUED_FETCH_COUNT_MAX: usize = 16_384;
 
 /// The interval between the comparisons with one reader is this, or [`READER_INTERVAL_PER_TARGET`] for
-/// each waiting comparison, which bounds idle traffic.
+/// each waiting comparison, which bounds idle traffic. Every member of a group may send such queries to
+/// all others, so there each comparison counts once per member.
 const READER_INTERVAL_MIN: Duration = Duration::from_secs(30);
 const READER_INTERVAL_PER_TARGET: Duration = Duration::from_secs(5);
+/// A silent reader is sought by broadcast at doubling intervals of up to this many comparisons.
+const BROADCAST_PERIOD: u32 = 64;
 
-/// A user's topic and a relay or reader, or a group and a mirror.
+/// A user's topic and a relay or reader, or a group and a mirror or member.
 type Target = (Topic, TargetId);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -47,6 +51,16 @@ enum TargetId {
     Relay(PeerKey),
     Mirror(UserId),
     Reader(ReaderTag),
+    Member(Author),
+}
+
+/// The files that a served inventory lists.
+#[derive(Clone, Copy)]
+pub(super) enum InventoryScope {
+    Empty,
+    Topic(Topic),
+    /// Those of one user's entries in a group.
+    GroupAuthor(GroupId, UserId),
 }
 
 #[derive(Clone, Copy, Default)]
@@ -54,6 +68,8 @@ struct Comparison {
     attempt_count: u32,
     /// See [`InventoryRequest::is_mutual`].
     is_mutual: bool,
+    /// The size of the group, if the target is a member.
+    member_count: u32,
 }
 
 struct Attempt {
@@ -75,6 +91,8 @@ pub(super) struct Comparisons {
     next_start_at: Instant,
     has_new_link: bool,
     had_relay_route: bool,
+    /// Whether the comparisons with the members that confirmed files before this start are scheduled.
+    has_listed_members: bool,
     new_relay_keys: BTreeSet<PeerKey>,
     queued_fetches: VecDeque<(Topic, Item)>,
     active_fetches: BTreeSet<BlobId>,
@@ -85,6 +103,7 @@ fn get_keeper((_, id): Target) -> Keeper {
         TargetId::Relay(key) => Keeper::Relay(key),
         TargetId::Mirror(user_id) => Keeper::Mirror(user_id),
         TargetId::Reader(_) => Keeper::Device,
+        TargetId::Member(author) => Keeper::Member(author),
     }
 }
 
@@ -136,13 +155,22 @@ impl Comparisons {
         self.schedule.insert((due_at, target));
     }
 
+    /// Schedules the next periodic comparison with a reader or a member.
+    fn schedule_poll(&mut self, now: Instant, target: Target, comparison: Comparison) {
+        let target_count = self.waiting.len() as u32 + 1;
+        let interval = READER_INTERVAL_PER_TARGET * target_count * comparison.member_count.max(1);
+        self.schedule_comparison(target, now + READER_INTERVAL_MIN.max(interval), comparison);
+    }
+
     fn schedule_retry(&mut self, now: Instant, target: Target, mut comparison: Comparison) {
-        if let (_, TargetId::Reader(_)) = target {
-            let interval = READER_INTERVAL_PER_TARGET * self.waiting.len() as u32;
-            let due_at = now + READER_INTERVAL_MIN.max(interval);
-            return self.schedule_comparison(target, due_at, comparison);
+        match target.1 {
+            TargetId::Member(_) => return self.schedule_poll(now, target, comparison),
+            TargetId::Reader(_) if comparison.attempt_count > 0 => {
+                comparison.attempt_count += 1;
+                return self.schedule_poll(now, target, comparison);
+            }
+            _ => comparison.attempt_count += 1,
         }
-        comparison.attempt_count += 1;
         let delay = RETRY_DELAY_MIN * 2_u32.saturating_pow(comparison.attempt_count);
         self.schedule_comparison(target, now + delay.min(RETRY_DELAY_MAX), comparison);
     }
@@ -198,16 +226,18 @@ impl Engine {
         Ok(())
     }
 
-    /// Answers another node's `request` for this node's inventory of `topic`, or for an empty one.
+    /// Answers another node's `request` for this node's inventory of `scope`.
     pub(super) fn answer_inventory_request(
         &mut self,
-        topic: Option<Topic>,
+        scope: InventoryScope,
         request: &InventoryRequest,
     ) -> Result<InventoryPage> {
-        let Some(topic) = topic else {
-            return Ok(Inventory::from_iter([]).build_page(request));
+        let (topic, author) = match scope {
+            InventoryScope::Empty => return Ok(Inventory::from_iter([]).build_page(request)),
+            InventoryScope::Topic(topic) => (topic, None),
+            InventoryScope::GroupAuthor(group_id, author) => (Topic::Group(group_id), Some(author)),
         };
-        let page = self.read_kept_inventory(topic)?.build_page(request);
+        let page = self.read_kept_inventory(topic, author)?.build_page(request);
         if request.is_mutual && page.bucket_mask != 0 {
             self.schedule_mirror_comparisons(topic, self.app.now + RETRY_DELAY_MIN, false);
         }
@@ -230,13 +260,11 @@ impl Engine {
             return Ok(());
         }
         self.files.routes.router.close_route(route);
-        if attempt.is_incomplete
-            || result.is_err()
-            || matches!(attempt.target.1, TargetId::Reader(_))
-        {
-            self.files
-                .comparisons
-                .schedule_retry(now, attempt.target, attempt.comparison);
+        if attempt.is_incomplete || result.is_err() {
+            (self.files.comparisons).schedule_retry(now, attempt.target, attempt.comparison);
+        } else if let TargetId::Reader(_) | TargetId::Member(_) = attempt.target.1 {
+            attempt.comparison.attempt_count = 0;
+            (self.files.comparisons).schedule_poll(now, attempt.target, attempt.comparison);
         }
         result.map(drop)
     }
@@ -295,19 +323,54 @@ impl Engine {
         for target in targets {
             comparisons.schedule_comparison(target, due_at, Comparison::default());
         }
+        // A member's rollback does not change this node's paths, so the first path is enough.
+        if !std::mem::replace(&mut comparisons.has_listed_members, true) {
+            for reference in self.app.list_topic_references(true, None)? {
+                for &keeper in &reference.keepers {
+                    self.schedule_member_comparison(reference.entry.topic, keeper);
+                }
+            }
+        }
         Ok(())
+    }
+
+    /// Starts the periodic comparisons with `keeper` if it is another member's device. The user's own
+    /// devices fetch a missing file by themselves.
+    pub(super) fn schedule_member_comparison(&mut self, topic: Topic, keeper: Keeper) {
+        if let (Topic::Group(group_id), Keeper::Member(author)) = (topic, keeper)
+            && author.membership.user_id != self.app.get_user_id()
+        {
+            let (target, comparison) = (
+                (topic, TargetId::Member(author)),
+                self.create_member_comparison(group_id),
+            );
+            (self.files.comparisons).schedule_poll(self.app.now, target, comparison);
+        }
+    }
+
+    fn create_member_comparison(&self, group_id: GroupId) -> Comparison {
+        Comparison {
+            member_count: self.app.count_group_members(group_id) as u32,
+            ..Comparison::default()
+        }
+    }
+
+    fn list_confirmed_references(&self, target: Target) -> Result<Vec<Reference>> {
+        let mut references = self.app.list_topic_references(true, Some(target.0))?;
+        references.retain(|reference| reference.keepers.contains(&get_keeper(target)));
+        Ok(references)
     }
 
     /// Starts the periodic comparisons with the reader that has confirmed a file under `tag`.
     pub(super) fn schedule_reader_comparison(&mut self, tag: ReaderTag) {
         let target = (Topic::User(self.app.get_user_id()), TargetId::Reader(tag));
-        (self.files.comparisons).schedule_retry(self.app.now, target, Comparison::default());
+        (self.files.comparisons).schedule_poll(self.app.now, target, Comparison::default());
     }
 
     fn schedule_mirror_comparisons(&mut self, topic: Topic, due_at: Instant, is_mutual: bool) {
         let comparison = Comparison {
-            attempt_count: 0,
             is_mutual,
+            ..Comparison::default()
         };
         for mirror_id in self.app.list_other_mirrors(topic) {
             self.files.comparisons.schedule_comparison(
@@ -318,9 +381,10 @@ impl Engine {
         }
     }
 
-    fn start_comparison(&mut self, target: Target, comparison: Comparison) -> Result<()> {
+    fn start_comparison(&mut self, target: Target, mut comparison: Comparison) -> Result<()> {
         let (now, (topic, id), mut excluded_links) = (self.app.now, target, Vec::new());
         let mut query = Query::Inventory(get_keeper(target));
+        let mut scope = Scope::Author(self.app.get_user_id());
         let audience = if let TargetId::Reader(tag) = id {
             let references = self.app.review_reader_references(tag)?;
             if !references
@@ -331,12 +395,35 @@ impl Engine {
                 if !references.is_empty() {
                     self.files
                         .comparisons
-                        .schedule_retry(now, target, comparison);
+                        .schedule_poll(now, target, comparison);
                 }
                 return Ok(());
             }
             query = Query::ReaderInventory(tag);
+            // A reader that was restored to before its follow is in no author's scope.
+            let failure_count = comparison.attempt_count;
+            if failure_count.is_power_of_two()
+                || failure_count > 0 && failure_count.is_multiple_of(BROADCAST_PERIOD)
+            {
+                scope = Scope::Broadcast;
+            }
             Audience::Public
+        } else if let (Topic::Group(group_id), TargetId::Member(keeper)) = target {
+            comparison = self.create_member_comparison(group_id);
+            let references = self.list_confirmed_references(target)?;
+            let is_mirrored = |reference: &Reference| {
+                (reference.keepers.iter()).any(|keeper| matches!(keeper, Keeper::Mirror(_)))
+            };
+            if references.iter().all(is_mirrored) {
+                // Nothing is sent, but a mirror may drop its copy later.
+                if !references.is_empty() {
+                    (self.files.comparisons).schedule_poll(now, target, comparison);
+                }
+                return Ok(());
+            }
+            let author = self.app.get_user_id();
+            query = Query::MemberInventory { keeper, author };
+            Audience::Members(group_id)
         } else if let (Topic::Group(group_id), TargetId::Mirror(mirror_id)) = target {
             if !self.app.list_other_mirrors(topic).contains(&mirror_id) {
                 return Ok(());
@@ -362,7 +449,6 @@ impl Engine {
             }
             Audience::Public
         };
-        let scope = Scope::Author(self.app.get_user_id());
         let (route, codec) = self.start_query(audience, scope, &query, &excluded_links)?;
         let attempt = Attempt {
             target,
@@ -376,8 +462,14 @@ impl Engine {
         Ok(())
     }
 
-    fn read_kept_inventory(&self, topic: Topic) -> Result<Inventory> {
-        let references = self.app.list_topic_references(false, Some(topic))?;
+    /// Lists the files that this node keeps for `topic`, of the entries of `author` or of all.
+    fn read_kept_inventory(&self, topic: Topic, author: Option<UserId>) -> Result<Inventory> {
+        let mut references = self.app.list_topic_references(false, Some(topic))?;
+        if let Some(author) = author {
+            let logs = self.app.store.list_author_logs(&topic, &author)?;
+            let log_ids = BTreeSet::from_iter(logs.iter().map(|log| log.head.log_id));
+            references.retain(|reference| log_ids.contains(&reference.entry.log_id));
+        }
         let kept = references
             .iter()
             .filter(|reference| self.app.is_file_kept(reference));
@@ -393,19 +485,20 @@ impl Engine {
                 .map(Item::from))
             .collect());
         }
-        if let (topic @ Topic::Group(_), _) = target {
-            return self.read_kept_inventory(topic);
+        if let (topic, TargetId::Mirror(_)) = target {
+            return self.read_kept_inventory(topic, None);
         }
-        let references = self.app.list_topic_references(true, Some(target.0))?;
-        let confirmed =
-            (references.iter()).filter(|reference| reference.keepers.contains(&get_keeper(target)));
-        Ok(confirmed.map(Item::from).collect())
+        Ok((self
+            .list_confirmed_references(target)?
+            .iter()
+            .map(Item::from))
+        .collect())
     }
 
     /// Returns whether this mirror still lacks a file that it would keep.
     fn apply_difference(&mut self, target: Target, difference: &Difference) -> Result<bool> {
         let (topic, keeper) = (target.0, get_keeper(target));
-        if topic.is_public() {
+        if !matches!(target.1, TargetId::Mirror(_)) {
             let encode_key =
                 |item: &Item| encode_value(&(true, item.get_entry(topic), item.blob_id));
             for item in &difference.local_items {

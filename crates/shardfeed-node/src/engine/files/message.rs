@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use shardfeed_core::blob::Block;
 use shardfeed_core::codec::{Reader, decode_value, encode_value, write_bytes};
 use shardfeed_core::crypto::{open_deterministic, seal_deterministic};
+use shardfeed_core::group::Author;
 use shardfeed_core::{BlobId, GroupId, LogId, Secret, UserId};
 use shardfeed_sync::files::RouteId;
 
@@ -48,6 +49,8 @@ pub(super) enum Query {
     /// Like `Inventory`, for the reader that appended this tag to a confirmation. Another device of
     /// its user answers for a removed one, with an empty inventory.
     ReaderInventory(ReaderTag),
+    /// Like `Inventory`, for the files that the member's device `keeper` keeps of the entries of `author`.
+    MemberInventory { keeper: Author, author: UserId },
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]

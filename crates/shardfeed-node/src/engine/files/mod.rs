@@ -8,15 +8,16 @@ mod message;
 mod replication;
 mod routes;
 mod serve;
+mod tasks;
 mod topic_sizes;
 
 use std::collections::BTreeMap;
 
-use shardfeed_core::{Instant, Topic};
+use shardfeed_core::Instant;
 use shardfeed_sync::files::{FileOutput, RouteEvent, RouteId};
 use shardfeed_sync::{LinkId, PeerInfo};
 
-use self::comparisons::Comparisons;
+use self::comparisons::{Comparisons, InventoryScope};
 use self::downloads::Downloads;
 pub use self::downloads::{BlobLocation, FileChunk, FileHandle};
 use self::message::Codec;
@@ -33,7 +34,7 @@ pub(super) struct Files {
     /// The routes of other nodes that end at or pass through this one.
     served: BTreeMap<RouteId, ServedRoute>,
     /// The routes on which other nodes read this node's inventory of a topic.
-    served_inventories: BTreeMap<RouteId, (Codec, Option<Topic>)>,
+    served_inventories: BTreeMap<RouteId, (Codec, InventoryScope)>,
     replication: Replication,
     comparisons: Comparisons,
     topic_sizes: TopicSizes,

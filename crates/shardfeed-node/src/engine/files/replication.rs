@@ -2,7 +2,6 @@
 //! group's mirrors. The author's devices repeat their requests until they hold a confirmation.
 //! Any member does the same for the files that an audit finds missing on a mirror.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -14,70 +13,22 @@ use shardfeed_sync::{LinkId, LinkKind, PeerInfo};
 
 use super::download::Source;
 use super::message::{Audience, Codec, KeepQuery, KeepTarget, Query};
+use super::tasks::{RETRY_DELAY_MIN, Task, TaskKey, Tasks};
 use crate::app::attachments::{Keeper, MAX_REPLICA_BYTES, ReaderTag, Reference};
 use crate::engine::Engine;
 use crate::{Error, Result};
 
 /// The most fetches at one time, and the most uploads.
 const ACTIVE_TASK_COUNT_MAX: usize = 4;
-/// The delay of a first attempt, in which the entry reaches its keeper. It doubles with each failure.
-const RETRY_DELAY_MIN: Duration = Duration::from_millis(250);
-/// The longest delay is this, or [`RETRY_DELAY_PER_TASK`] for each task of the queue or for each
-/// queue, which bounds idle traffic.
-const RETRY_DELAY_MAX: Duration = Duration::from_secs(20);
-const RETRY_DELAY_PER_TASK: Duration = Duration::from_secs(5);
 /// The wait for an offer. It doubles with each failure up to the maximum.
 const OFFER_TIMEOUT_MIN: Duration = Duration::from_secs(1);
 const OFFER_TIMEOUT_MAX: Duration = Duration::from_secs(8);
 /// Until a relay or mirror has failed this often, no other reader is asked to keep the file.
 const PREFERRED_ATTEMPT_COUNT: u32 = 3;
-/// A task goes behind the older ones each time that it has failed this often.
-const ATTEMPTS_PER_TURN: u32 = 3;
 /// A suspension does not wait for a file that nobody took in this many attempts.
 const AWAITED_ATTEMPT_COUNT: u32 = 7;
 /// On a new link it still waits for this many attempts.
 const AWAITED_LINK_ATTEMPT_COUNT: u32 = 2;
-
-type TaskKey = Vec<u8>;
-/// The `topic` and `is_fetch` of tasks that tend to fail together.
-type QueueKey = (Topic, bool);
-
-/// What the tasks of one queue have used of the attempts.
-#[derive(Default)]
-struct QueueUsage {
-    active_count: usize,
-    /// The tasks that have failed a whole turn.
-    failed_task_count: u32,
-    failed_turn_count: u32,
-}
-
-/// A reference that may need a transfer.
-struct Task {
-    blob_id: BlobId,
-    topic: Topic,
-    /// The arrival position of the entry. Newer entries go first.
-    position: u64,
-    /// Whether this device has to fetch the file before it can upload it.
-    is_fetch: bool,
-    /// Whether the entry is this user's, and no other node has confirmed the file.
-    lacks_keeper: bool,
-    /// The failures since the last new link, and since the last success.
-    failure_count: u32,
-    total_failure_count: u32,
-    due_at: Instant,
-    /// The name and the seal of the file on the group's mirrors, once one was asked.
-    alias: Option<(BlobId, BlobSeal)>,
-}
-
-impl Task {
-    fn get_queue_key(&self) -> QueueKey {
-        (self.topic, self.is_fetch)
-    }
-
-    fn count_failed_turns(&self) -> u32 {
-        self.total_failure_count / ATTEMPTS_PER_TURN
-    }
-}
 
 enum Attempt {
     Fetch(BlobId),
@@ -91,7 +42,7 @@ enum Attempt {
 
 #[derive(Default)]
 pub(super) struct Replication {
-    tasks: BTreeMap<TaskKey, Task>,
+    tasks: Tasks,
     attempts: BTreeMap<TaskKey, Attempt>,
     /// The fetches that ended since the last step, and whether each succeeded.
     fetch_results: Vec<(TaskKey, bool)>,
@@ -109,7 +60,7 @@ impl Replication {
     }
 
     pub(super) fn handle_link_up(&mut self, peer: &PeerInfo) {
-        if !self.tasks.is_empty() {
+        if !self.tasks.get_all().is_empty() {
             self.has_new_link |= peer.kind != LinkKind::Downlink;
             self.schedule_start(Instant::ZERO);
         }
@@ -118,7 +69,16 @@ impl Replication {
 
     /// Another node fetches `blob_id`, so it may be about to keep it.
     pub(super) fn handle_demand(&mut self, blob_id: BlobId) {
-        self.wake_tasks(Instant::ZERO, |task| task.blob_id == blob_id);
+        let tasks = self.tasks.iter_blob_tasks(blob_id);
+        let keys = Vec::from_iter(
+            tasks
+                .filter(|(_, task)| task.blob_id == blob_id)
+                .map(|(key, _)| key.clone()),
+        );
+        if !keys.is_empty() {
+            self.tasks.wake_tasks(Instant::ZERO, keys);
+            self.schedule_start(Instant::ZERO);
+        }
     }
 
     pub(super) fn handle_retained(&mut self, blob_id: BlobId, is_durable: bool) {
@@ -135,9 +95,9 @@ impl Replication {
         alias: BlobId,
     ) -> Option<(BlobId, BlobSeal)> {
         self.tasks
-            .values()
-            .filter(|task| task.topic == Topic::Group(group_id))
-            .find_map(|task| {
+            .iter_blob_tasks(alias)
+            .filter(|(_, task)| task.topic == Topic::Group(group_id))
+            .find_map(|(_, task)| {
                 let (_, seal) = task.alias.as_ref().filter(|(name, _)| *name == alias)?;
                 Some((task.blob_id, seal.clone()))
             })
@@ -173,12 +133,14 @@ impl Replication {
     fn insert_task(&mut self, now: Instant, reference: &Reference, position: u64, is_fetch: bool) {
         let due_at = now + RETRY_DELAY_MIN;
         let lacks_keeper = reference.is_own && reference.keepers.is_empty();
-        let task = self.tasks.entry(reference.encode_key()).or_insert(Task {
+        let key = reference.encode_key();
+        let mut task = self.tasks.remove_task(&key).unwrap_or(Task {
             blob_id: reference.blob_id,
             topic: reference.entry.topic,
             position,
             is_fetch,
             lacks_keeper,
+            is_active: false,
             failure_count: 0,
             total_failure_count: 0,
             due_at,
@@ -187,6 +149,7 @@ impl Replication {
         if (task.is_fetch, task.lacks_keeper) != (is_fetch, lacks_keeper) {
             (task.is_fetch, task.lacks_keeper, task.due_at) = (is_fetch, lacks_keeper, due_at);
         }
+        self.tasks.insert_task(key, task);
         self.schedule_start(due_at);
     }
 
@@ -194,43 +157,9 @@ impl Replication {
         self.next_due_at = Some(self.next_due_at.map_or(due_at, |next| next.min(due_at)));
     }
 
-    /// Makes the matching tasks due at `due_at`. Those that have failed most still go last.
-    fn wake_tasks(&mut self, due_at: Instant, is_match: impl Fn(&Task) -> bool) {
-        for task in self.tasks.values_mut().filter(|task| is_match(task)) {
-            task.due_at = task.due_at.min(due_at);
-            self.next_due_at = Some(self.next_due_at.map_or(due_at, |next| next.min(due_at)));
-        }
-    }
-
-    /// Schedules the next attempt of a task. A success after failures suggests that a keeper or a
-    /// holder has returned, so the topic's other tasks follow at once.
     fn finish_attempt(&mut self, now: Instant, key: &TaskKey, is_success: bool) {
-        let mut task_counts = BTreeMap::<QueueKey, usize>::new();
-        for task in self.tasks.values() {
-            *task_counts.entry(task.get_queue_key()).or_default() += 1;
-        }
-        let Some(task) = self.tasks.get_mut(key) else {
-            return;
-        };
-        let delay_factor = task_counts[&task.get_queue_key()].max(task_counts.len());
-        let delay_max = RETRY_DELAY_MAX.max(RETRY_DELAY_PER_TASK * delay_factor as u32);
-        let (topic, has_recovered) = (task.topic, is_success && task.failure_count > 0);
-        (task.failure_count, task.due_at) = if is_success {
-            (0, now)
-        } else {
-            let delay = RETRY_DELAY_MIN * 2_u32.saturating_pow(task.failure_count);
-            (task.failure_count + 1, now + delay.min(delay_max))
-        };
-        task.total_failure_count = if is_success {
-            0
-        } else {
-            task.total_failure_count + 1
-        };
-        task.is_fetch &= !is_success;
+        self.tasks.finish_attempt(now, key, is_success);
         self.schedule_start(now);
-        if has_recovered {
-            self.wake_tasks(now, |task| task.topic == topic);
-        }
     }
 
     fn select_due_task(&mut self, now: Instant, has_links: bool) -> Option<TaskKey> {
@@ -243,38 +172,10 @@ impl Replication {
         // A fetch needs no link if the file is in the cache.
         let can_fetch = fetch_count < ACTIVE_TASK_COUNT_MAX;
         let can_upload = has_links && self.attempts.len() - fetch_count < ACTIVE_TASK_COUNT_MAX;
-        let idle_tasks = || {
-            self.tasks.iter().filter(|(key, task)| {
-                (if task.is_fetch { can_fetch } else { can_upload })
-                    && !self.attempts.contains_key(*key)
-            })
-        };
-        let due_tasks = idle_tasks().filter(|(_, task)| task.due_at <= now);
-        let mut usages = BTreeMap::<QueueKey, QueueUsage>::new();
-        for (key, task) in &self.tasks {
-            let usage = usages.entry(task.get_queue_key()).or_default();
-            usage.active_count += usize::from(self.attempts.contains_key(key));
-            usage.failed_task_count += task.count_failed_turns().min(1);
-            usage.failed_turn_count += task.count_failed_turns();
-        }
-        let selected = due_tasks.min_by_key(|(_, task)| {
-            let (usage, turn_count) = (&usages[&task.get_queue_key()], task.count_failed_turns());
-            // A task that keeps failing counts only once against the first turn of another.
-            let queue_turn_count = match turn_count {
-                0 => usage.failed_task_count,
-                _ => usage.failed_turn_count,
-            };
-            (
-                usage.active_count,
-                queue_turn_count,
-                turn_count,
-                Reverse(task.position),
-            )
-        });
-        if selected.is_none() {
-            self.next_due_at = idle_tasks().map(|(_, task)| task.due_at).min();
-        }
-        selected.map(|(key, _)| key.clone())
+        let can_start = |is_fetch| if is_fetch { can_fetch } else { can_upload };
+        (self.tasks.select_due_task(now, can_start))
+            .map_err(|due_at| self.next_due_at = due_at)
+            .ok()
     }
 }
 
@@ -282,9 +183,7 @@ impl Engine {
     pub(super) fn advance_replication(&mut self) -> Result<()> {
         let now = self.app.now;
         if std::mem::take(&mut self.files.replication.has_new_link) {
-            for task in self.files.replication.tasks.values_mut() {
-                (task.failure_count, task.due_at) = (0, now + RETRY_DELAY_MIN);
-            }
+            self.files.replication.tasks.reset_delays(now);
         }
         if std::mem::take(&mut self.files.replication.has_new_relay) {
             self.app
@@ -318,8 +217,11 @@ impl Engine {
         let has_links = !self.connections.by_link.is_empty();
         while let Some(key) = self.files.replication.select_due_task(now, has_links) {
             match self.start_attempt(&key) {
-                Ok(Some(attempt)) => drop(self.files.replication.attempts.insert(key, attempt)),
-                Ok(None) => drop(self.files.replication.tasks.remove(&key)),
+                Ok(Some(attempt)) => {
+                    (self.files.replication.tasks).update_task(&key, |task| task.is_active = true);
+                    self.files.replication.attempts.insert(key, attempt);
+                }
+                Ok(None) => drop(self.files.replication.tasks.remove_task(&key)),
                 Err(error) => {
                     tracing::debug!(%error, "cannot replicate a file yet");
                     self.files.replication.finish_attempt(now, &key, false);
@@ -335,7 +237,7 @@ impl Engine {
             tasks, attempts, ..
         } = &self.files.replication;
         self.app.has_unreviewed_references()
-            || tasks.iter().any(|(key, task)| {
+            || tasks.get_all().iter().any(|(key, task)| {
                 let is_accepted = matches!(
                     attempts.get(key),
                     Some(Attempt::Keep {
@@ -421,8 +323,10 @@ impl Engine {
                 .handle_file_decision(group_id, mirror_id, reference, response.is_some())?;
         }
         self.end_keep_attempt(&key, is_answered);
-        if let Some(task) = self.files.replication.tasks.get_mut(&key) {
-            task.lacks_keeper &= keeper.is_none();
+        (self.files.replication.tasks)
+            .update_task(&key, |task| task.lacks_keeper &= keeper.is_none());
+        if let Some((reference, keeper)) = previous.zip(keeper) {
+            self.schedule_member_comparison(reference.entry.topic, keeper);
         }
         match (keeper, reader_tag) {
             (Some(Keeper::Device), Some(tag)) => {
@@ -487,9 +391,7 @@ impl Engine {
             true => copy.read_durable_size(),
             false => copy.has_last_block().then(|| copy.get_size()).flatten(),
         };
-        if let Some(task) = self.files.replication.tasks.get_mut(key) {
-            task.is_fetch = size.is_none();
-        }
+        (self.files.replication.tasks).update_task(key, |task| task.is_fetch = size.is_none());
         let Some(size) = size else {
             if !self.app.is_own_file_missing(&reference)? {
                 return Ok(None);
@@ -505,7 +407,7 @@ impl Engine {
         };
         let mut targets = self.list_missing_keepers(&reference)?;
         targets.retain(|_| size <= MAX_REPLICA_BYTES);
-        let failure_count = self.files.replication.tasks[key].failure_count;
+        let failure_count = self.files.replication.tasks.get_all()[key].failure_count;
         if reference.is_own
             && reference.keepers.is_empty()
             && (targets.is_empty() || failure_count >= PREFERRED_ATTEMPT_COUNT)
@@ -524,8 +426,7 @@ impl Engine {
                 self.files
                     .replication
                     .tasks
-                    .entry(key.clone())
-                    .and_modify(|task| task.alias = Some((alias, seal)));
+                    .update_task(key, |task| task.alias = Some((alias, seal)));
                 (Audience::Mirrors(group_id), alias)
             }
             _ => (audience, blob_id),

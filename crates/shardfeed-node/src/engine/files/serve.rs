@@ -5,11 +5,12 @@ use shardfeed_core::{BlobId, Topic};
 use shardfeed_store::BlobArea;
 use shardfeed_sync::files::{RouteEvent, RouteId, Scope};
 
+use super::comparisons::InventoryScope;
 use super::download::Source;
 use super::message::{Audience, Codec, KeepQuery, KeepTarget, Query};
 use crate::Result;
 use crate::app::attachments::{
-    EntryAddress, Keeper, LocalCopy, MAX_REPLICA_BYTES, ReaderRelation, Reference,
+    EntryAddress, Keeper, LocalCopy, MAX_REPLICA_BYTES, ReaderRelation, ReaderTag, Reference,
 };
 use crate::engine::{Engine, log_failure};
 
@@ -81,7 +82,7 @@ impl Engine {
         &mut self,
         route: RouteId,
         codec: Codec,
-        topic: Option<Topic>,
+        scope: InventoryScope,
         event: RouteEvent,
     ) {
         if let RouteEvent::Message(body) = event
@@ -89,13 +90,13 @@ impl Engine {
                 .create_codec(codec.audience, route)
                 .is_ok_and(|current| current == codec)
             && let Some((request, _)) = codec.decode_body(&body)
-            && let Ok(page) = self.answer_inventory_request(topic, &request)
+            && let Ok(page) = self.answer_inventory_request(scope, &request)
         {
             self.files
                 .routes
                 .router
                 .send_response(route, &codec.encode_body(&page, &[]));
-            self.files.served_inventories.insert(route, (codec, topic));
+            self.files.served_inventories.insert(route, (codec, scope));
         } else {
             self.files.routes.router.close_route(route);
         }
@@ -178,19 +179,24 @@ impl Engine {
                     self.files.routes.router.accept_query(self.app.now, route);
                     self.files
                         .served_inventories
-                        .insert(route, (codec, Some(topic)));
+                        .insert(route, (codec, InventoryScope::Topic(topic)));
                     return None;
                 }
             }
             Some((codec, Query::ReaderInventory(tag))) => {
-                if let Scope::Author(author) = scope
-                    && let Ok(relation) = self.app.identify_reader(author, tag)
-                    && relation != ReaderRelation::Unrelated
-                {
-                    let topic =
-                        (relation == ReaderRelation::ThisDevice).then_some(Topic::User(author));
+                if let Ok(Some(scope)) = self.find_reader_scope(scope, tag) {
                     self.files.routes.router.accept_query(self.app.now, route);
-                    self.files.served_inventories.insert(route, (codec, topic));
+                    self.files.served_inventories.insert(route, (codec, scope));
+                    return None;
+                }
+            }
+            Some((codec, Query::MemberInventory { keeper, author })) => {
+                if let Audience::Members(group_id) = codec.audience
+                    && self.app.get_own_keeper(group_id) == Keeper::Member(keeper)
+                {
+                    let scope = InventoryScope::GroupAuthor(group_id, author);
+                    self.files.routes.router.accept_query(self.app.now, route);
+                    self.files.served_inventories.insert(route, (codec, scope));
                     return None;
                 }
             }
@@ -215,6 +221,20 @@ impl Engine {
             .router
             .forward_query(route, scope, body, &links, intercepted.is_some());
         intercepted
+    }
+
+    /// Returns the inventory with which this device answers for the reader with `tag`, if it does.
+    fn find_reader_scope(&self, scope: Scope, tag: ReaderTag) -> Result<Option<InventoryScope>> {
+        let topic = match (self.app.identify_reader(tag)?, scope) {
+            (ReaderRelation::Unrelated, _) => return Ok(None),
+            (ReaderRelation::RemovedDevice, _) => None,
+            (ReaderRelation::ThisDevice, Scope::Author(author)) => Some(Topic::User(author))
+                .filter(|topic| self.app.get_local_reader_tag(*topic) == Some(tag)),
+            (ReaderRelation::ThisDevice, _) => self.app.find_reader_topic(tag)?,
+        };
+        Ok(Some(
+            topic.map_or(InventoryScope::Empty, InventoryScope::Topic),
+        ))
     }
 
     fn open_requested_copy(

@@ -178,3 +178,37 @@ fn mark_follows_a_phone_that_has_lost_its_file_without_a_notice() {
         assert!(is_held || fault != "rollback");
     }
 }
+
+#[test]
+fn group_file_returns_to_a_member_whose_phone_was_rolled_back() {
+    for fault in ["rollback", "rollback and restart of the author", "absence"] {
+        let mut fixture = Fixture::new(6);
+        let keeper = fixture.add_member(LEFT_RELAY);
+        let earlier_file = fixture.attach_file(FOUNDER, Visibility::Group, PHOTO_BYTES);
+        fixture.wait_until_stored(FOUNDER, &earlier_file);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        let snapshot = fixture.network.get_store(keeper).copy_to_memory().unwrap();
+        let file = fixture.attach_file(FOUNDER, Visibility::Group, PHOTO_BYTES + 1);
+        fixture.wait_until_stored(FOUNDER, &file);
+        if fault == "rollback and restart of the author" {
+            let store = fixture.network.stop_node(FOUNDER);
+            fixture.network.start_node(FOUNDER, store).unwrap();
+        }
+        fixture.network.run_for(DELIVERY_TIMEOUT * 10);
+        fixture.network.stop_node(keeper);
+        if fault != "absence" {
+            fixture.network.start_node(keeper, snapshot).unwrap();
+        }
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        assert_eq!(fixture.read_stored_elsewhere(FOUNDER, &file), Some(true));
+        if fault != "absence" {
+            assert!(
+                fixture.get_file_bytes(keeper) > 2 * PHOTO_BYTES as u64,
+                "{fault}"
+            );
+            fixture.network.disconnect(FOUNDER, LEFT_RELAY);
+            fixture.assert_readable(keeper, &earlier_file);
+            fixture.assert_readable(keeper, &file);
+        }
+    }
+}
