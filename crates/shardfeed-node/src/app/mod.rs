@@ -175,6 +175,11 @@ impl App {
     }
 
     pub(crate) fn push_action(&mut self, action: Action) {
+        if let Action::Emit(event) = &action {
+            let twin_events = self.list_twin_events(event);
+            self.actions
+                .extend(twin_events.into_iter().map(Action::Emit));
+        }
         self.actions.push(action);
     }
 

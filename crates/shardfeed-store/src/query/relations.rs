@@ -9,7 +9,7 @@ use super::{ContentEntry, EntryFilter, LogCache, SELECT_ENTRIES, decode_content}
 use crate::{EntryRow, LogKey, LogKind, LogRow, Store, StoreError};
 
 /// A property by which entries are listed.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Relation {
     /// The entry replies to the entry with this id.
     Reply(Hash),

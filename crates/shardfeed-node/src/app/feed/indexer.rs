@@ -1,5 +1,6 @@
 //! Background maintenance of the timeline index and the term index.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde_json::Value;
@@ -8,7 +9,8 @@ use shardfeed_store::{
 };
 
 use super::content::parse_content;
-use super::terms::{extract_relations, extract_terms};
+use super::terms::extract_terms;
+use super::unindexed::UnindexedEntries;
 use crate::app::{Action, Timer};
 use crate::{App, Event, Result};
 
@@ -98,8 +100,8 @@ impl App {
     }
 
     /// Prepares the term index for a timeline or search, and returns the relations of the newest
-    /// entries that it lacks. If it lacks more, an event follows once it is complete.
-    pub(super) fn prepare_term_query(&mut self) -> Result<Vec<(ContentEntry, Vec<Relation>)>> {
+    /// entries that it lacks, or of all on a full disk. If it lacks more, an event follows once it is complete.
+    pub(super) fn prepare_term_query(&mut self) -> Result<Arc<UnindexedEntries>> {
         let mut items = Vec::new();
         let is_complete = self.run_index_update(|app| {
             let list_newest = |app: &Self| {
@@ -130,13 +132,14 @@ impl App {
         {
             self.set_timer(Timer::Feed, SLICE_INTERVAL);
         }
-        let mut newest = Vec::new();
-        for item in items {
-            let relations = (self.read_indexed_content(&item)?)
-                .map_or_else(Vec::new, |content| extract_relations(&content));
-            newest.extend((!relations.is_empty()).then_some((item, relations)));
+        if let Some(unindexed) = self.load_unindexed_entries()? {
+            return Ok(unindexed);
         }
-        Ok(newest)
+        let mut newest = UnindexedEntries::default();
+        for item in items {
+            self.add_unindexed_entry(&mut newest, &item)?;
+        }
+        Ok(Arc::new(newest))
     }
 
     /// Runs one slice of the timeline index if a list with `filter` needs it, and returns whether
@@ -211,6 +214,7 @@ impl App {
         if !self.keeps_indexes() || self.store.is_disk_full() {
             return Ok(());
         }
+        self.feed.unindexed = None;
         self.store.import_detached_entries()?;
         let backlog = self.store.get_timeline_backlog();
         // One step of a fast catch-up can outlast the delay, so the timer alone does not prove idleness.

@@ -28,6 +28,7 @@ mod search;
 mod storage;
 mod terms;
 mod timeline;
+mod unindexed;
 mod unread;
 
 use std::collections::BTreeSet;
@@ -81,6 +82,8 @@ pub(crate) struct Feed {
     notification_scan_position: u64,
     /// Whether a timeline was served while the term index was incomplete.
     has_served_stale_counts: bool,
+    /// What the term index lacks while the disk is full.
+    unindexed: Option<std::sync::Arc<unindexed::UnindexedEntries>>,
     /// The entry ids that [`App::record_page_boundaries`] had no disk space for.
     unsaved_page_boundaries: std::collections::BTreeSet<shardfeed_core::Hash>,
 }
@@ -102,10 +105,7 @@ impl App {
             }
             _ => return,
         };
-        let merged_ids = group_id.map(|group_id| self.list_merged_groups(group_id));
-        for group_id in merged_ids.map_or(vec![None], |ids| ids.into_iter().map(Some).collect()) {
-            self.push_action(Action::Emit(Event::Entries { author, group_id }));
-        }
+        self.push_action(Action::Emit(Event::Entries { author, group_id }));
     }
 
     /// Reports the excerpts that have arrived, which change no head.

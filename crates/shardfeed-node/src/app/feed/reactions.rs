@@ -1,6 +1,7 @@
 //! The replies to an entry and its likes.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use shardfeed_core::Hash;
 use shardfeed_store::{
@@ -8,6 +9,7 @@ use shardfeed_store::{
 };
 
 use super::MAX_REACTION_COUNT;
+use super::unindexed::UnindexedEntries;
 use crate::{App, Result};
 
 /// The number of relations that a count reads at a time.
@@ -15,8 +17,7 @@ const PAGE_ENTRY_COUNT: usize = 64;
 
 /// Finds the entries that refer to others, for the duration of one call.
 pub(super) struct Reactions {
-    /// The newest entries, which the index lacks, with their relations.
-    unindexed: Vec<(ContentEntry, Vec<Relation>)>,
+    unindexed: Arc<UnindexedEntries>,
     cache: LogCache,
     /// Whether replies and likes in excerpts are found too.
     pub(super) include_excerpts: bool,
@@ -52,19 +53,10 @@ impl Reactions {
         filter: &EntryFilter,
     ) -> Result<Vec<RelatedEntry>> {
         let mut entries = Vec::new();
-        for (item, relations) in &self.unindexed {
-            let (log, sequence) = (item.log.key, item.entry.sequence);
-            if relations.contains(&relation)
-                && store
-                    .read_content_entry(log, sequence, filter, &mut self.cache)?
-                    .is_some()
-            {
-                entries.push(RelatedEntry {
-                    log,
-                    sequence,
-                    author: item.log.author,
-                });
-            }
+        for related in self.unindexed.related.get(&relation).into_iter().flatten() {
+            let item =
+                store.read_content_entry(related.log, related.sequence, filter, &mut self.cache)?;
+            entries.extend(item.map(|_| *related));
         }
         Ok(entries)
     }

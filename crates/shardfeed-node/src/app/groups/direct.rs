@@ -12,7 +12,7 @@ use shardfeed_store::LogKind;
 
 use super::GroupState;
 use super::record::GroupRecord;
-use crate::{App, Result};
+use crate::{App, Event, Result};
 
 /// The other user's relation to a direct conversation.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
@@ -168,6 +168,38 @@ impl App {
             group_ids.push(group_id);
         }
         group_ids
+    }
+
+    /// Repeats `event` for each other id of the conversation that it names. A query for any of them,
+    /// also for that of a deleted chat, covers the whole conversation.
+    pub(crate) fn list_twin_events(&self, event: &Event) -> Vec<Event> {
+        let (Event::Group { group_id }
+        | Event::Entries {
+            group_id: Some(group_id),
+            ..
+        }) = *event
+        else {
+            return Vec::new();
+        };
+        let Some(partner) = self
+            .get_record(group_id)
+            .ok()
+            .and_then(GroupRecord::get_partner)
+        else {
+            return Vec::new();
+        };
+        (self.groups.registry.iter())
+            .filter(|(twin_id, record)| {
+                *twin_id != group_id && record.get_partner() == Some(partner)
+            })
+            .map(|(group_id, _)| match *event {
+                Event::Entries { author, .. } => Event::Entries {
+                    author,
+                    group_id: Some(group_id),
+                },
+                _ => Event::Group { group_id },
+            })
+            .collect()
     }
 
     pub(super) fn has_partner_left(&self, group_id: GroupId) -> bool {

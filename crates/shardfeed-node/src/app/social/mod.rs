@@ -27,6 +27,7 @@ use self::contacts::Contacts;
 pub(crate) use self::directory::DirectoryMessage;
 pub use self::directory::{PeopleList, Person};
 use self::notice::{FollowNotice, Hint};
+pub(super) use self::notifications::Record as NotificationRecord;
 use self::notifications::{MAX_NOTIFICATIONS, Notifications, Record};
 pub use self::notifications::{Notification, NotificationKind, NotificationList};
 use self::outbox::Outbox;

@@ -73,7 +73,7 @@ pub(in crate::app) struct Record {
     pub(super) user_id: UserId,
     /// The reply or like, and the post that it names.
     entry_ids: Option<(Hash, Hash)>,
-    pub(super) timestamp: u64,
+    pub(in crate::app) timestamp: u64,
     is_unread: bool,
 }
 
@@ -115,8 +115,15 @@ impl Record {
     }
 }
 
+/// The effect of [`Notifications::merge_record`].
+struct Insertion {
+    sequence: u64,
+    evicted_sequence: Option<u64>,
+    is_new: bool,
+}
+
 /// The records by their sequence of arrival.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Notifications {
     records: BTreeMap<u64, Record>,
 }
@@ -130,7 +137,21 @@ impl Notifications {
     }
 
     /// Adds `record`, or merges it with the one that it repeats. Returns whether it is new.
-    pub(super) fn insert(&mut self, store: &mut Store, mut record: Record) -> Result<bool> {
+    pub(super) fn insert(&mut self, store: &mut Store, record: Record) -> Result<bool> {
+        let Insertion {
+            sequence,
+            evicted_sequence,
+            is_new,
+        } = self.merge_record(record);
+        if let Some(evicted) = evicted_sequence {
+            store.delete_value(NAMESPACE, &evicted.to_be_bytes())?;
+        }
+        let record = self.records[&sequence].clone();
+        self.save_record(store, sequence, record).map(|()| is_new)
+    }
+
+    /// Like [`Self::insert`], in memory only.
+    fn merge_record(&mut self, mut record: Record) -> Insertion {
         let mut same_user = Vec::from_iter(&self.records);
         same_user.retain(|(_, other)| other.user_id == record.user_id);
         let get_identity = |record: &Record| (record.kind, record.get_entry_id());
@@ -140,7 +161,13 @@ impl Notifications {
         {
             (record.is_unread, record.timestamp) =
                 (record.is_unread, record.timestamp).min((first.is_unread, first.timestamp));
-            return self.save_record(store, **sequence, record).map(|()| false);
+            let sequence = **sequence;
+            self.records.insert(sequence, record);
+            return Insertion {
+                sequence,
+                evicted_sequence: None,
+                is_new: false,
+            };
         }
         let evicted = if same_user.len() >= MAX_NOTIFICATIONS_PER_USER {
             same_user.first().map(|(sequence, _)| **sequence)
@@ -150,9 +177,13 @@ impl Notifications {
         let sequence = self.records.keys().next_back().map_or(0, |last| last + 1);
         if let Some(evicted) = evicted {
             self.records.remove(&evicted);
-            store.delete_value(NAMESPACE, &evicted.to_be_bytes())?;
         }
-        self.save_record(store, sequence, record).map(|()| true)
+        self.records.insert(sequence, record);
+        Insertion {
+            sequence,
+            evicted_sequence: evicted,
+            is_new: true,
+        }
     }
 
     /// Returns `wall_clock_ms`, or the next time that no record has, which keeps the order of arrival.
@@ -201,16 +232,25 @@ impl App {
     /// Lists the replies to this user's posts, their likes and new followers, newest first. Deleted
     /// entries and blocked users are left out.
     pub fn list_notifications(&mut self, page: &PageRequest) -> Result<NotificationList> {
+        let mut unindexed = None;
         if !self.config.is_relay {
             self.index_for_reader()?;
+            unindexed = self.load_unindexed_entries()?;
+        }
+        let mut merged = self.social.notifications.clone();
+        for mut record in unindexed
+            .iter()
+            .flat_map(|entries| &entries.notifications)
+            .cloned()
+        {
+            if self.accepts_notifications(&record.user_id)? {
+                record.timestamp = merged.select_timestamp(record.timestamp);
+                merged.merge_record(record);
+            }
         }
         let limit = page.get_limit()?;
         let (mut notifications, mut entries, mut last_key) = (Vec::new(), BTreeMap::new(), None);
-        for record in self
-            .social
-            .notifications
-            .list_records(page.decode_cursor()?)
-        {
+        for record in merged.list_records(page.decode_cursor()?) {
             if let Some(notification) = self.describe_notification(&record, &mut entries)? {
                 if notifications.len() == limit {
                     let next = last_key.map(encode_cursor);

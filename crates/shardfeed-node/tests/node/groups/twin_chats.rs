@@ -1,10 +1,10 @@
 //! Two direct conversations of one pair of users behave as one.
 
 use shardfeed_core::GroupId;
-use shardfeed_node::App;
 use shardfeed_node::app::groups::GroupState;
 use shardfeed_node::app::identity::IdentitySource;
 use shardfeed_node::testing::NodeIndex;
+use shardfeed_node::{App, Event};
 
 use super::devices::revoke_device;
 use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY, RIGHT_RELAY};
@@ -134,5 +134,39 @@ fn chat_of_a_device_that_a_stale_primary_revokes_reaches_the_partner() {
         fixture.wait_for_value(true, |fixture| {
             fixture.list_texts(partner).contains("second")
         });
+    }
+}
+
+#[test]
+fn every_id_of_a_direct_chat_gets_its_events() {
+    for is_deleted in [false, true] {
+        let mut fixture = Fixture::new(1);
+        let (partner, group_ids) = create_twins(&mut fixture, [&[], &[]]);
+        if is_deleted {
+            for node in [FOUNDER, partner] {
+                fixture.call(node, App::leave_group);
+                fixture.network.run_for(DELIVERY_TIMEOUT);
+                fixture.call(node, App::delete_chat);
+            }
+            assert!(!group_ids.contains(&fixture.open_chat(partner, FOUNDER)));
+            fixture.accept_invitation(FOUNDER);
+            fixture.network.run_for(DELIVERY_TIMEOUT);
+        }
+        fixture.network.take_events(FOUNDER);
+        fixture.send_message(partner, "new");
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        fixture.call(partner, App::leave_group);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        fixture.call(FOUNDER, App::mark_read);
+        let events = fixture.network.take_events(FOUNDER);
+        for group_id in group_ids {
+            fixture.group_id = group_id;
+            assert!(fixture.list_texts(FOUNDER).contains("new"));
+            assert!(events.contains(&Event::Entries {
+                author: None,
+                group_id: Some(group_id)
+            }));
+            assert!(events.contains(&Event::Group { group_id }));
+        }
     }
 }

@@ -140,3 +140,46 @@ fn count_and_ancestors_continue_across_consecutive_deleted_replies() {
         }
     }
 }
+
+#[test]
+fn unindexed_reactions_are_listed_on_a_full_disk() {
+    let mut village = Village::new();
+    let (author, post_id, [friend]) = village.create_post(["Lan"]);
+    village.network.disconnect(author, village.relay);
+    let reply_id = village.reply(friend, post_id, "reply");
+    village.reply(friend, reply_id, "nested");
+    village.publish(friend, LIKES_PURPOSE, json!({"target": post_id}));
+    let content = json!({"text": "a later post with several indexed words"});
+    let posts = vec![NewEntry::new(Audience::Public(POSTS_PURPOSE.into()), &content); 500];
+    for _ in 0..4 {
+        village.call(friend, |app| app.publish_entries(&posts));
+    }
+    let friend_id = village.get_user_id(friend);
+    village.call(author, |app| app.follow_user(friend_id, None));
+    village.settle();
+    village.network.connect(author, village.relay);
+    village.settle();
+    assert!(village.network.get_store(author).get_term_backlog() > 2_000);
+
+    for size_limit in [Some(0), Some(0), None] {
+        let store = village.network.get_store(author);
+        store.set_size_limit(size_limit).unwrap();
+        if size_limit.is_none() {
+            // A store in memory learns of free space only from a commit.
+            village.publish(author, POSTS_PURPOSE, json!({"text": "second"}));
+        }
+        village.settle();
+        assert_eq!(village.list_replies(author, post_id), ["reply", "nested"]);
+        village.settle();
+        let post = village.call(author, |app| app.get_entry(post_id));
+        assert_eq!((post.reply_count, post.like_count), (1, 1));
+        let mut notifications = village.list_notifications(author);
+        notifications.sort();
+        assert_eq!(
+            notifications,
+            [Reply, Like, Follow].map(|kind| (kind, "Lan".into()))
+        );
+        let backlog = village.network.get_store(author).get_term_backlog();
+        assert_eq!(backlog > 2_000, size_limit.is_some());
+    }
+}
