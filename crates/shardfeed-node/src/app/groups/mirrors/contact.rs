@@ -22,6 +22,9 @@ const RETRY_DELAY_MAX: Duration = Duration::from_secs(6 * 3600);
 /// limits repeated requests to about 2 kB/s.
 const QUEUED_DELAY_PER_GROUP: Duration = Duration::from_millis(60);
 const QUEUED_DELAY_MAX: Duration = Duration::from_secs(60);
+/// An audit reads every file's reference on both nodes. Repeating it no sooner than after this time
+/// for each file keeps the audits during an upload from taking quadratic time.
+const AUDIT_DELAY_PER_FILE: Duration = Duration::from_millis(1);
 
 /// The wait for a circuit to the mirror before another is opened. It doubles with each attempt.
 const CONNECT_TIMEOUT_MIN: Duration = Duration::from_secs(2);
@@ -50,6 +53,8 @@ struct MirroredGroup {
     /// Goes with the next request.
     key_package: Option<KeyPackage>,
     audit_progress: AuditProgress,
+    /// The number of files that the last audit covered.
+    file_count: usize,
 }
 
 #[derive(Default)]
@@ -84,6 +89,7 @@ impl Contact {
             retry_delay: RETRY_DELAY_MIN,
             key_package: None,
             audit_progress: AuditProgress::default(),
+            file_count: 0,
         };
         self.groups.insert(group_id, group);
     }
@@ -160,6 +166,21 @@ impl Contact {
         if let Some(group) = self.groups.get_mut(&group_id) {
             group.audit_progress = progress;
         }
+    }
+
+    pub(super) fn set_file_count(&mut self, group_id: GroupId, file_count: usize) {
+        if let Some(group) = self.groups.get_mut(&group_id) {
+            group.file_count = file_count;
+        }
+    }
+
+    /// Returns the least delay before an audit that repeats the last one.
+    pub(super) fn compute_audit_delay(&self, group_id: GroupId) -> Duration {
+        let file_count = self
+            .groups
+            .get(&group_id)
+            .map_or(0, |group| group.file_count);
+        AUDIT_DELAY_PER_FILE * file_count as u32
     }
 
     /// Returns the group's retry delay, and increases it.

@@ -229,10 +229,12 @@ impl App {
         mirror_id: UserId,
         is_kept: bool,
     ) {
+        let contact = self.get_contact_mut(mirror_id);
         let delay = match is_kept {
             true => REQUEST_DELAY,
-            false => self.get_contact_mut(mirror_id).take_retry_delay(group_id),
+            false => contact.take_retry_delay(group_id),
         };
+        let delay = delay.max(contact.compute_audit_delay(group_id));
         self.schedule_mirror_request(group_id, mirror_id, delay);
     }
 
@@ -414,7 +416,8 @@ impl App {
                 self.schedule_periodic_audit(group_id, mirror_id, &record)
             }
             _ => {
-                let mut delay = contact.take_retry_delay(group_id);
+                let mut delay =
+                    (contact.take_retry_delay(group_id)).max(contact.compute_audit_delay(group_id));
                 if matches!(decision, Decision::Accepted) {
                     delay = delay.max(contact.compute_queued_delay());
                 }

@@ -165,6 +165,7 @@ impl App {
         let file_digest =
             compute_file_digest(references.filter(|reference| is_confirmed(reference)));
         files.sort_by_key(|(position, _)| Reverse(*position));
+        (self.get_contact_mut(mirror_id)).set_file_count(group_id, files.len());
         let is_sample = record.are_files_compared && files.len() > SAMPLE_FILE_COUNT;
         if is_sample {
             let oldest = files.split_off(SAMPLE_FILE_COUNT).into_iter().rev();
