@@ -1,13 +1,9 @@
 /**
- * Steps: a browser device in Firefox with persistent storage has a post. Other data fills its disk, and the user opens
- * the app again. With --control 20 MB stay free. The script needs permission to create a mount namespace.
+ * Steps: as in fixed/firefox_does_not_start_on_full_disk.mjs, but the disk is filled again and the app is opened twice.
  *
- * Expected: STO7 ("reads and starts work") and docs/browser.md ("The disk is full: writes are refused, and files stay
- * readable"), as in Chromium. The app opens and lists the post.
- * Got: the node fails with "acquire sync access handle: UnknownError" at each attempt. After 40 s the page still says
- * "Downloading Shardfeed" and does not name the full disk. Nothing is lost: the app opens once there is room.
- * Cause: Firefox refuses createSyncAccessHandle on a full disk. open_store in crates/shardfeed-web/src/store_files.rs
- * needs such handles even to read, and handleFailure in static/boot.js neither frees the reserve nor names the cause.
+ * Expected: STO7. Both starts list the post.
+ * Got: in 7 of 16 runs the second start fails with "acquire sync access handle: UnknownError", even after the whole
+ * reserve is released.
  */
 
 import { join } from "node:path";
