@@ -78,6 +78,10 @@ class Draft extends EventTarget {
   sending = null;
   /** The uploads of the current attempt. @type {Map<OutgoingFile, AbortController>} */
   uploads = new Map();
+  /** The latest write of `files`. */
+  #filesWrite = Promise.resolve();
+  /** The files that were read from IndexedDB. @type {WeakSet<OutgoingFile>} */
+  #restoredFiles = new WeakSet();
 
   /** @param {string} scope */
   constructor(scope) {
@@ -241,6 +245,7 @@ class Draft extends EventTarget {
     this.uploads.set(source, removal);
     this.#notify();
     const { signal } = createLinkedController(sendSignal, removal.signal);
+    await this.#filesWrite;
     const parts = [(await preparePicture(source.file)) ?? source];
     if (parts[0].file !== source.file && this.includesOriginals)
       parts.push({ file: source.file, details: { is_original: true } });
@@ -262,6 +267,7 @@ class Draft extends EventTarget {
     const files = await accessDraftStore((store) => store.get(getDraftKey(this.scope)));
     if (files === null || this.sending || this.files !== previousFiles) return;
     this.files = files ?? [];
+    for (const file of this.files) this.#restoredFiles.add(file);
     this.#notify();
   }
 
@@ -269,10 +275,27 @@ class Draft extends EventTarget {
   async #setFiles(files) {
     this.files = files;
     this.#notify();
+    this.#filesWrite = this.#saveFiles(files);
+    await this.#filesWrite;
+  }
+
+  /**
+   * In Firefox a restored file is unreadable once its record is replaced, so it is read again.
+   * @param {OutgoingFile[]} files
+   */
+  async #saveFiles(files) {
     const key = getDraftKey(this.scope);
-    await accessDraftStore((store) =>
-      files.length > 0 ? store.put(files, key) : store.delete(key),
-    );
+    const hasRestoredFile = files.some((file) => this.#restoredFiles.has(file));
+    if (hasRestoredFile) await this.#filesWrite;
+    /** @type {OutgoingFile[] | null | undefined} */
+    const savedFiles = await accessDraftStore((store) => {
+      const request = files.length > 0 ? store.put(files, key) : store.delete(key);
+      return hasRestoredFile ? store.get(key) : request;
+    });
+    if (!hasRestoredFile || !savedFiles) return;
+    for (const [index, file] of files.entries())
+      if (this.#restoredFiles.has(file)) file.file = savedFiles[index].file;
+    this.#notify();
   }
 
   #notify() {
