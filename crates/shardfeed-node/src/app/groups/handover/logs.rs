@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use shardfeed_core::codec::encode_value;
-use shardfeed_core::group::{Author, Change, CutOff, OperationBody, Role, Standing, Visibility};
+use shardfeed_core::group::{Author, CutOff, OperationBody, Role, Standing, Visibility};
 use shardfeed_core::replica::{HeadChange, Replica};
-use shardfeed_core::{GroupId, LogId, Topic, UserId};
+use shardfeed_core::{LogId, Topic, UserId};
 use shardfeed_store::{LogKind, LogRow, Scope};
 
 use super::message::{GapStart, OfferedLog, Receipt};
@@ -41,7 +41,6 @@ pub(super) enum Import {
 
 /// Takes the logs of one sender.
 pub(super) struct LogImporter {
-    sender: Author,
     /// Whether this device witnesses the late entries that the sender had accepted.
     is_sender_trusted: bool,
     /// The user of a revoked sender. Nothing of it is taken that no cut-off or witness covers.
@@ -96,7 +95,6 @@ impl LogImporter {
             state => state == DeviceState::Retired,
         };
         Ok(Self {
-            sender: *sender,
             is_sender_trusted: is_uncut
                 && is_last_admission
                 && is_device_trusted
@@ -148,29 +146,6 @@ impl LogImporter {
         import
     }
 
-    /// Returns the last sequence of the message `log` that the sender may hand over. A device names all
-    /// of its messages in its departure, so any other was written by a restored copy or a modified client.
-    fn find_departure_limit(&self, app: &mut App, group_id: GroupId, log: &LogRow) -> Result<u64> {
-        if app.get_log_author(log)? != self.sender {
-            return Ok(u64::MAX);
-        }
-        let ledger = app.load_ledger(group_id)?;
-        let limits = (ledger.iter_departures())
-            .filter(|departure| departure.source.author == self.sender && !departure.is_legacy)
-            .filter_map(|departure| match &departure.change {
-                // A full list may omit the log.
-                Change::Remove { cut_offs, .. } if cut_offs.len() < MAX_CUT_OFFS => Some(cut_offs),
-                _ => None,
-            })
-            .map(|cut_offs| {
-                (cut_offs
-                    .iter()
-                    .find(|cut_off| cut_off.log_id == log.head.log_id))
-                .map_or(0, |cut_off| cut_off.sequence)
-            });
-        Ok(limits.min().unwrap_or(u64::MAX))
-    }
-
     fn classify_change(
         &self,
         app: &mut App,
@@ -200,13 +175,6 @@ impl LogImporter {
                 _ if log.head.sequence == 0 => Import::Dependency,
                 _ => Import::Declined,
             });
-        }
-        // The branches of a fork do not extend the head, and may precede the departure.
-        let new_sequences = change.previous_sequence.unwrap_or(0)..log.head.sequence;
-        if !new_sequences.is_empty()
-            && new_sequences.start >= self.find_departure_limit(app, group_id, &log)?
-        {
-            return Ok(Import::Declined);
         }
         let author = app.get_log_author(&log)?;
         let is_known = roster.get_role(&author.membership).is_some()
@@ -260,7 +228,6 @@ impl LogImporter {
             && self.revoked_user_id != Some(log.author)
             && let agreed_sequence = app.find_agreed_sequence(session.group_id, log)?
             && log.head.sequence < offered.head.sequence.min(agreed_sequence)
-            && log.head.sequence < self.find_departure_limit(app, session.group_id, log)?
         {
             return Ok(Receipt::Incomplete);
         }
