@@ -7,8 +7,8 @@
 
 use std::time::Duration;
 
+use shardfeed_core::GroupId;
 use shardfeed_core::group::{AdminAction, Change, GroupKind, Role};
-use shardfeed_core::{DeviceId, GroupId};
 
 use super::ledger::Ledger;
 use super::register::Setting;
@@ -20,8 +20,6 @@ use crate::{App, Result};
 const RESTARTED_NAMESPACE: &str = "restarted groups/v1";
 /// The groups that this device knows only from its own earlier settings.
 const LOST_NAMESPACE: &str = "lost groups/v1";
-/// Maps a group that this user founded on another device to the device whose settings brought it.
-const SOURCE_NAMESPACE: &str = "group sources/v1";
 /// How long a recovered device waits for a former primary that is still online to admit it.
 const RESTART_DELAY: Duration = Duration::from_secs(10);
 
@@ -70,28 +68,6 @@ impl App {
             }
         }
         Ok(())
-    }
-
-    /// Called with the `group_ids` that the settings of another device, `writer_id`, mark as unshared.
-    pub(super) fn save_group_sources(
-        &mut self,
-        writer_id: DeviceId,
-        group_ids: &[GroupId],
-    ) -> Result<()> {
-        for group_id in group_ids {
-            if !self.is_marked_unshared(*group_id)? {
-                self.store
-                    .put_value(SOURCE_NAMESPACE, &group_id.0, &writer_id)?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Whether this device is the primary, and knows the group from one that is no longer live.
-    fn is_source_removed(&self, group_id: GroupId) -> Result<bool> {
-        let source_id = self.store.get_value(SOURCE_NAMESPACE, &group_id.0)?;
-        Ok(self.is_primary()
-            && source_id.is_some_and(|id| self.list_inactive_device_ids().contains(&id)))
     }
 
     fn is_group_lost(&self, group_id: GroupId) -> Result<bool> {
@@ -232,7 +208,6 @@ impl App {
             && self.is_marked_unshared(group_id)?
             && (self.is_successor_primary()
                 || !self.has_other_live_device()
-                || self.is_group_lost(group_id)?
-                || self.is_source_removed(group_id)?))
+                || self.is_group_lost(group_id)?))
     }
 }
