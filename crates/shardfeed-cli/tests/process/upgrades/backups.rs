@@ -39,7 +39,7 @@ fn start_deletes_only_the_staging_directory_of_an_interrupted_backup() {
 
 #[test]
 fn migration_leaves_the_earlier_store_and_its_files_for_14_days() {
-    for release in Release::extract_all() {
+    for release in Release::extract_outdated() {
         let mut node = release.restore_node("founder");
         let read_database = |directory: &Path| {
             ["store.sqlite", "store.sqlite-wal"].map(|name| fs::read(directory.join(name)).ok())

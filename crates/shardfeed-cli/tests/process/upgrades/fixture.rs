@@ -125,6 +125,20 @@ impl Release {
         releases
     }
 
+    /// Extracts the releases whose stores need a migration.
+    pub(super) fn extract_outdated() -> Vec<Self> {
+        let has_current_store = |release: &Self| {
+            let node = release.restore_node("founder");
+            let connection = rusqlite::Connection::open(node.data_directory().join("store.sqlite"));
+            let version =
+                (connection.unwrap()).pragma_query_value(None, "user_version", |row| row.get(0));
+            version == Ok(shardfeed_store::Store::SCHEMA_VERSION)
+        };
+        let mut releases = Self::extract_all();
+        releases.retain(|release| !has_current_store(release));
+        releases
+    }
+
     pub(super) fn extract(release_name: &str) -> Self {
         Self::extract_archive(&get_archive_directory().join(format!("{release_name}.tar.gz")))
     }
