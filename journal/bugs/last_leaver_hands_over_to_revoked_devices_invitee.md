@@ -7,7 +7,7 @@
 **Symptom:** the last member left and then revoked a stolen phone. An outsider whom that phone invited got the whole group from the laptop.
 
 **Cause:** a former member takes an unknown peer with a safe epoch's key for a mirror, unless a revocation awaits its operation. Revocations are
-recorded only for active groups, so one after the departure did not count. It showed once the last leaver kept its copy for its other devices.
+recorded only for active groups, so one after the departure did not count.
 
 **Fix:** the check also compares the user's root with the roster. Cost: after such a removal, the leaver hands over only to parties that its roster or an invitation names.
 

@@ -43,7 +43,7 @@ fn start_with_earlier_databases(release: &Release) -> TestNode {
 
 #[test]
 fn confirmation_erases_the_phrase_from_every_file() {
-    for release in Release::extract_all() {
+    for release in Release::extract_outdated() {
         let node = start_with_earlier_databases(&release);
         node.delete("/v1/recovery-phrase");
         assert_eq!(

@@ -425,7 +425,7 @@ impl App {
     /// Whether the root or the own-devices group shows that `writer_id`, or its linker, was revoked.
     /// Its settings then apply only from the keyring: in the group, a mirror's witness or a deferred
     /// cut-off also covers entries that no device applied before the revocation.
-    fn is_writer_distrusted(&mut self, writer_id: DeviceId) -> Result<bool> {
+    pub(super) fn is_writer_distrusted(&mut self, writer_id: DeviceId) -> Result<bool> {
         let (user_id, group_id) = (self.get_user_id(), self.groups.own_devices_group_id);
         let Some(group_id) = group_id.filter(|_| writer_id != self.get_device_id()) else {
             return Ok(false);
