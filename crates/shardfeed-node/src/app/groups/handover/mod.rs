@@ -215,28 +215,11 @@ impl App {
             && self.is_handing_over(group_id)?
             && (self.get_record(group_id)?.uncopied_revocations.iter())
                 .all(|(_, device_id)| *device_id == self.get_device_id())
-            && !self.has_unrecorded_device_removal(group_id)?
             && (ledger.roster.get_safe_epochs().iter()).any(|id| session.proven_epochs.contains(id))
         {
             (session.peer_invited_role, session.is_peer_unattested) = (Some(Role::Mirror), true);
         }
         Ok(())
-    }
-
-    /// Whether the root has removed another device of this user, and no operation of the group says so.
-    /// A former member appends none, so that device may hold the key of a safe epoch.
-    fn has_unrecorded_device_removal(&mut self, group_id: GroupId) -> Result<bool> {
-        let (user_id, ledger) = (self.get_user_id(), self.load_ledger(group_id)?);
-        for device in self.list_devices()? {
-            let mut copies = ledger.roster.iter_revocations(&user_id);
-            if !device.is_local
-                && !copies.any(|copy| copy.device_id == device.device_id)
-                && self.is_device_removed(&user_id, &device.device_id)?
-            {
-                return Ok(true);
-            }
-        }
-        Ok(false)
     }
 
     /// Returns the role in which a member on this device's roster invited `peer`.
