@@ -1,5 +1,6 @@
 //! Decides who is admitted on the control channel, and applies what a peer sent there.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use shardfeed_core::group::{Attestation, Author, Claim, EpochKey, OperationBody, Role, Standing};
@@ -10,6 +11,7 @@ use shardfeed_core::{DeviceId, GroupId, Topic};
 use super::ledger::{Ledger, get_membership_subscription};
 use super::{GroupState, NameUpdate};
 use crate::Result;
+use crate::app::identity::DeviceState;
 use crate::app::{Action, App};
 
 /// The most bytes of membership entries that are kept from a non-member for a void addition.
@@ -190,6 +192,15 @@ impl App {
             let is_small = batches.iter().map(Vec::len).sum::<usize>() <= MAX_VOID_ADDITION_BYTES;
             // Only the invitees of the lost device can bring a restarted group's history back.
             let is_restarted = self.is_group_restarted(group_id)?;
+            // A leaver appends no device removal, so its roster cannot void what such a device adds.
+            let mut removed_devices = BTreeSet::new();
+            if self.get_record(group_id)?.state == GroupState::Left {
+                let devices = self.list_devices()?.into_iter().filter(|device| {
+                    matches!(device.state, DeviceState::Revoked | DeviceState::Suspended)
+                        && !device.is_local
+                });
+                removed_devices.extend(devices.map(|device| (user_id, device.device_id)));
+            }
             let is_kept = |(is_member, ledger): &(bool, Arc<Ledger>)| {
                 was_member
                     || (*is_member
@@ -198,6 +209,7 @@ impl App {
                         || count_members(ledger) < count_members(&previous))
                         && (*is_member || !is_suspended(ledger))
                         && !ledger.has_backdated_departure(&previous)
+                        && !ledger.has_new_addition_by(&previous, &removed_devices)
                         && (is_restarted || !ledger.has_new_barred_addition(&previous))
             };
             (is_member, ledger) = match imported

@@ -127,6 +127,21 @@ impl Ledger {
         (count_invitees(previous) + 1..=MAX_VOID_ADDITIONS).contains(&count_invitees(self))
     }
 
+    /// Whether `previous` lacks an addition that one of `devices` has signed, and no cut-off decides on it.
+    pub(super) fn has_new_addition_by(
+        &self,
+        previous: &Self,
+        devices: &BTreeSet<(UserId, DeviceId)>,
+    ) -> bool {
+        self.graph.iter().any(|operation| {
+            let signer = operation.get_signer();
+            devices.contains(&(signer.membership.user_id, signer.device_id))
+                && !operation.change.get_invitees().is_empty()
+                && !self.roster.has_revocation_cut_offs(signer)
+                && previous.graph.get(&operation.source.id).is_none()
+        })
+    }
+
     pub(super) fn iter_departures(&self) -> impl Iterator<Item = &VerifiedOperation> {
         self.roster
             .iter_valid_operations(&self.graph)
