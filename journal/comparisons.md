@@ -116,3 +116,67 @@ The same cases at `aebb704` exceeded a timeout of 480 s in all three rounds and 
 | Idle, kB/h | 13.5 | | |
 | Five peers, x bytes from one | 1.01 | | |
 | Restart, ms | 32, 33, 28 | | |
+
+## The cost of the bug fixes: `fc745e9` and `186608d`
+
+```sh
+cargo build --release --locked -p shardfeed-lab
+target/release/shardfeed-lab run scenarios/valley-rejoin-1k.toml --set seed=61201 --set topology.relay_valleys=4 \
+  --set run.lead_time_s=10 --set run.duration_s=170 --data-dir /dev/shm/lab --report valley-rejoin-1k.json
+rm -rf /dev/shm/lab
+target/release/shardfeed-lab run scenarios/short-outage.toml --set topology.relay_valleys=4 \
+  --set run.lead_time_s=10 --set run.duration_s=25 --data-dir /dev/shm/lab --report short-outage.json
+rm -rf /dev/shm/lab
+```
+
+The scenarios ran one at a time on all 32 cores of an AMD EPYC virtual machine with 125 GiB usable, with 8 relays, stores on tmpfs and
+no warm-up round. The tables have every run. None had a violation or an unfinished device, or saturated the machine.
+Commits after `186608d` were not measured, and tmpfs hides the cost of any added fsync.
+
+`valley-rejoin-1k` had the seeds 61201 to 61203, one per round.
+
+| | `fc745e9` | `186608d` |
+|---|---|---|
+| p50, s | 59.6, 61.8, 66.9 | 60.5, 61.7, 66.6 |
+| p99, s | 69.9, 72.1, 76.9 | 70.6, 74.1, 77.1 |
+| Maximum, s | 70.8, 74.9, 78.1 | 71.4, 76.7, 78.0 |
+| Bound, s | 48.4, 51.0, 55.2 | 48.4, 51.0, 55.2 |
+| From relays, MB | 110.0, 112.6, 120.7 | 110.5, 117.4, 120.8 |
+| Of those, circuits, MB | 2.0, 2.0, 2.8 | 3.3, 3.6, 3.7 |
+| To relays, MB | 11.4, 11.0, 12.5 | 12.0, 12.3, 12.3 |
+| All links, MB | 1,125, 1,050, 1,025 | 1,147, 1,074, 1,069 |
+| Slowest of 20 joins, first message, s | 14.4, 8.4, 20.4 | 8.3, 12.9, 32.0 |
+| The same, all announcements, s | 16.9, 12.2, 26.5 | 12.2, 24.3, 34.2 |
+| Live delivery during catch-up, p99, s | 22.0, 24.8, 23.4 | 19.2, 22.5, 33.4 |
+| Relay peak memory, MiB | 195, 190, 188 | 192, 195, 191 |
+| CPU of the busiest relay, s | 26.9, 28.4, 29.2 | 28.2, 27.4, 31.2 |
+| CPU per device, s | 0.802, 0.767, 0.750 | 0.862, 0.815, 0.860 |
+
+`short-outage` had seed 1 in every round. It has no joins, and only 15 to 17 live deliveries during the catch-up.
+
+| | `fc745e9` | `186608d` |
+|---|---|---|
+| p50, s | 1.50, 1.55, 1.48 | 1.54, 1.54, 1.60 |
+| p99, s | 2.78, 2.79, 2.56 | 2.65, 2.80, 2.87 |
+| Maximum, s | 4.55, 3.68, 3.05 | 2.95, 4.24, 3.39 |
+| Bound, s | 1.89 | 1.89 |
+| From relays, MB | 7.6, 7.7, 7.5 | 7.7, 7.6, 7.6 |
+| To relays, MB | 1.8, 1.9, 1.7 | 1.8, 1.8, 1.9 |
+| All links, MB | 36, 42, 35 | 36, 38, 37 |
+| Live delivery during catch-up, p99, s | 0.22, 0.21, 0.22 | 0.42, 0.21, 0.19 |
+| Relay peak memory, MiB | 140, 141, 140 | 139, 140, 139 |
+| CPU of the busiest relay, s | 3.5, 3.7, 3.6 | 3.4, 3.5, 3.8 |
+| CPU per device, s | 0.132, 0.137, 0.131 | 0.140, 0.137, 0.145 |
+
+Both scenarios together, with their set-up and audit:
+
+| | `fc745e9` | `186608d` |
+|---|---|---|
+| Wall time, s | 257, 256, 260 | 260, 267, 279 |
+| CPU time, s | 3,013, 2,900, 2,853 | 3,300, 3,293, 3,449 |
+| Virtual cores waiting for the physical host, s | 11, 12, 14 | 26, 24, 47 |
+
+The p99 of `valley-rejoin-1k` is 0.3 to 2.9% higher for the same seed, and the p99 ranges of `short-outage` overlap. In every round of
+`valley-rejoin-1k`, devices use more CPU time (6 to 15%) and circuits carry more bytes (0.9 to 1.6 MB). The slowest join is worse in two rounds
+of three, and live delivery during the catch-up in one. The median CPU time of a whole round is 14% higher. No cause was traced. The physical
+host has other tenants, and the newer commit's runs waited longer for it, which may account for a part of the differences.
