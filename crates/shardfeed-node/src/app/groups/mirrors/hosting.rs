@@ -129,13 +129,6 @@ impl App {
         let Some(tombstone) = tombstone.filter(|ended| ended.admission >= request.admission) else {
             return self.apply_mirror_request(requester, request);
         };
-        // Another admin's addition of the same admission may be valid.
-        if tombstone.is_addition_void
-            && tombstone.admission == request.admission
-            && self.has_other_void_inviter(&request.descriptor, requester)?
-        {
-            return self.apply_mirror_request(requester, request);
-        }
         // An admin invites a mirror in the same admission if its removal or its addition was void.
         let record = self.get_record(request.descriptor.compute_group_id());
         if record.is_ok_and(|record| {

@@ -4,8 +4,6 @@
 //! If it joined again on the roster of a member that missed a removal, it would otherwise serve
 //! the removed party.
 
-use std::collections::BTreeSet;
-
 use serde::{Deserialize, Serialize};
 use shardfeed_core::GroupId;
 use shardfeed_core::codec::encode_value;
@@ -24,8 +22,6 @@ const TOMBSTONE_NAMESPACE: &str = "mirror tombstones/v1";
 const REMOVALS_NAMESPACE: &str = "mirror tombstone removals/v1";
 /// Likewise for its [`BlindedVoidAdditions`], if it has any.
 const VOID_ADDITIONS_NAMESPACE: &str = "mirror tombstone void additions/v1";
-/// Likewise for its [`InviterTags`], if the mirror's own addition was void.
-const INVITERS_NAMESPACE: &str = "mirror tombstone inviters/v1";
 /// Holds the `sequence` of the last tombstone, under an empty key.
 const SEQUENCE_NAMESPACE: &str = "mirror tombstone sequence/v1";
 /// A tombstone is kept for this many later ones, and for up to a tenth more.
@@ -39,53 +35,6 @@ pub(super) struct Tombstone {
     pub(super) admission: u32,
     /// Whether the mirror's addition became void. An invitation then restores the same admission.
     pub(super) is_addition_void: bool,
-}
-
-/// Who made a mirror's void addition. The operation that voided it removes one of them.
-#[derive(Serialize, Deserialize)]
-struct InviterTags {
-    /// The devices that added the mirror.
-    devices: BTreeSet<TombstoneKey>,
-    /// Their users, and the direct and indirect inviters of those.
-    users: BTreeSet<TombstoneKey>,
-    /// The held operations that remove, demote or revoke something of those users.
-    removals: BTreeSet<TombstoneKey>,
-}
-
-/// Blinds `id` like the key of a tombstone.
-fn compute_tag(descriptor: &GroupDescriptor, id: &[u8; 32]) -> TombstoneKey {
-    let bytes = encode_value(&descriptor.to_mirror_form());
-    let hash = compute_hash("shardfeed v1 mirror inviter", &[&bytes, id]);
-    std::array::from_fn(|index| hash.0[index])
-}
-
-impl InviterTags {
-    fn collect(descriptor: &GroupDescriptor, ledger: &Ledger, mirror: Membership) -> Self {
-        let direct = ledger.graph.list_inviters(mirror, |_| false).into_iter();
-        let all = ledger.graph.list_inviters(mirror, |_| true).into_iter();
-        let mut tags = Self {
-            devices: (direct.map(|inviter| compute_tag(descriptor, &inviter.device_id.0)))
-                .collect(),
-            users: all
-                .map(|inviter| compute_tag(descriptor, &inviter.membership.user_id.0))
-                .collect(),
-            removals: BTreeSet::new(),
-        };
-        tags.removals = tags.list_removals(descriptor, ledger);
-        tags
-    }
-
-    fn list_removals(
-        &self,
-        descriptor: &GroupDescriptor,
-        ledger: &Ledger,
-    ) -> BTreeSet<TombstoneKey> {
-        let removals = ledger.graph.iter().filter(|operation| {
-            (operation.change.get_removed_user())
-                .is_some_and(|user_id| self.users.contains(&compute_tag(descriptor, &user_id.0)))
-        });
-        (removals.map(|operation| compute_tag(descriptor, &operation.source.id.0))).collect()
-    }
 }
 
 /// Computing the key takes the group's control key, so a disk alone does not identify the group.
@@ -112,7 +61,6 @@ fn insert_tombstone(
                 store.delete_value(TOMBSTONE_NAMESPACE, &key)?;
                 store.delete_value(REMOVALS_NAMESPACE, &key)?;
                 store.delete_value(VOID_ADDITIONS_NAMESPACE, &key)?;
-                store.delete_value(INVITERS_NAMESPACE, &key)?;
             }
         }
     }
@@ -141,10 +89,6 @@ impl App {
         let mut additions: BlindedVoidAdditions =
             (self.store.get_value(VOID_ADDITIONS_NAMESPACE, &key)?).unwrap_or_default();
         additions.insert_additions(&record.descriptor, &ledger.roster, &ledger.graph);
-        let inviters = InviterTags::collect(&record.descriptor, &ledger, record.membership);
-        if tombstone.is_addition_void {
-            self.store.put_value(INVITERS_NAMESPACE, &key, &inviters)?;
-        }
         self.store.put_value(REMOVALS_NAMESPACE, &key, &removals)?;
         if additions != BlindedVoidAdditions::default() {
             (self.store).put_value(VOID_ADDITIONS_NAMESPACE, &key, &additions)?;
@@ -182,34 +126,18 @@ impl App {
         Ok(stored.map(|(_, tombstone)| tombstone))
     }
 
-    /// Whether the mirror's void addition is known to be by other devices than that of `requester`.
-    pub(super) fn has_other_void_inviter(
-        &self,
-        descriptor: &GroupDescriptor,
-        requester: &Author,
-    ) -> Result<bool> {
-        let tag = compute_tag(descriptor, &requester.device_id.0);
-        Ok((self.read_inviter_tags(descriptor)?).is_some_and(|tags| !tags.devices.contains(&tag)))
-    }
-
-    fn read_inviter_tags(&self, descriptor: &GroupDescriptor) -> Result<Option<InviterTags>> {
-        Ok((self.store).get_value(INVITERS_NAMESPACE, &compute_key(descriptor))?)
-    }
-
     /// Called when this node has joined the group.
     pub(in crate::app::groups) fn delete_tombstone(&mut self, group_id: GroupId) -> Result<()> {
         let record = self.get_record(group_id)?;
         if record.role == Role::Mirror {
             let key = compute_key(&record.descriptor);
             self.store.delete_value(TOMBSTONE_NAMESPACE, &key)?;
-            self.store.delete_value(INVITERS_NAMESPACE, &key)?;
         }
         Ok(())
     }
 
     /// Whether this mirror is joining a group that it has deleted, and `ledger` has no removal,
-    /// valid or void, of the admission that ended. After a void addition, a join without an invitation
-    /// needs a further removal of an inviter instead.
+    /// valid or void, of the admission that ended.
     pub(in crate::app::groups) fn precedes_tombstone(
         &self,
         group_id: GroupId,
@@ -221,21 +149,14 @@ impl App {
         if (record.state, record.role) != (GroupState::Joining, Role::Mirror) {
             return Ok(false);
         }
-        let Some(tombstone) = self.find_tombstone(&record.descriptor)? else {
-            return Ok(false);
-        };
-        let ended = Membership {
-            admission: tombstone.admission,
-            ..record.membership
-        };
-        if !tombstone.is_addition_void {
-            return Ok(!ledger.has_removal_of(ended));
-        }
-        Ok(record.invitation.is_none()
-            && record.membership <= ended
-            && (self.read_inviter_tags(&record.descriptor)?).is_some_and(|tags| {
-                (tags.list_removals(&record.descriptor, ledger)).is_subset(&tags.removals)
-            }))
+        let tombstone = self.find_tombstone(&record.descriptor)?;
+        Ok(tombstone.is_some_and(|tombstone| {
+            let ended = Membership {
+                admission: tombstone.admission,
+                ..record.membership
+            };
+            !tombstone.is_addition_void && !ledger.has_removal_of(ended)
+        }))
     }
 }
 
