@@ -1,0 +1,17 @@
+# A replaced mirror hands over slowly
+
+**Status:** open; not traced.
+
+**Found by:** a run of the script of [replacement_mirror_lacks_old_files](replacement_mirror_lacks_old_files.md) at c503841, by a model.
+
+**Symptom:** the old mirror had not deleted a group with a file of 4 MB after 80 s, on a link of 2 Mbit/s. Sixteen concurrent runs, four per build,
+show a regression in two steps:
+
+| Build | Whole script, s | Timeouts |
+|---|---|--:|
+| 5727263 | 53, 54, 55, 55 | 0 |
+| d3eb3b1 | 52, 71, 71, 72 | 0 |
+| c458fb5 | 74, 86, 86 | 1 |
+| 6b653f4 | 73, 75, 81, 89 | 0 |
+
+**Test:** none in this repository.
