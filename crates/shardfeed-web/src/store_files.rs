@@ -50,16 +50,12 @@ pub(crate) async fn open_store(
         pool.contains(Store::KEY_COPY_DATABASE_NAME)? && !pool.contains(DATABASE_FILE_NAME)?;
     let wal_file = open_file(&pool, WAL_NAME)?;
     let intact = (!is_lost && !pool.contains(MARKER_NAME)?).then(|| {
-        let drops_commit = wal_file.map_or(Ok(false), |file| {
-            Store::check_hosted_wal(BufReader::with_capacity(WAL_BUFFER_BYTES, file))
-        })?;
-        // Another identity makes the store count as restored, so that it writes new logs.
-        // It is random, because the previous start may also have dropped a commit.
-        let suffix = drops_commit.then(|| js_sys::Math::random().to_le_bytes());
-        Store::open_hosted(
-            &[file_identity, suffix.as_slice().as_flattened()].concat(),
-            rng,
-        )
+        // A tab that closes during a commit leaves an invalid last commit too, so that does not
+        // make the store count as restored.
+        if let Some(file) = wal_file {
+            Store::check_hosted_wal(BufReader::with_capacity(WAL_BUFFER_BYTES, file))?;
+        }
+        Store::open_hosted(file_identity, rng)
     });
     let store = match intact {
         None | Some(Err(StoreError::Damaged(_))) => rebuild_store(&pool, file_identity, rng)?,
