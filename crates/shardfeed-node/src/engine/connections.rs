@@ -448,7 +448,7 @@ impl Engine {
                 peer.state = DialState::Waiting(now);
             }
             let is_own_link = peer.get_link() == Some(link);
-            if is_own_link || peer.state == DialState::Redundant && peer.get_key() == key {
+            if is_own_link || peer.relies_on_link_to(key) {
                 peer.last_error = Some((code, failure.message.clone()));
                 peer.is_duplicate = false;
                 peer.must_upgrade = failure

@@ -10,6 +10,10 @@ use shardfeed_sync::LinkId;
 use super::relay_info::{RelayAddress, RelayInfo};
 use super::{AddressKind, PeerErrorCode, UpgradeSide};
 
+/// The first and the longest delay between dials of the address that a connected relay has left.
+const MIN_PROBE_DELAY: Duration = Duration::from_secs(5);
+const MAX_PROBE_DELAY: Duration = Duration::from_secs(300);
+
 /// When a node dials, and when it tries another relay.
 #[derive(Debug, Clone, Copy)]
 pub struct DialConfig {
@@ -82,6 +86,9 @@ pub(super) enum DialState {
     Established(LinkId),
     /// The peer is connected by another link. Closing that one schedules the next dial.
     Redundant,
+    /// The peer, a relay, is connected at its moved address. Its first address is dialled again at this
+    /// time, or when that link closes.
+    Moved(Instant),
 }
 
 pub(super) struct Peer {
@@ -104,6 +111,7 @@ pub(super) struct Peer {
     /// Bytes sent and received on links that have closed.
     pub(super) closed_link_bytes: (u64, u64),
     redial_delay: Duration,
+    probe_delay: Duration,
     outage_started_at: Instant,
 }
 
@@ -122,6 +130,7 @@ impl Peer {
             last_error: None,
             closed_link_bytes: (0, 0),
             redial_delay: Duration::ZERO,
+            probe_delay: MIN_PROBE_DELAY,
             outage_started_at: now,
         }
     }
@@ -139,7 +148,7 @@ impl Peer {
     pub(super) fn get_link(&self) -> Option<LinkId> {
         match self.state {
             DialState::Dialling(link, _) | DialState::Established(link) => Some(link),
-            DialState::Waiting(_) | DialState::Redundant => None,
+            DialState::Waiting(_) | DialState::Redundant | DialState::Moved(_) => None,
         }
     }
 
@@ -153,6 +162,22 @@ impl Peer {
             .pinned_key
             .zip(self.current_key)
             .is_some_and(|(pinned, current)| pinned != current)
+    }
+
+    /// Whether the peer is not dialled because of a link to `key`.
+    pub(super) fn relies_on_link_to(&self, key: Option<PeerKey>) -> bool {
+        match self.state {
+            DialState::Redundant => self.get_key() == key,
+            DialState::Moved(_) => self.record.pinned_key == key,
+            _ => false,
+        }
+    }
+
+    /// Schedules a dial of the address that the relay has left. A node that answers there while the
+    /// relay answers elsewhere is not its replacement.
+    pub(super) fn schedule_probe(&mut self, now: Instant) {
+        self.state = DialState::Moved(now + self.probe_delay);
+        self.probe_delay = (self.probe_delay * 2).min(MAX_PROBE_DELAY);
     }
 
     /// Dials at once and without backoff.

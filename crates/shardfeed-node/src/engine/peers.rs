@@ -136,7 +136,7 @@ impl Engine {
     /// Whether the last dial of `address` failed or its link stalled, or `None` if it is not dialled.
     pub fn is_peer_failing(&self, address: &str) -> Option<bool> {
         let peer = self.peers.get(address)?;
-        Some(peer.is_failing && peer.state != DialState::Redundant)
+        Some(peer.is_failing && !matches!(peer.state, DialState::Redundant | DialState::Moved(_)))
     }
 
     /// Dials disconnected peers at once and tests the links to the others, because the network changed.
@@ -221,7 +221,17 @@ impl Engine {
                     continue;
                 }
                 DialState::Dialling(..) => (is_failing, self.are_peers_modified) = (true, true),
-                _ if self.find_listed_link(peer).is_some() => state = DialState::Redundant,
+                DialState::Waiting(_) if self.is_connected_at_moved_address(peer) => {
+                    log_failure(
+                        "save the key at the first address of a moved relay",
+                        self.record_foreign_keys(None),
+                    );
+                    (self.peers.entry(address)).and_modify(|peer| peer.schedule_probe(now));
+                    continue;
+                }
+                DialState::Waiting(_) if self.find_listed_link(peer).is_some() => {
+                    state = DialState::Redundant;
+                }
                 _ => {
                     let link = self
                         .connections
@@ -362,7 +372,7 @@ impl Engine {
         let config = &self.dial_config;
         match peer.state {
             _ if self.suspension == Suspension::Suspended => None,
-            DialState::Waiting(deadline) => Some(deadline),
+            DialState::Waiting(deadline) | DialState::Moved(deadline) => Some(deadline),
             DialState::Dialling(link, started_at) => {
                 match (peer.is_failing, self.connections.is_stream_open(link)) {
                     (false, false) => Some(started_at + config.connect_failover_delay),

@@ -107,3 +107,46 @@ fn the_node_at_the_first_address_of_a_moved_relay_is_not_reported_as_its_new_key
         }
     }
 }
+
+#[test]
+fn a_device_that_stays_connected_recognizes_an_unrelated_node_at_the_first_address() {
+    for is_key_required in [false, true] {
+        let mut network = Network::new(1);
+        assert_eq!([network.add_relay(), network.add_device()], [RELAY, DEVICE]);
+        let expected_key = Some(network.get_engine(RELAY).get_peer_key());
+        let address = PeerAddress {
+            key: expected_key.filter(|_| is_key_required),
+            address: format_address(RELAY),
+        };
+        network
+            .call_engine(DEVICE, |engine| engine.add_peer(address, PeerSource::Saved))
+            .unwrap();
+        restart_relay(&mut network, None, "second:1");
+        restart_relay(&mut network, Some("second:1"), "second:1");
+        network.run_for(Duration::from_secs(3600));
+        let other_relay = network.add_relay();
+        network.move_node(other_relay, &format_address(RELAY));
+        for _ in 0..320 {
+            network.run_for(Duration::from_secs(1));
+            let peer = get_sole_peer(&network);
+            assert!(peer.connected && !peer.key_changed, "{peer:?}");
+        }
+        let store = network.stop_node(RELAY);
+        network.run_for(REDIAL_TIMEOUT);
+        let peer = get_sole_peer(&network);
+        let actual = (peer.connected, peer.key, peer.key_changed);
+        assert_eq!(actual, (false, expected_key, false));
+        network.start_node(RELAY, store).unwrap();
+        network.run_for(REDIAL_TIMEOUT);
+        assert_synced_across_restart(&mut network);
+    }
+}
+
+#[test]
+fn a_device_finds_a_relay_that_returns_to_its_first_address() {
+    let mut network = create_moved_relay();
+    network.run_for(Duration::from_secs(3600));
+    let first_address = format_address(RELAY);
+    restart_relay(&mut network, Some(&first_address), &first_address);
+    assert_synced_across_restart(&mut network);
+}

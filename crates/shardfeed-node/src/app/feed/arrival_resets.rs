@@ -62,10 +62,9 @@ enum CursorState {
     PartiallyRead,
 }
 
-/// What an entry id means as a cursor.
+/// What an entry id means for the pages after it, apart from their position.
+#[derive(Default, Serialize, Deserialize)]
 pub(super) struct EntryIdCursor {
-    /// The position up to which the client has read.
-    pub(super) position: u64,
     /// The id itself, if it has rewound.
     pub(super) omitted_id: Option<Hash>,
     is_partial_reader: bool,
@@ -118,32 +117,28 @@ impl App {
         Ok(self.store.put_value(REFILL_NAMESPACE, &[], &refill)?)
     }
 
-    /// Returns where a client continues whose last entry was `entry_id`.
-    pub(super) fn resolve_entry_cursor(&mut self, entry_id: Hash) -> Result<EntryIdCursor> {
-        let mut cursor = EntryIdCursor {
-            position: 0,
-            omitted_id: None,
-            is_partial_reader: false,
-        };
+    /// Returns the position after which a client continues whose last entry was `entry_id`.
+    pub(super) fn resolve_entry_cursor(&mut self, entry_id: Hash) -> Result<(u64, EntryIdCursor)> {
+        let mut cursor = EntryIdCursor::default();
         let Some(position) = self.store.find_visible_position(&entry_id)? else {
-            cursor.position = (self.store.find_branch_position(&entry_id)?)
+            let position = (self.store.find_branch_position(&entry_id)?)
                 .ok_or_else(|| create_missing_error(entry_id))?;
-            return Ok(cursor);
+            return Ok((position, cursor));
         };
-        cursor.position = position;
         match self.get_cursor_state(entry_id, position)? {
             Some(CursorState::PageBoundary) => {}
             Some(CursorState::PartiallyRead) => cursor.is_partial_reader = true,
             state @ (Some(CursorState::Rewound) | None) => {
                 if let Some(earlier_position) = self.find_rewind_position(entry_id, position)? {
-                    (cursor.position, cursor.omitted_id) = (earlier_position, Some(entry_id));
+                    cursor.omitted_id = Some(entry_id);
                     if state.is_none() {
                         self.set_cursor_state(entry_id, position, CursorState::Rewound)?;
                     }
+                    return Ok((earlier_position, cursor));
                 }
             }
         }
-        Ok(cursor)
+        Ok((position, cursor))
     }
 
     /// Records from which of `items` a client can continue. They are the page after `cursor`, or the

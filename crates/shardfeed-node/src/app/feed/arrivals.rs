@@ -2,12 +2,16 @@
 
 use shardfeed_store::{EntryCursor, EntryFilter, StartRecord};
 
+use super::arrival_resets::EntryIdCursor;
 use super::paging::encode_cursor;
 use super::{EntryList, PageRequest};
 use crate::{App, Result};
 
 /// Only the position of the [`EntryCursor`] counts. Release 0.3.0 issued that without a start.
 type ArrivalCursor = (EntryCursor, Option<StartRecord>);
+
+/// The `next` of a page after an entry id. The following pages count as read by that id's client.
+type EntryIdContinuation = (ArrivalCursor, EntryIdCursor);
 
 /// The fewest entries that are read from the store after a read that left the page empty.
 const RETRY_FETCH_COUNT_MIN: usize = 256;
@@ -18,15 +22,8 @@ impl App {
         filter: &EntryFilter,
         page: &PageRequest,
     ) -> Result<EntryList> {
-        let entry_id = page.after.as_deref().and_then(|after| after.parse().ok());
-        let id_cursor = entry_id
-            .map(|entry_id| self.resolve_entry_cursor(entry_id))
-            .transpose()?;
+        let (position, id_cursor) = self.resolve_arrival_cursor(page)?;
         let uses_resume = page.after.is_some() && id_cursor.is_none();
-        let position = match &id_cursor {
-            Some(cursor) => cursor.position,
-            None => self.resolve_arrival_position(page)?,
-        };
         let (limit, omitted_id) = (
             page.get_limit()?,
             id_cursor.as_ref().and_then(|cursor| cursor.omitted_id),
@@ -67,20 +64,36 @@ impl App {
             position: end_position,
             ..EntryCursor::default()
         };
-        let resume = encode_cursor((cursor, self.store.read_last_start()?));
+        let resume: ArrivalCursor = (cursor, self.store.read_last_start()?);
         Ok(EntryList {
             entries,
-            next: has_next.then(|| resume.clone()),
-            resume: Some(resume),
+            next: has_next.then(|| match id_cursor {
+                Some(id_cursor) => encode_cursor((resume, id_cursor)),
+                None => encode_cursor(resume),
+            }),
+            resume: Some(encode_cursor(resume)),
         })
     }
 
-    /// Returns the position up to which the client that sent `page` with a `resume` value has read.
-    fn resolve_arrival_position(&self, page: &PageRequest) -> Result<u64> {
-        let (cursor, start) = match page.decode_cursor::<ArrivalCursor>() {
-            Ok(cursor) => cursor.unwrap_or_default(),
-            Err(_) => (page.decode_cursor()?.unwrap_or_default(), None),
-        };
-        Ok(cursor.position.min(self.store.find_shared_position(start)?))
+    /// Returns the position up to which the client that sent `page` has read, and the meaning of the entry
+    /// id from which it started, if any.
+    fn resolve_arrival_cursor(
+        &mut self,
+        page: &PageRequest,
+    ) -> Result<(u64, Option<EntryIdCursor>)> {
+        if let Some(entry_id) = page.after.as_deref().and_then(|after| after.parse().ok()) {
+            let (position, id_cursor) = self.resolve_entry_cursor(entry_id)?;
+            return Ok((position, Some(id_cursor)));
+        }
+        let ((cursor, start), id_cursor) =
+            if let Ok(Some((cursor, id_cursor))) = page.decode_cursor::<EntryIdContinuation>() {
+                (cursor, Some(id_cursor))
+            } else if let Ok(cursor) = page.decode_cursor::<ArrivalCursor>() {
+                (cursor.unwrap_or_default(), None)
+            } else {
+                ((page.decode_cursor()?.unwrap_or_default(), None), None)
+            };
+        let position = cursor.position.min(self.store.find_shared_position(start)?);
+        Ok((position, id_cursor))
     }
 }

@@ -73,17 +73,19 @@ impl Engine {
                 self.save_moved_address(&address, moved_address)?;
             }
         }
-        self.record_foreign_keys(key)
+        self.record_foreign_keys(Some(key))
     }
 
     /// Records the other keys at the first addresses of the moved relays that are connected, or that
     /// have just answered with `answered_key`.
-    fn record_foreign_keys(&mut self, answered_key: PeerKey) -> Result<()> {
+    pub(in crate::engine) fn record_foreign_keys(
+        &mut self,
+        answered_key: Option<PeerKey>,
+    ) -> Result<()> {
         for (address, peer) in &self.peers {
             if peer.moved_address.is_some()
                 && peer.has_key_changed()
-                && (peer.record.pinned_key == Some(answered_key)
-                    || self.is_pinned_key_connected(peer))
+                && (peer.record.pinned_key == answered_key || self.is_pinned_key_connected(peer))
                 && !self.has_foreign_key(address, peer)
                 && let Some(key) = peer.current_key
             {
@@ -91,6 +93,14 @@ impl Engine {
             }
         }
         Ok(())
+    }
+
+    pub(in crate::engine) fn is_connected_at_moved_address(&self, peer: &Peer) -> bool {
+        (peer.moved_address.as_ref())
+            .and_then(|moved| self.peers.get(&moved.address))
+            .is_some_and(|moved| {
+                moved.current_key == peer.record.pinned_key && self.is_answering(moved)
+            })
     }
 
     fn is_pinned_key_connected(&self, peer: &Peer) -> bool {

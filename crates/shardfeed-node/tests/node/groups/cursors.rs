@@ -289,6 +289,57 @@ fn client_that_processes_parts_of_pages_reaches_the_end_after_a_restore() {
     }
 }
 
+#[test]
+fn client_that_follows_next_and_keeps_an_entry_id_reaches_the_end_after_a_restore() {
+    for (read_count, page_limit) in [(1, 2), (9, 1), (9, 5), (23, 5), (24, 5), (24, 23)] {
+        let (mut fixture, Reader { node, .. }) = create_fixture();
+        let authors = [FOUNDER, fixture.add_member(LEFT_RELAY)];
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        let mut backup = fixture.network.get_store(node).copy_to_memory().unwrap();
+        backup
+            .renew_incarnation(&mut rand::SeedableRng::seed_from_u64(2))
+            .unwrap();
+        for (index, author) in (0..24).zip(authors.iter().cycle()) {
+            fixture.send_message(*author, &index.to_string());
+        }
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        let query = EntryQuery {
+            order: EntryOrder::Arrival,
+            group_id: Some(fixture.group_id),
+            ..EntryQuery::default()
+        };
+        let list_all_ids = |fixture: &mut Fixture, after: Option<&Hash>| {
+            let (mut after, mut entry_ids) = (after.map(Hash::to_string), Vec::new());
+            loop {
+                let limit = Some(page_limit);
+                let page = PageRequest { limit, after };
+                let list = fixture.call(node, |app, _| app.list_entries(&query, &page));
+                entry_ids.extend(list.entries.iter().map(|entry| entry.entry_id));
+                after = list.next;
+                if after.is_none() {
+                    return entry_ids;
+                }
+            }
+        };
+        let mut read_ids = list_all_ids(&mut fixture, None);
+        read_ids.truncate(read_count);
+        fixture.network.stop_node(node);
+        fixture.network.start_node(node, backup).unwrap();
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+
+        for _ in 0..2 {
+            let entry_ids = list_all_ids(&mut fixture, read_ids.last());
+            let retried_ids = list_all_ids(&mut fixture, read_ids.last());
+            assert_eq!(retried_ids, entry_ids, "retry");
+            read_ids.extend(entry_ids);
+        }
+        assert_eq!(list_all_ids(&mut fixture, read_ids.last()), []);
+        read_ids.sort();
+        read_ids.dedup();
+        assert_eq!(read_ids.len(), 24);
+    }
+}
+
 /// A client holds the id of the last message before a restore, and misses a new message that the refill
 /// stores before that one. Another client reads all pages first, and continues by `resume` or by entry id.
 fn assert_second_client_skips_nothing(uses_resume: bool) {
