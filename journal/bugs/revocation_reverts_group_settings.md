@@ -1,6 +1,6 @@
 # A revocation reverted a group's settings
 
-**Status:** the name and the restriction of posting are still reverted, which no rule can avoid. They are now listed as late, and the user can keep them.
+**Status:** fixed if the lost device reached a relay of its user between the change and the revocation. Otherwise the name and the restriction of posting are reverted and listed as late.
 
 **Found by** an independent check of the core and the clients at fc745e9, by a model that wrote none of the code.
 
@@ -10,10 +10,15 @@
 
 **Fix.** Link resets and closed requests stay in force too. Operations of earlier releases keep their meaning. Keeping renamings and restrictions was undone, because it also kept a thief's (`revoked_phone_renames_group`).
 
-A void renaming or restriction is listed on the user's devices as `group_name` or `posting_restriction`. Either decision appends a valid operation that follows it.
+The primary now repeats a void renaming or restriction whose announced head it held at the revocation, or that a relay held by then
+([revoked_phone_changes_settings](revoked_phone_changes_settings.md)), unless a valid change is later or concurrent. Members see the previous value until the primary has
+the void operation. Naming the announced head as a cut-off was rejected: a thief could announce a high sequence and keep its rights.
 
-**Why they cannot stay by themselves.** In this bug and in `revoked_phone_renames_group`, the phone's operation is concurrent with the revocation, and a member
-applies it before the revocation arrives. The operation graphs and the orders of arrival are equal. Only the wall clocks differ, and the phone's holder sets its clock.
+Any other void renaming or restriction is listed on the user's devices as `group_name` or `posting_restriction`. Either decision appends a valid operation that follows it.
 
-**Test.** `link_reset_by_a_lost_device_outlasts_its_revocation` and `settings_by_a_lost_device_await_the_decision_of_its_user` in
-`crates/shardfeed-node/tests/node/groups/stale_revocations.rs`. `settings_by_a_lost_device_outlast_its_revocation` is expected to fail.
+**Why the others cannot stay by themselves.** In this bug and in `revoked_phone_renames_group`, the phone's operation is concurrent with the revocation, and a member
+applies it before the revocation arrives. The operation graphs and the orders of arrival are equal. Only the times differ, and the phone's holder can set the clocks of both the phone and that member.
+
+**Test.** `settings_by_a_lost_device_outlast_its_revocation`, `revocation_keeps_only_the_last_name_that_precedes_it`, `revocation_keeps_an_announced_name_whose_holder_is_offline`,
+`link_reset_by_a_lost_device_outlasts_its_revocation` and `settings_by_a_lost_device_await_the_decision_of_its_user` in
+`crates/shardfeed-node/tests/node/groups/stale_revocations.rs`. `settings_that_reached_no_relay_outlast_the_revocation_of_their_device` is expected to fail.

@@ -1,28 +1,32 @@
 # A revoked phone changed settings after a recovery
 
-**Status:** open for a thief who sets the clock back and reaches the relay before the replacement's first sync.
+**Status:** fixed if a relay of the user held any of the phone's keyring before the revocation. Otherwise timestamps still decide, and a thief can set the clock back.
 
 **Found by** an independent check of devices, recovery and forks at fc745e9, by a model that wrote none of the code.
 
 **Symptom.** A phone that was revoked before its keyring had arrived could block users, set mirrors and leave groups on the replacement for 24 hours.
+After a first fix, it still could if its clock was set back and it reached the relay before the replacement did.
 
-**Cause.** Its whole keyring counted as valid, future entries included.
+**Cause.** Its whole keyring counted as valid, future entries included. The first fix compared its timestamps with the time of the revocation.
 
-**Fix.** Only the prefix with timestamps before the revocation counts, and the first sync with a holder of that keyring fixes it as an extension of
-the cut-off. A thief who sets the clock back and reaches the relay before that sync cannot be told from one who acted before the revocation. Listing
-every departure in the prefix as late was rejected: the replacement would void the departures that the user made long before.
+**Fix.** A relay records when each keyring head arrives. The replacement sends the age of the revocation, and the relay names the prefix that it held by then.
+The first sync with a holder of the keyring fixes that prefix as an extension of the cut-off. The phone's clock has no effect, nor has a constant error of any other.
 
-**Why no causal rule replaces the timestamps.** Take a keyring entry that reaches the relay before the replacement does. In one history the user wrote it before the
+Cost: two optional directory messages, and about 50 bytes on a relay per arrival of a keyring head. A setting that the user made before the revocation, and that
+reaches the relay only after it, is late, like any other entry that the primary had not seen.
+
+**What still uses a wall clock.** The relay and the replacement each measure a duration with theirs, because no monotonic clock counts the time during which a node is off. A step of
+one of those two clocks in that interval moves the limit. Timestamps decide if no relay names a prefix: it runs an earlier release, got the keyring later, or is no neighbour.
+
+**Why no rule without any clock exists.** Take a keyring entry that reaches the relay before the replacement does. In one history the user wrote it before the
 revocation, and in the other a thief wrote it afterwards. No message leads from the revocation to the phone or the relay, and followers hold nothing of the keyring.
-Every node therefore has the same state in both, apart from the entry's timestamp. A rule without clocks decides both alike. Both such rules were built and run:
+The two differ only in elapsed time. Both rules that ignore time were built and run:
 
 | Rule | Result |
 |---|---|
 | Everything that the first holder supplies is valid | A thief's unfollow and departure apply, with any clock. |
 | Everything beyond the cut-off is late | The recovery restores no follow by itself. |
 
-Each fails `keyring_that_is_unread_at_the_revocation_ends_at_the_revocation` and `recovery_restores_the_settings_before_the_last_post_of_a_fast_clock`, and
-neither makes an expected failure pass. Announcing each keyring head to followers would supply the missing evidence. It was not built: every follower would fetch
-one entry per setting and see when the user joins a group, and a recovery next to a stranger would still lack it.
-
-**Test.** `keyring_that_is_unread_at_the_revocation_ends_at_the_revocation` in `crates/shardfeed-node/tests/node/identity/revoked_settings.rs`. `backdated_setting_before_the_first_keyring_sync_is_late` in the same file is expected to fail.
+**Test.** `keyring_that_is_unread_at_the_revocation_ends_at_the_revocation`, `backdated_setting_before_the_first_keyring_sync_is_late` and
+`revocation_keeps_its_age_across_restarts_with_unequal_clocks` in `crates/shardfeed-node/tests/node/identity/revoked_settings.rs`.
+`backdated_setting_on_a_relay_that_gets_the_keyring_later_is_late` beside them is expected to fail.

@@ -51,6 +51,8 @@ pub(crate) enum Action {
     SendStartHints {
         is_for_relay: bool,
     },
+    /// Sends the pending keyring queries to the connected relays that the user chose.
+    SendKeyringQueries,
     /// Gives a subscribed topic interactive priority until its first sync completes.
     PrioritizeTopic(Topic),
     /// Gives a service interactive priority until its first circuit closes.

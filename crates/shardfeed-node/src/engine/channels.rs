@@ -178,6 +178,7 @@ impl Engine {
                 }
                 Action::RemoveService(service) => self.remove_service(service),
                 Action::SendStartHints { is_for_relay } => self.send_start_hints(is_for_relay),
+                Action::SendKeyringQueries => self.send_keyring_queries(),
                 Action::ConnectMirror {
                     mirror_id,
                     key,

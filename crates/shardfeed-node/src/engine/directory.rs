@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use shardfeed_core::Instant;
 use shardfeed_core::codec::{decode_value, encode_value};
-use shardfeed_sync::link::Protocol;
+use shardfeed_sync::link::{Features, Protocol};
 use shardfeed_sync::{LinkId, LinkKind, Priority};
 
 use super::{Engine, log_failure};
@@ -71,6 +71,22 @@ impl Engine {
         }
     }
 
+    /// On a new link, the answers precede the keyring entries, which need a pull.
+    pub(super) fn send_keyring_queries(&mut self) {
+        let queries = match self.app.list_keyring_queries() {
+            Ok(queries) => queries,
+            Err(error) => return log_failure("query keyring prefixes", Err(error)),
+        };
+        for link in self.list_uplinks() {
+            let features = (self.links.get_link(link)).map(|state| state.get_peer_features());
+            if features.is_some_and(|features| features.contains(Features::KEYRING_QUERY)) {
+                for query in &queries {
+                    self.send_directory_message(link, &DirectoryMessage::KeyringQuery(*query));
+                }
+            }
+        }
+    }
+
     fn list_uplinks(&self) -> Vec<LinkId> {
         let links = self.connections.by_link.keys().copied();
         links.filter(|link| self.is_uplink(*link)).collect()
@@ -94,7 +110,8 @@ impl Engine {
             Ok(
                 DirectoryMessage::Notices(_)
                 | DirectoryMessage::Receipts(_)
-                | DirectoryMessage::Deletions(_),
+                | DirectoryMessage::Deletions(_)
+                | DirectoryMessage::KeyringPrefixes(_),
             ) if self.disk_probe.is_disk_full() => {}
             Ok(DirectoryMessage::Query(query)) if self.app.config.is_relay => {
                 match self.app.answer_directory_query(&query) {
@@ -136,6 +153,19 @@ impl Engine {
             }
             Ok(DirectoryMessage::Deletions(batches)) if self.is_uplink(link) => {
                 log_failure("import deletions", self.app.import_deletions(&batches));
+            }
+            Ok(DirectoryMessage::KeyringQuery(query)) if self.app.config.is_relay => {
+                match self.app.answer_keyring_query(&query) {
+                    Ok(answer) => self
+                        .send_directory_message(link, &DirectoryMessage::KeyringPrefixes(answer)),
+                    Err(error) => tracing::warn!(%error, "cannot answer a keyring query"),
+                }
+            }
+            Ok(DirectoryMessage::KeyringPrefixes(answer)) if self.is_uplink(link) => {
+                log_failure(
+                    "store keyring prefixes",
+                    self.app.accept_keyring_prefixes(answer),
+                );
             }
             Ok(_) => self.reject_link(link, &"unexpected directory message"),
             Err(error) => self.reject_link(link, &error),

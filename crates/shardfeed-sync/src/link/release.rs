@@ -16,8 +16,11 @@ impl Features {
     pub const DIRECTORY: Self = Self(1);
     /// [`Protocol::RelayInfo`].
     pub const RELAY_INFO: Self = Self(1 << 1);
+    /// The directory message that asks for the age of keyring entries.
+    pub const KEYRING_QUERY: Self = Self(1 << 4);
     /// The features of this release.
-    pub const SUPPORTED: Self = Self(Self::DIRECTORY.0 | Self::RELAY_INFO.0);
+    pub const SUPPORTED: Self =
+        Self(Self::DIRECTORY.0 | Self::RELAY_INFO.0 | Self::KEYRING_QUERY.0);
 
     /// Whether this set includes all of `other`.
     pub fn contains(self, other: Self) -> bool {

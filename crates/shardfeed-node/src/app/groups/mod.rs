@@ -151,6 +151,7 @@ impl App {
                 Topic::Group(group_id) => {
                     self.mark_hosted_group_changed(group_id);
                     self.review_group_heads(group_id, &change.heads)
+                        .and(self.keep_preceding_settings(group_id))
                 }
                 Topic::Inbox(user_id) => self
                     .raise_inbox_ceiling(user_id)

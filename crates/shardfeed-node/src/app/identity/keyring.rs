@@ -105,6 +105,11 @@ impl OpenedEntry {
     }
 }
 
+/// The keyring is the only public log with this scope.
+pub(super) fn is_keyring(log: &LogRow) -> bool {
+    log.kind == LogKind::Public && log.scope == Scope::Complete
+}
+
 impl App {
     /// Appends the encoded `settings` to this device's keyring log.
     pub(crate) fn append_keyring(&mut self, settings: &[u8]) -> Result<()> {
@@ -232,6 +237,7 @@ impl App {
             self.save_decryption_key()?;
         }
         self.append_keyring_cutoffs()?;
+        self.finish_keyring_queries()?;
         self.review_keyring_recipients()?;
         match &mut self.identity.record.keyring_access {
             Some(access) if !access.has_synced => access.has_synced = true,
@@ -283,8 +289,7 @@ impl App {
     pub(super) fn list_keyring_logs(&self) -> Result<Vec<LogRow>> {
         let topic = Topic::User(self.get_user_id());
         let mut logs = self.store.list_logs_of_kind(&topic, LogKind::Public)?;
-        // The keyring is the only public log with this scope.
-        logs.retain(|log| log.scope == Scope::Complete);
+        logs.retain(is_keyring);
         Ok(logs)
     }
 

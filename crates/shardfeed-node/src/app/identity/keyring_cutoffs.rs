@@ -1,17 +1,18 @@
 //! The keyring of a device that is revoked before that keyring has arrived.
 //!
 //! The revocation's cut-offs would discard the settings that a recovery needs. The entries that
-//! precede the revocation by their timestamps therefore stay valid, and the first sync with a holder
-//! of the keyring extends the cut-offs to them.
+//! a relay held before the revocation therefore stay valid, and the first sync with a holder of the
+//! keyring extends the cut-offs to them. Without such a relay, their timestamps decide.
 
 use std::ops::ControlFlow;
 
 use shardfeed_core::log::PayloadHeader;
 use shardfeed_core::replica::Head;
-use shardfeed_core::{DeviceId, Topic};
+use shardfeed_core::{DeviceId, Topic, UserId};
 use shardfeed_store::{LogKind, LogRow};
 
 use super::DeviceState;
+use super::keyring::is_keyring;
 use super::revocation::MAX_INLINE_CUTOFFS;
 use crate::{App, Result};
 
@@ -23,7 +24,9 @@ impl App {
     pub(super) fn defer_keyring_cutoff(&mut self, device_id: DeviceId) -> Result<()> {
         if self.is_keyring_incomplete()
             || self.identity.record.keyring_access.is_some()
-                && self.list_device_keyrings(device_id)?.is_empty()
+                && self
+                    .list_device_keyrings(self.get_user_id(), device_id)?
+                    .is_empty()
         {
             self.save_deferred_cutoff(device_id)?;
         }
@@ -63,6 +66,9 @@ impl App {
                 .store
                 .get_value::<(DeviceId, u64)>(NAMESPACE, &writer_id.0)?
         {
+            if let Some(length) = self.find_relayed_length(writer_id, log)? {
+                return Ok(valid_count.max(length));
+            }
             let sequences = valid_count + 1..=log.head.sequence;
             self.store.visit_entries(log.key, sequences, |entry| {
                 let payload = PayloadHeader::split_payload(&entry.payload);
@@ -79,7 +85,8 @@ impl App {
     /// Fixes the cut-offs of the keyrings that a completed sync has supplied.
     pub(super) fn append_keyring_cutoffs(&mut self) -> Result<()> {
         for (name, (device_id, _)) in self.store.list_values::<(DeviceId, u64)>(NAMESPACE, &[])? {
-            let (logs, mut heads) = (self.list_device_keyrings(device_id)?, Vec::new());
+            let logs = self.list_device_keyrings(self.get_user_id(), device_id)?;
+            let mut heads = Vec::new();
             if logs.is_empty() {
                 continue;
             }
@@ -112,10 +119,16 @@ impl App {
     }
 
     /// Lists the keyring logs of `device_id` that have entries.
-    fn list_device_keyrings(&self, device_id: DeviceId) -> Result<Vec<LogRow>> {
+    pub(super) fn list_device_keyrings(
+        &self,
+        user_id: UserId,
+        device_id: DeviceId,
+    ) -> Result<Vec<LogRow>> {
         let mut logs = Vec::new();
-        for log in self.list_keyring_logs()? {
-            if log.head.sequence > 0 && self.store.describe_leaf(&log)?.shard.device_id == device_id
+        for log in (self.store).list_logs_of_kind(&Topic::User(user_id), LogKind::Public)? {
+            if is_keyring(&log)
+                && log.head.sequence > 0
+                && self.store.describe_leaf(&log)?.shard.device_id == device_id
             {
                 logs.push(log);
             }

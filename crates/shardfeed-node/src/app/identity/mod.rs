@@ -9,6 +9,7 @@ mod devices;
 mod generation;
 mod joining;
 mod keyring;
+mod keyring_arrivals;
 mod keyring_cutoffs;
 mod link_code;
 mod pairing;
@@ -29,6 +30,7 @@ use shardfeed_sync::CircuitId;
 
 pub use self::devices::{DeviceState, DeviceView, MAX_DEVICE_NAME_CHARACTERS};
 pub(crate) use self::keyring::KeyringSettings;
+pub(crate) use self::keyring_arrivals::{KeyringPrefixes, KeyringQuery};
 pub use self::link_code::{LinkCode, LinkCodeError};
 pub use self::pairing::{LINK_CODE_LIFETIME, MAX_LINK_CODES};
 pub use self::revocation::LateKind;
@@ -232,6 +234,7 @@ impl App {
         let own_devices_topic = self.get_own_devices_group_id().map(Topic::Group);
         for change in changes {
             self.detect_rollback(change)?;
+            self.record_keyring_arrivals(change)?;
             if Some(change.topic) == own_devices_topic {
                 self.review_read_state_sharing()?;
             }

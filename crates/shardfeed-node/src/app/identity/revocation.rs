@@ -287,6 +287,7 @@ impl App {
 
     fn append_device_revocation(&mut self, device_id: DeviceId) -> Result<()> {
         self.defer_keyring_cutoff(device_id)?;
+        self.start_keyring_query(device_id)?;
         let mut heads = self.list_shown_heads(device_id)?;
         if heads.len() > MAX_INLINE_CUTOFFS {
             self.append_cutoff_partitions(device_id, std::mem::take(&mut heads))?;

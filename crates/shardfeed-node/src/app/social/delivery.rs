@@ -41,6 +41,7 @@ impl App {
 
     /// A link to a relay that the user chose came up.
     pub(crate) fn handle_relay_connected(&mut self) {
+        self.push_action(crate::app::Action::SendKeyringQueries);
         self.social.outbox.handle_relay_connected(self.now);
         for recipient in self.social.outbox.list_recipients() {
             self.update_inbox_subscription(recipient);

@@ -12,6 +12,7 @@ use shardfeed_store::Store;
 
 use crate::app::feed::{Profile, normalize_text, read_public_profile};
 use crate::app::groups::{GroupState, MemberRole};
+use crate::app::identity::{KeyringPrefixes, KeyringQuery};
 use crate::{App, Error, Result};
 
 /// The longest search text.
@@ -68,6 +69,9 @@ pub(crate) enum DirectoryMessage {
     DeletionQuery(Vec<(UserId, Vec<shardfeed_store::DeletionCount>)>),
     /// A batch of deletion proofs for each of those contacts of which the relay has more.
     Deletions(Vec<(UserId, Vec<u8>)>),
+    /// Sent only to a relay that announces [`shardfeed_sync::link::Features::KEYRING_QUERY`].
+    KeyringQuery(KeyringQuery),
+    KeyringPrefixes(KeyringPrefixes),
 }
 
 struct IndexedProfile {

@@ -22,13 +22,19 @@ fn assert_link_invalid(fixture: &mut Fixture, code: &str) {
 }
 
 /// A phone resets the links, renames the group and restricts posting, and a stale device revokes it.
-/// Returns another member and the code of the earlier link.
-fn revoke_phone_after_settings() -> (Fixture, NodeIndex, String) {
+/// The phone reaches the relay if `is_relayed`, and otherwise only a member. Returns that member and
+/// the code of the earlier link.
+fn revoke_phone_after_settings(is_relayed: bool) -> (Fixture, NodeIndex, String) {
     let mut fixture = Fixture::new(1);
     let member = fixture.add_member(LEFT_RELAY);
     let phone = fixture.link_device(FOUNDER, LEFT_RELAY);
     let code = fixture.call(FOUNDER, App::create_group_link);
     fixture.disconnect_nodes(&[FOUNDER]);
+    if !is_relayed {
+        fixture.disconnect_nodes(&[phone, member]);
+        fixture.network.connect(phone, member);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+    }
     fixture.call(phone, App::reset_group_links);
     rename_group(&mut fixture, phone, "Announcements");
     let update = shardfeed_node::app::groups::GroupUpdate {
@@ -36,16 +42,74 @@ fn revoke_phone_after_settings() -> (Fixture, NodeIndex, String) {
         only_admins_post: Some(true),
     };
     fixture.call(phone, |app, group_id| app.update_group(group_id, &update));
-    fixture.disconnect_nodes(&[phone]);
+    if is_relayed {
+        fixture.disconnect_nodes(&[phone]);
+    } else {
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        fixture.network.disconnect(phone, member);
+        fixture.reconnect_nodes(&[member]);
+    }
     revoke_device(&mut fixture, FOUNDER, phone);
     fixture.reconnect_nodes(&[FOUNDER]);
     (fixture, member, code)
 }
 
 #[test]
-#[should_panic(expected = "the revocation reverted the name or the restriction")]
 fn settings_by_a_lost_device_outlast_its_revocation() {
-    let (mut fixture, member, _) = revoke_phone_after_settings();
+    assert_settings_outlast_revocation(true);
+}
+
+#[test]
+#[should_panic(expected = "the revocation reverted the name or the restriction")]
+fn settings_that_reached_no_relay_outlast_the_revocation_of_their_device() {
+    assert_settings_outlast_revocation(false);
+}
+
+#[test]
+fn revocation_keeps_only_the_last_name_that_precedes_it() {
+    for is_renamed_by_owner in [false, true] {
+        let mut fixture = Fixture::new(4);
+        let member = fixture.add_member(LEFT_RELAY);
+        let phone = fixture.link_device(FOUNDER, LEFT_RELAY);
+        fixture.disconnect_nodes(&[FOUNDER]);
+        rename_group(&mut fixture, phone, "Earlier");
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        revoke_device(&mut fixture, FOUNDER, phone);
+        if is_renamed_by_owner {
+            rename_group(&mut fixture, FOUNDER, "Owner");
+        }
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        fixture.network.set_wall_clock(phone, 0);
+        rename_group(&mut fixture, phone, "Thief");
+        fixture.disconnect_nodes(&[phone]);
+        fixture.reconnect_nodes(&[FOUNDER]);
+        let expected_name = ["Earlier", "Owner"][usize::from(is_renamed_by_owner)];
+        for node in [FOUNDER, member] {
+            assert_eq!(fixture.get_view(node).unwrap().name, expected_name);
+        }
+    }
+}
+
+#[test]
+fn revocation_keeps_an_announced_name_whose_holder_is_offline() {
+    let mut fixture = Fixture::new(5);
+    let member = fixture.add_member(LEFT_RELAY);
+    let phone = fixture.link_device(FOUNDER, LEFT_RELAY);
+    fixture.disconnect_nodes(&[FOUNDER]);
+    rename_group(&mut fixture, phone, "Earlier");
+    fixture.disconnect_nodes(&[phone, member]);
+    // The relay drops the updates that it holds in memory.
+    let store = fixture.network.stop_node(LEFT_RELAY);
+    fixture.network.start_node(LEFT_RELAY, store).unwrap();
+    fixture.reconnect_nodes(&[FOUNDER]);
+    revoke_device(&mut fixture, FOUNDER, phone);
+    fixture.reconnect_nodes(&[member]);
+    assert_eq!(fixture.get_view(member).unwrap().name, "Earlier");
+}
+
+#[track_caller]
+fn assert_settings_outlast_revocation(is_relayed: bool) {
+    let (mut fixture, member, _) = revoke_phone_after_settings(is_relayed);
     let view = fixture.get_view(member).unwrap();
     assert_eq!(
         (view.name.as_str(), view.only_admins_post),
@@ -64,7 +128,7 @@ fn list_late_entries(fixture: &mut Fixture, node: NodeIndex) -> Vec<LateEntry> {
 #[test]
 fn settings_by_a_lost_device_await_the_decision_of_its_user() {
     for is_kept in [false, true] {
-        let (mut fixture, member, _) = revoke_phone_after_settings();
+        let (mut fixture, member, _) = revoke_phone_after_settings(false);
         let tablet = fixture.link_device(FOUNDER, LEFT_RELAY);
         let previous_name = fixture.get_view(member).unwrap().name;
         let late = list_late_entries(&mut fixture, tablet);
@@ -97,7 +161,7 @@ fn settings_by_a_lost_device_await_the_decision_of_its_user() {
 
 #[test]
 fn link_reset_by_a_lost_device_outlasts_its_revocation() {
-    let (mut fixture, member, code) = revoke_phone_after_settings();
+    let (mut fixture, member, code) = revoke_phone_after_settings(true);
     assert_link_invalid(&mut fixture, &code);
 
     // Later operations of the user's live device apply, and leave the reset in force.

@@ -236,13 +236,11 @@ fn recovery_restores_the_settings_before_the_last_post_of_a_fast_clock() {
 }
 
 #[test]
-#[should_panic(expected = "the follow is not restored")]
 fn recovery_restores_the_settings_after_the_last_post_of_a_fast_clock() {
     assert_recovery_from_fast_clock(false);
 }
 
 #[test]
-#[should_panic(expected = "the revoked device's unfollow is applied")]
 fn backdated_setting_before_the_first_keyring_sync_is_late() {
     let mut fixture = Fixture::new(8);
     let followed = fixture.follow_new_user(PRIMARY);
@@ -251,6 +249,60 @@ fn backdated_setting_before_the_first_keyring_sync_is_late() {
     fixture.network.set_wall_clock(PRIMARY, 0);
     fixture.call(PRIMARY, |app| app.unfollow_user(followed));
     fixture.sync_sequentially(&[PRIMARY, recovered]);
+    assert_eq!(
+        fixture.list_follows(recovered),
+        [followed],
+        "the revoked device's unfollow is applied"
+    );
+}
+
+#[test]
+fn revocation_keeps_its_age_across_restarts_with_unequal_clocks() {
+    for relay_clock_ms in [1_600_000_000_000, 2_000_000_000_000] {
+        let mut fixture = Fixture::new(10);
+        fixture.network.set_wall_clock(RELAY, relay_clock_ms);
+        fixture.network.set_wall_clock(PRIMARY, 1_900_000_000_000);
+        let followed = fixture.follow_new_user(PRIMARY);
+        let recovered = revoke_primary_before_keyring(&mut fixture);
+        let recovered_store = fixture.network.stop_node(recovered);
+        fixture.network.set_wall_clock(PRIMARY, 0);
+        fixture.call(PRIMARY, |app| app.unfollow_user(followed));
+        fixture.sync_sequentially(&[PRIMARY]);
+        let relay_store = fixture.network.stop_node(RELAY);
+        fixture.network.run_for(std::time::Duration::from_hours(1));
+        fixture.network.start_node(RELAY, relay_store).unwrap();
+        (fixture.network.start_node(recovered, recovered_store)).unwrap();
+        fixture.sync_sequentially(&[recovered]);
+        assert_eq!(fixture.list_follows(recovered), [followed]);
+        let late = fixture.list_late_entries(recovered);
+        let kinds = Vec::from_iter(late.iter().map(|late| late.kind));
+        assert_eq!(kinds, [LateKind::Unfollow]);
+    }
+}
+
+#[test]
+fn recovery_through_a_relay_that_gets_the_keyring_later_restores_the_settings() {
+    let mut fixture = Fixture::new(11);
+    let followed = fixture.follow_new_user(PRIMARY);
+    let recovered = revoke_primary_before_keyring(&mut fixture);
+    let new_relay = fixture.network.add_relay();
+    fixture.connect_and_sync(new_relay, RELAY);
+    fixture.connect_and_sync(recovered, new_relay);
+    assert_eq!(fixture.list_follows(recovered), [followed]);
+}
+
+#[test]
+#[should_panic(expected = "the revoked device's unfollow is applied")]
+fn backdated_setting_on_a_relay_that_gets_the_keyring_later_is_late() {
+    let mut fixture = Fixture::new(12);
+    let followed = fixture.follow_new_user(PRIMARY);
+    let recovered = revoke_primary_before_keyring(&mut fixture);
+    fixture.network.set_wall_clock(PRIMARY, 0);
+    fixture.call(PRIMARY, |app| app.unfollow_user(followed));
+    let new_relay = fixture.network.add_relay();
+    for node in [PRIMARY, recovered] {
+        fixture.connect_and_sync(node, new_relay);
+    }
     assert_eq!(
         fixture.list_follows(recovered),
         [followed],

@@ -1,19 +1,26 @@
 //! The renamings and the restrictions of posting that a revocation's cut-offs void.
 //!
 //! No member can tell the user's own from a thief's, so the user reviews them. Either decision is a
-//! valid operation of the same kind that follows the void one.
+//! valid operation of the same kind that follows the void one. The primary keeps by itself those
+//! whose announced head a relay held before the revocation, as if it had synced before revoking.
 
 use std::collections::BTreeSet;
 
 use serde_json::json;
-use shardfeed_core::GroupId;
 use shardfeed_core::group::{AdminAction, Change, VerifiedOperation};
+use shardfeed_core::{DeviceId, GroupId, Hash};
 
 use super::{LateSetting, LateSource};
 use crate::app::groups::ledger::Ledger;
-use crate::app::groups::register::{Register, Setting};
+use crate::app::groups::register::{Register, Setting, Settings};
 use crate::app::identity::LateKind;
 use crate::{App, Result};
+
+/// Maps a group id and the id of a revoked device's membership log to the last operation in it that
+/// precedes the revocation, until that operation arrives.
+const PRECEDING_NAMESPACE: &str = "preceding membership heads/v1";
+
+const LATE_KINDS: [LateKind; 2] = [LateKind::GroupName, LateKind::PostingRestriction];
 
 fn get_late_kind(operation: &VerifiedOperation) -> Option<LateKind> {
     match operation.change {
@@ -42,7 +49,83 @@ fn find_undecided_operation<'a>(
         .max_by_key(|operation| (operation.source.header.logical_clock, operation.source.id))
 }
 
+/// Returns the last operation with `kind` in the log of `head`, up to `head`, if it follows every
+/// valid one of that kind. It is then void, and repeating it replaces no newer value.
+fn find_preceding_operation<'a>(
+    ledger: &'a Ledger,
+    head: &VerifiedOperation,
+    kind: LateKind,
+) -> Option<&'a VerifiedOperation> {
+    let operation = (ledger.graph.collect_ancestors(head).iter())
+        .chain([&head.source.id])
+        .filter_map(|id| ledger.graph.get(id))
+        .filter(|operation| {
+            operation.source.log_id == head.source.log_id && get_late_kind(operation) == Some(kind)
+        })
+        .max_by_key(|operation| operation.source.sequence)?;
+    let ancestor_ids = ledger.graph.collect_ancestors(operation);
+    (ledger.roster.iter_valid_operations(&ledger.graph))
+        .all(|valid| get_late_kind(valid) != Some(kind) || ancestor_ids.contains(&valid.source.id))
+        .then_some(operation)
+}
+
 impl App {
+    /// Stores the heads that `device_id` announced in `settings`, which precede its revocation.
+    pub(crate) fn save_preceding_heads(
+        &mut self,
+        device_id: DeviceId,
+        settings: Settings,
+    ) -> Result<()> {
+        for register in settings.0 {
+            if let Setting::MembershipHead(group_id, author, head) = register.setting
+                && author.device_id == device_id
+                && self.groups.registry.contains(&group_id)
+            {
+                let name = [&group_id.0[..], &head.log_id.0].concat();
+                self.store
+                    .put_value(PRECEDING_NAMESPACE, &name, &(device_id, head.hash))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Calls [`Self::keep_preceding_settings`] for every group.
+    pub(crate) fn review_preceding_heads(&mut self) -> Result<()> {
+        (self.list_reviewable_group_ids().into_iter())
+            .try_for_each(|group_id| self.keep_preceding_settings(group_id))
+    }
+
+    /// Repeats the void settings of the group that precede their device's revocation.
+    pub(in crate::app::groups) fn keep_preceding_settings(
+        &mut self,
+        group_id: GroupId,
+    ) -> Result<()> {
+        if self.config.is_relay || !self.is_primary() {
+            return Ok(());
+        }
+        let heads =
+            (self.store).list_values::<(DeviceId, Hash)>(PRECEDING_NAMESPACE, &group_id.0)?;
+        for (name, (device_id, head_id)) in heads {
+            if self.require_group_admin(group_id).is_err() {
+                break;
+            }
+            let ledger = self.load_ledger(group_id)?;
+            let Some(head) = ledger.graph.get(&head_id) else {
+                continue;
+            };
+            self.store.delete_value(PRECEDING_NAMESPACE, &name)?;
+            for kind in LATE_KINDS {
+                if head.source.author.device_id == device_id
+                    && let Some(operation) = find_preceding_operation(&ledger, head, kind)
+                    && let Some(change) = self.describe_group_setting(group_id, operation, kind)?
+                {
+                    self.decide_group_setting(&change, true)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Lists the undecided ones that differ from the present value, in the groups that the user administers.
     pub(super) fn list_late_group_settings(&mut self) -> Result<Vec<LateSetting>> {
         let mut changes = Vec::new();
@@ -60,7 +143,7 @@ impl App {
                     && get_late_kind(operation).is_some()
                     && ledger.roster.is_device_barred(author)
             }));
-            for kind in [LateKind::GroupName, LateKind::PostingRestriction] {
+            for kind in LATE_KINDS {
                 if let Some(operation) = find_undecided_operation(&ledger, &candidates, kind) {
                     changes.extend(self.describe_group_setting(group_id, operation, kind)?);
                 }
