@@ -5,9 +5,12 @@ use std::io::Read;
 use rand::Rng;
 use rusqlite::{Connection, ErrorCode, config::DbConfig};
 use shardfeed_core::SeededRng;
+use shardfeed_core::replica::Cursor;
 
 use crate::database::Database;
 use crate::directory::WAL_FILE_NAME;
+use crate::open::renew_lower_bits;
+use crate::starts::Start;
 use crate::wal::{Wal, WalState};
 use crate::{BlobStore, DATABASE_FILE_NAME, DatabaseStorage, Store, StoreError};
 
@@ -21,16 +24,46 @@ impl Store {
     /// The database in which a hosted store keeps the copy of its keys.
     pub const KEY_COPY_DATABASE_NAME: &str = KEY_COPY_DATABASE_NAME;
 
-    /// Checks the WAL of a hosted store before SQLite reads it. Returns whether it drops a last
-    /// commit, which peers may have. It fails with [`StoreError::Damaged`] if it would drop more.
-    pub fn check_hosted_wal(wal_file: impl Read) -> Result<bool, StoreError> {
+    /// Checks the WAL of a hosted store before SQLite reads it. It fails with
+    /// [`StoreError::Damaged`] if SQLite would drop several commits. An interrupted commit is invalid
+    /// too, so [`Store::check_last_commit`] decides about the last one.
+    pub fn check_hosted_wal(wal_file: impl Read) -> Result<(), StoreError> {
         let wal = Wal::from_reader(wal_file, || crate::open::PAGE_BYTES as usize)
             .map_err(StoreError::from_io(WAL_FILE_NAME))?;
         match wal.state {
             WalState::Damaged => Err(StoreError::Damaged(format!(
                 "{WAL_FILE_NAME} has commits after an invalid frame"
             ))),
-            state => Ok(state == WalState::InvalidLastCommit),
+            WalState::Intact | WalState::InvalidLastCommit => Ok(()),
+        }
+    }
+
+    /// Draws a new incarnation if the store lacks the commit that ended at `confirmed`, whose
+    /// entries peers may have. The host keeps that cursor outside the database.
+    pub fn check_last_commit(
+        &mut self,
+        confirmed: Cursor,
+        rng: &mut SeededRng,
+    ) -> Result<(), StoreError> {
+        if confirmed.incarnation == self.incarnation
+            && confirmed.position <= self.committed_position
+        {
+            return Ok(());
+        }
+        let file_identity = match self.pending_start.take() {
+            Some(start) => start.file_identity,
+            None => self.read_stored_identity()?.1,
+        };
+        let id = rng.next_u64();
+        self.pending_start = Some(Start {
+            id,
+            incarnation: renew_lower_bits(self.incarnation, id),
+            file_identity,
+        });
+        self.database.begin_transaction()?;
+        match self.commit() {
+            Ok(_) | Err(StoreError::DiskFull) => self.reload_state(),
+            Err(error) => Err(error),
         }
     }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use axum::Router;
 use js_sys::Promise;
 use shardfeed_api::ApiState;
+use shardfeed_core::replica::Cursor;
 use shardfeed_core::{Instant, SeededRng};
 use shardfeed_node::engine::{
     AddressKind, Clock, DialConfig, Engine, EngineConfig, Input, LinkId, Output,
@@ -48,6 +49,9 @@ extern "C" {
     #[wasm_bindgen(method, js_name = reportFailure)]
     fn report_failure(this: &Host, message: &str);
 
+    #[wasm_bindgen(method, js_name = saveCommitRecord)]
+    fn save_commit_record(this: &Host, record: &[u8]);
+
     #[wasm_bindgen(js_namespace = performance, js_name = now)]
     fn read_elapsed_ms() -> f64;
 }
@@ -64,15 +68,18 @@ pub struct Device {
 
 /// Opens the store in the origin's private file system and dials `relay_address`. No other worker of
 /// the origin may do the same until this one has ended. `file_identity` differs in a copy of the files.
+/// `commit_record` is the last argument of `Host.saveCommitRecord`, or empty.
 #[wasm_bindgen(js_name = startDevice)]
 pub async fn start_device(
     host: Host,
     relay_address: String,
     file_identity: String,
+    commit_record: Vec<u8>,
 ) -> Result<Device, JsError> {
     crate::console::initialize_logging();
     let mut rng = SeededRng::from_system();
-    let mut store = open_store(file_identity.as_bytes(), &mut rng).await?;
+    let confirmed = decode_cursor(&commit_record);
+    let mut store = open_store(file_identity.as_bytes(), confirmed, &mut rng).await?;
     store.set_cache_size(PAGE_CACHE_BYTES)?;
     store.get_blobs().set_cache_quota(FILE_CACHE_BYTES);
     let config = EngineConfig {
@@ -173,6 +180,7 @@ async fn run_steps(
     mut inputs: mpsc::UnboundedReceiver<(LinkId, Input)>,
 ) {
     let events = calls.get_event_sender();
+    let mut recorded_cursor = None;
     loop {
         let delay = engine
             .poll_timeout()
@@ -200,6 +208,10 @@ async fn run_steps(
             engine.push_input(link, input);
         }
         let result = engine.run_step();
+        let cursor = engine.read_cursor();
+        if recorded_cursor.replace(cursor) != Some(cursor) {
+            host.save_commit_record(&encode_cursor(cursor));
+        }
         while let Some(output) = engine.poll_output() {
             match output {
                 Output::Dial(link, address) => host.dial_link(link.0, &address),
@@ -220,6 +232,20 @@ async fn run_steps(
             return drop(engine.shut_down());
         }
     }
+}
+
+fn encode_cursor(cursor: Cursor) -> Vec<u8> {
+    [cursor.incarnation, cursor.position]
+        .map(u64::to_le_bytes)
+        .concat()
+}
+
+fn decode_cursor(bytes: &[u8]) -> Option<Cursor> {
+    let [incarnation, position] = bytes.as_chunks().0.first_chunk()?.map(u64::from_le_bytes);
+    Some(Cursor {
+        incarnation,
+        position,
+    })
 }
 
 fn read_time() -> Instant {

@@ -8,6 +8,7 @@ use std::io::{self, BufReader, Read, Seek, SeekFrom};
 use std::rc::Rc;
 
 use shardfeed_core::SeededRng;
+use shardfeed_core::replica::Cursor;
 use shardfeed_store::{DATABASE_FILE_NAME, Store, StoreError};
 use sqlite_wasm_rs::vfs::VfsFilesManager;
 use sqlite_wasm_rs::vfs::transfer::{DbTransfer, ExportSource};
@@ -35,9 +36,10 @@ struct PoolFile {
     offset: u64,
 }
 
-/// Opens the store, and rebuilds it if it is damaged.
+/// Opens the store, and rebuilds it if it is damaged. `confirmed` is the cursor of its last known commit.
 pub(crate) async fn open_store(
     file_identity: &[u8],
+    confirmed: Option<Cursor>,
     rng: &mut SeededRng,
 ) -> Result<Store, JsError> {
     let pool = sahpool::install::<sqlite_wasm_rs::WasmOsCallback>(&OpfsSAHPoolCfg::default(), true)
@@ -50,12 +52,14 @@ pub(crate) async fn open_store(
         pool.contains(Store::KEY_COPY_DATABASE_NAME)? && !pool.contains(DATABASE_FILE_NAME)?;
     let wal_file = open_file(&pool, WAL_NAME)?;
     let intact = (!is_lost && !pool.contains(MARKER_NAME)?).then(|| {
-        // A tab that closes during a commit leaves an invalid last commit too, so that does not
-        // make the store count as restored.
         if let Some(file) = wal_file {
             Store::check_hosted_wal(BufReader::with_capacity(WAL_BUFFER_BYTES, file))?;
         }
-        Store::open_hosted(file_identity, rng)
+        let mut store = Store::open_hosted(file_identity, rng)?;
+        if let Some(cursor) = confirmed {
+            store.check_last_commit(cursor, rng)?;
+        }
+        Ok(store)
     });
     let store = match intact {
         None | Some(Err(StoreError::Damaged(_))) => rebuild_store(&pool, file_identity, rng)?,

@@ -11,6 +11,8 @@ interface Host {
   yieldTask(): Promise<void>;
   /** Makes the page replace the worker. */
   reportFailure(message: string): void;
+  /** Replaces the bytes that the next `startDevice` gets as `commitRecord`. */
+  saveCommitRecord(record: Uint8Array): void;
 }
 
 /** One request and its response. Headers are names and values in turn. */
@@ -39,7 +41,12 @@ interface Device {
 /** The module that `scripts/build-browser-engine` generates. */
 interface EngineModule {
   default(options: { module_or_path: Response }): Promise<unknown>;
-  startDevice(host: Host, relayAddress: string, fileIdentity: string): Promise<Device>;
+  startDevice(
+    host: Host,
+    relayAddress: string,
+    fileIdentity: string,
+    commitRecord: Uint8Array,
+  ): Promise<Device>;
 }
 
 /** From the worker that holds the lock to all pages. */

@@ -10,6 +10,7 @@ import {
   READY_CHANNEL,
   REQUEST_CHANNEL,
 } from "./channels.js";
+import { openCommitRecord } from "./commit-record.js";
 import { readFileIdentity } from "./file-identity.js";
 import { repairPool } from "./pool-repair.js";
 
@@ -34,9 +35,10 @@ function announceNode(announcement) {
 
 /**
  * @param {() => Device} getDevice
+ * @param {Host["saveCommitRecord"]} saveCommitRecord
  * @returns {Host}
  */
-function createHost(getDevice) {
+function createHost(getDevice, saveCommitRecord) {
   /** @type {Map<bigint, WebSocket>} */
   const sockets = new Map();
   const taskChannel = new MessageChannel();
@@ -75,6 +77,7 @@ function createHost(getDevice) {
       });
     },
     reportFailure,
+    saveCommitRecord,
     yieldTask() {
       return new Promise((resolve) => {
         taskChannel.port1.onmessage = () => resolve();
@@ -203,12 +206,14 @@ async function runNode() {
   const [engine, binary] = await Promise.all([import(ENGINE_URL), fetch(ENGINE_BINARY_URL)]);
   await Promise.all([reportProgress(binary.clone()), engine.default({ module_or_path: binary })]);
   await repairPool();
+  const commitRecord = await openCommitRecord();
   const relayAddress = `${location.hostname}:${location.port || (isSecure ? 443 : 80)}`;
   /** @type {Device} */
   const device = await engine.startDevice(
-    createHost(() => device),
+    createHost(() => device, commitRecord.save),
     relayAddress,
     await readFileIdentity(),
+    commitRecord.bytes,
   );
   servePages(device);
   // The lock is released when the worker ends.
