@@ -193,6 +193,7 @@ export default {
   followed: "Following",
   following: "People you follow",
   followingCount: "Following: {count}",
+  forkBranch: "Hidden from others: version {number}, {time}",
   forkDetail:
     "Two different versions of one of this person’s logs exist from entry {sequence} on. Only the earlier entries are shown. A restored backup or a copied device can cause this; the person can keep writing.",
   forkReminder: "Someone’s history exists in two conflicting versions, so some entries are hidden.",

@@ -168,6 +168,7 @@ const messages = {
   followed: "已关注",
   following: "我关注的人",
   followingCount: "已关注：{count}",
+  forkBranch: "他人看不到：版本 {number}，{time}",
   forkDetail:
     "此人的一份日志从第 {sequence} 条起出现了两个不同的版本，现只显示此前的内容。恢复旧备份或复制设备可能造成这种情况；此人仍可继续发布。",
   forkReminder: "有人的记录出现了两个互相冲突的版本，部分内容已隐藏。",

@@ -9,6 +9,7 @@ import {
   renderNotice,
 } from "../components/controls.js";
 import { runCommand, showFormDialog } from "../components/dialog.js";
+import { renderBody } from "../components/entry.js";
 import { renderList, useList } from "../components/list.js";
 import {
   findRefusal,
@@ -18,7 +19,7 @@ import {
   Screen,
 } from "../components/screen.js";
 import { renderUserLink } from "../components/user.js";
-import { findTranslation, formatBytes, language, translate } from "../i18n.js";
+import { findTranslation, formatBytes, formatTimestamp, language, translate } from "../i18n.js";
 import { sendChange, status, useQuery } from "../session.js";
 import { html } from "../ui.js";
 import { addNames } from "../users.js";
@@ -39,6 +40,26 @@ async function fetchForks(itemCount) {
     ...page,
     items: await addNames(page.items.map((fork) => ({ ...fork, user_id: fork.author }))),
   };
+}
+
+/**
+ * Lists what was written after the fork of one of the user's own logs, so that it can be copied.
+ * @param {{logId: string}} props
+ */
+function BranchEntries({ logId }) {
+  const entries = useList(`branches-${logId}`, (itemCount) =>
+    fetchList(`/v1/forks/${logId}/entries`, "entries", {}, itemCount),
+  );
+  /** @param {Entry & {branch: number}} entry */
+  const renderItem = (entry) => html`
+    <article class="card stack">
+      ${renderHint(translate("forkBranch", { number: entry.branch + 1, time: formatTimestamp(entry.timestamp) }))}
+      ${renderBody({ ...entry, forked: false }, true)}
+    </article>`;
+  return renderList(entries, {
+    getKey: (entry) => `${entry.branch}-${entry.entry_id}`,
+    renderItem,
+  });
 }
 
 export function renderAddressField() {
@@ -71,8 +92,11 @@ export function NetworkView() {
   const showAddress = () =>
     showCodeDialog(translate("showAddress"), translate("addressHint"), status.peer_code ?? "");
   /** @param {{log_id: string, user_id: string, name: string | null, sequence: number}} fork */
-  const renderFork = ({ user_id, name, sequence }) =>
-    html`<div class="card stack">${renderUserLink(user_id, name)}${renderNotice(translate("forkDetail", { sequence }))}</div>`;
+  const renderFork = ({ log_id, user_id, name, sequence }) => html`
+    <div class="card stack">
+      ${renderUserLink(user_id, name)}${renderNotice(translate("forkDetail", { sequence }))}
+      ${user_id === status.user_id && html`<${BranchEntries} logId=${log_id} />`}
+    </div>`;
   return html`
     <${Screen} title=${translate(status.is_relay ? "relayStatus" : "network")} parentHash=${status.is_relay ? undefined : "#/settings"}>
       <dl class="card statistics">
