@@ -300,8 +300,12 @@ export async function listRemnantsOfDeletedPost(browser) {
   const listFiles = () => listFilesWithText(browser.profileDirectory, marker);
   const text = `Zq7${marker}8Pd`;
   await browser.page.locator(".composer textarea").fill(text);
-  const isInLocalStorage = () => listFiles().some((path) => /Local Storage|\/ls\//.test(path));
-  await waitUntil(isInLocalStorage, "local storage writes the draft", 180);
+  // Local storage writes in order, so whatever the draft put there is on disk when the probe is.
+  const probe = "Rw4Nc8Gd2Ls6Uf";
+  await browser.page.evaluate((probe) => localStorage.setItem("probe", `Ha5${probe}3Ze`), probe);
+  const isOnDisk = () =>
+    listFiles().length > 0 && listFilesWithText(browser.profileDirectory, probe).length > 0;
+  await waitUntil(isOnDisk, "the browser writes the draft and local storage", 180);
   await sendDraft(browser.page, text);
   const [{ entry_id }] = await browser.listEntries();
   await browser.call("DELETE", `/v1/entries/${entry_id}`);
@@ -400,4 +404,59 @@ export async function startShapedProxy(relay) {
   });
   await once(server.listen(port, "127.0.0.1"), "listening");
   return proxy;
+}
+
+/**
+ * Starts Chromium without Playwright, whose debugger would lift the time limits of a service worker.
+ * Returns the function that uses it.
+ */
+export function startPlainChromium(appUrl) {
+  const flags =
+    "--headless --no-sandbox --disable-gpu --disable-background-networking --disable-component-update";
+  const profileFlag = `--user-data-dir=${join(SCRATCH, "profile")}`;
+  const browser = spawn(
+    process.env.CHROMIUM ?? "/usr/bin/chromium",
+    [
+      ...flags.split(" "),
+      "--no-proxy-server",
+      "--no-first-run",
+      "--remote-debugging-pipe",
+      profileFlag,
+      "about:blank",
+    ],
+    { stdio: ["ignore", "ignore", "ignore", "pipe", "pipe"], detached: true },
+  );
+  process.prependListener("exit", () => process.kill(-browser.pid, "SIGKILL"));
+
+  const resolvers = [];
+  let partialMessage = "";
+  browser.stdio[4].on("data", (bytes) => {
+    const texts = (partialMessage + bytes).split("\0");
+    partialMessage = texts.pop();
+    for (const { id, result } of texts.map((text) => JSON.parse(text))) resolvers[id - 1]?.(result);
+  });
+
+  function sendCommand(method, params, sessionId) {
+    return new Promise((resolveResult) => {
+      browser.stdio[3].write(
+        `${JSON.stringify({ id: resolvers.push(resolveResult), method, params, sessionId })}\0`,
+      );
+    });
+  }
+
+  /** Opens the app, polls expression in it for up to timeoutSeconds, and closes it. Returns whether it became true. */
+  return async function pollInNewTab(expression, timeoutSeconds) {
+    const { targetId } = await sendCommand("Target.createTarget", { url: appUrl });
+    const { sessionId } = await sendCommand("Target.attachToTarget", { targetId, flatten: true });
+    const params = {
+      expression: `document.documentElement.dataset.host && ${expression}`,
+      awaitPromise: true,
+    };
+    const evaluate = async () =>
+      (await sendCommand("Runtime.evaluate", params, sessionId)).result.value === true;
+    const isTrue = await pollUntil(evaluate, timeoutSeconds);
+    await sendCommand("Target.closeTarget", { targetId });
+    await sleep(2000);
+    return isTrue;
+  };
 }

@@ -154,3 +154,54 @@ for (const origin of ["another tab", "the API"]) {
     expect(await page.evaluate(() => Object.values(localStorage))).not.toContain("Private");
   });
 }
+
+test("a draft that IndexedDB refuses outlives the page, encrypted under a key that is then replaced", async ({
+  cluster,
+}) => {
+  const page = await cluster.openApp(await cluster.startMember("Mei"));
+  const readLocalStorage = () => page.evaluate(() => JSON.stringify(localStorage));
+  await expect(page.getByRole("textbox")).toBeVisible();
+  await page.evaluate(() => {
+    IDBObjectStore.prototype.put = () => {
+      throw new DOMException("the disk is full", "QuotaExceededError");
+    };
+  });
+  await page.getByRole("textbox").fill("Private");
+  await expect.poll(readLocalStorage).toContain("ciphertext");
+  const snapshot = await readLocalStorage();
+  expect(snapshot).not.toContain("Private");
+  await page.reload();
+  await expect(page.getByRole("textbox")).toHaveValue("Private");
+  expect(await readLocalStorage()).not.toContain("ciphertext");
+
+  // Without the newer record, only the key decides whether the remnant is readable.
+  await page.evaluate(async (snapshot) => {
+    const moduleUrl = "/app/js/draft-store.js";
+    const { accessDraftStore, getDraftKey } = await import(moduleUrl);
+    await accessDraftStore((/** @type {IDBObjectStore} */ store) =>
+      store.delete(getDraftKey("posts.state")),
+    );
+    Object.assign(localStorage, JSON.parse(snapshot));
+  }, snapshot);
+  await page.reload();
+  await expect(page.getByRole("textbox")).toHaveValue("");
+});
+
+test("tabs share a draft, which outlives a page that closes before IndexedDB has it", async ({
+  cluster,
+}) => {
+  const page = await cluster.openApp(await cluster.startMember("Mei"));
+  const otherPage = await page.context().newPage();
+  await otherPage.goto("/");
+  await otherPage.getByRole("textbox").fill("Shared");
+  await expect(page.getByRole("textbox")).toHaveValue("Shared");
+  await otherPage.close();
+  await page.getByRole("textbox").evaluate((/** @type {HTMLTextAreaElement} */ textArea) => {
+    // The write to IndexedDB never starts.
+    indexedDB.open = () => /** @type {any} */ (new EventTarget());
+    textArea.value = "Last words";
+    textArea.dispatchEvent(new Event("input"));
+  });
+  await page.reload();
+  await expect(page.getByRole("textbox")).toHaveValue("Last words");
+});

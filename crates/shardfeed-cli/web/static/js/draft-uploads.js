@@ -4,12 +4,8 @@
  */
 
 import { fetchJson, sendJson } from "./api.js";
-import {
-  accessDraftStore,
-  getDraftKey,
-  listSavedKeys,
-  listSubmittedScopes,
-} from "./draft-store.js";
+import { listSubmittedScopes } from "./draft-states.js";
+import { accessDraftStore, getDraftKey, listSavedKeys } from "./draft-store.js";
 
 const LOCK_NAME = "shardfeed.sending";
 /** These releases ignore `unused_upload` and delete the file. A node may be rolled back to one. */

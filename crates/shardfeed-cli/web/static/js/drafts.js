@@ -3,14 +3,15 @@
 import { ApiError, createRandomId, publishEntry, uploadFile } from "./api.js";
 import { requestConfirmation } from "./components/dialog.js";
 import {
-  accessDraftStore,
-  createPrefixRange,
-  getDraftKey,
+  draftEvents,
+  getDraftField,
   listSubmittedScopes,
   listUnsentScopes,
-  restoreDraftStates,
-  saveDraftState,
-} from "./draft-store.js";
+  loadDraftState,
+  loadDraftStates,
+  updateDraftState,
+} from "./draft-states.js";
+import { accessDraftStore, getDraftKey } from "./draft-store.js";
 import { discardUnusedUploads, recordUpload, runWithUploads } from "./draft-uploads.js";
 import { InputError, reportError } from "./errors.js";
 import { translate } from "./i18n.js";
@@ -43,14 +44,7 @@ export function getChatScope({ group_id, direct_user_id }) {
 
 /** @param {string} scope */
 export function getDraftText(scope) {
-  return localStorage.getItem(getDraftKey(scope)) ?? "";
-}
-
-export async function clearDrafts() {
-  for (const key of Object.keys(localStorage)) {
-    if (key.startsWith(getDraftKey(""))) localStorage.removeItem(key);
-  }
-  await accessDraftStore((store) => store.delete(createPrefixRange(getDraftKey(""))));
+  return getDraftField(scope, "") ?? "";
 }
 
 /** @param {string} scope The id of a group or post, or any other name of a place to write. */
@@ -62,7 +56,7 @@ export function getDraft(scope) {
 
 /** Restores the drafts, and completes the submissions that a closed page left in any of them. */
 export async function resumeSubmissions() {
-  await restoreDraftStates();
+  await loadDraftStates();
   initialScopes = await listUnsentScopes();
   Promise.all(listSubmittedScopes().map((scope) => getDraft(scope).restoration)).then(
     discardUnusedUploads,
@@ -87,27 +81,27 @@ class Draft extends EventTarget {
   constructor(scope) {
     super();
     this.scope = scope;
-    this.idKey = getDraftKey(`${scope}.id`);
-    this.submissionKey = getDraftKey(`${scope}.submission`);
     this.restoration = this.#restore();
     // Another tab may have changed or sent the draft.
     document.addEventListener("visibilitychange", () => document.hidden || this.#restore());
-    window.addEventListener("storage", () => this.#notify());
+    draftEvents.addEventListener("change", () => this.#notify());
   }
 
   get text() {
     return getDraftText(this.scope);
   }
 
-  /** @param {string} text */
-  setText(text) {
-    if (text) this.#assignId();
-    if (text) localStorage.setItem(getDraftKey(this.scope), text);
-    else localStorage.removeItem(getDraftKey(this.scope));
-    // What the user writes next is another message, even with the same text.
-    if (!text && this.files.length === 0) localStorage.removeItem(this.idKey);
+  /**
+   * @param {string} text
+   * @param {import("./draft-states.js").DraftState} [otherFields] Are saved in the same write.
+   */
+  setText(text, otherFields) {
+    // After an empty draft, what the user writes is another message, even with the same text.
+    const isEmpty = !text && this.files.length === 0;
+    const draftId = isEmpty ? null : (getDraftField(this.scope, ".id") ?? createRandomId());
+    const write = updateDraftState(this.scope, { "": text, ".id": draftId, ...otherFields });
     this.#notify();
-    return saveDraftState(this.scope);
+    return write;
   }
 
   /** @param {OutgoingFile[]} files */
@@ -193,15 +187,15 @@ class Draft extends EventTarget {
       typedText,
       fileIds: [...uploaded.keys()].map((file) => file.id),
     });
-    localStorage.setItem(this.submissionKey, submission);
-    await saveDraftState(this.scope);
+    await updateDraftState(this.scope, { ".submission": submission });
     await this.#completeSubmission(submission);
   }
 
   /** Returns the id under which the node publishes this draft once. */
   #assignId() {
-    const draftId = localStorage.getItem(this.idKey) ?? createRandomId();
-    localStorage.setItem(this.idKey, draftId);
+    const savedId = getDraftField(this.scope, ".id");
+    const draftId = savedId ?? createRandomId();
+    if (!savedId) updateDraftState(this.scope, { ".id": draftId });
     return draftId;
   }
 
@@ -209,28 +203,25 @@ class Draft extends EventTarget {
   async #completeSubmission(submission) {
     /** @type {Submission} */
     const { entry, draftId, typedText, fileIds } = JSON.parse(submission);
-    const isPending = () => localStorage.getItem(this.submissionKey) === submission;
+    const isPending = () => getDraftField(this.scope, ".submission") === submission;
     try {
       await publishEntry(entry, draftId);
       this.includesOriginals = false;
       await this.#setFiles(this.files.filter((file) => !fileIds.includes(file.id)));
       if (!isPending()) return;
-      localStorage.removeItem(this.idKey);
-      localStorage.removeItem(this.submissionKey);
       // What the user typed or chose meanwhile is the start of the next message.
-      this.setText(this.text.startsWith(typedText) ? this.text.slice(typedText.length) : this.text);
+      const text = this.text.startsWith(typedText) ? this.text.slice(typedText.length) : this.text;
+      const nextId = text || this.files.length > 0 ? createRandomId() : null;
+      this.setText(text, { ".id": nextId, ".submission": null });
     } finally {
-      if (isPending()) {
-        localStorage.removeItem(this.submissionKey);
-        await saveDraftState(this.scope);
-      }
+      if (isPending()) await updateDraftState(this.scope, { ".submission": null });
     }
   }
 
   /** Loads the saved files, and completes the submission of a page that was closed. */
   async #restore() {
-    await this.#loadFiles();
-    const submission = localStorage.getItem(this.submissionKey);
+    await Promise.all([this.#loadFiles(), loadDraftState(getDraftKey(this.scope))]);
+    const submission = getDraftField(this.scope, ".submission");
     if (submission && !this.sending) await this.#completeSubmission(submission).catch(reportError);
   }
 

@@ -15,7 +15,7 @@ import { renderList, useList } from "../components/list.js";
 import { getDeviceState, Screen } from "../components/screen.js";
 import { formatUser } from "../components/user.js";
 import { readId, readString, summarizeEntry } from "../content.js";
-import { clearDrafts } from "../drafts.js";
+import { clearDrafts } from "../draft-states.js";
 import { formatTimestamp, translate } from "../i18n.js";
 import { sendChange, status, useQuery } from "../session.js";
 import { html } from "../ui.js";

@@ -2,7 +2,7 @@
  * Steps: a browser device in Chromium types a post, sends it and deletes it. The browser is closed.
  *
  * Expected: no file of the profile contains the text (STO5).
- * Got: the LevelDB log of local storage keeps the draft until Chromium compacts it.
+ * Got: the LevelDB log of local storage kept the draft until Chromium compacted it.
  */
 
 import * as driver from "../browser_driver.mjs";
