@@ -1,83 +1,85 @@
 /**
- * Steps: as in open/slow_link_never_upgrades_app.mjs, but the app stays open for up to 700 s, which is over two of
- * Chromium's limits for an installation. The script takes 9 minutes.
+ * Steps: a browser device is installed from a relay of release 0.2.0, the relay is upgraded, and the app is opened once.
+ * A proxy stands for a link that is too slow for one installation. It shortens the transitional worker's timeout from
+ * 240 s to 10 s, never completes the engine, and fails the next installation after two parts, as Chromium does after five
+ * minutes. $SHARDFEED_BINARY_0_2_0 must be a build that includes the browser app.
  *
- * Expected: WEB8 and B4. The download continues without another opening, and the device then syncs.
+ * Expected: WEB8 and B4. The download continues without another opening, repeats no part, and the device then syncs.
  */
 
-import { spawn } from "node:child_process";
-import { join, resolve } from "node:path";
+import { once } from "node:events";
+import { createServer, request } from "node:http";
+import { connect } from "node:net";
+import { resolve } from "node:path";
 import * as driver from "../browser_driver.mjs";
 
-const oldBinary = resolve(process.env.SHARDFEED_BINARY_0_2_0);
-const relay = await driver.Node.createRelay("relay", [], oldBinary);
-if (!(await fetch(relay.appUrl)).ok)
-  throw new Error(`SHARDFEED_BINARY_0_2_0=${oldBinary} lacks the browser app`);
-const proxy = await driver.startShapedProxy(relay);
+const ENGINE_PATH = "/host/engine_bg.wasm";
+const TIMEOUT_DEFINITION = "TRANSITIONAL_DOWNLOAD_TIMEOUT_MS = 240_000";
+const FIRST_ATTEMPT_BYTES = 800_000;
 
-const flags =
-  "--headless --no-sandbox --disable-gpu --disable-background-networking --disable-component-update";
-const profileFlag = `--user-data-dir=${join(driver.SCRATCH, "profile")}`;
-const browser = spawn(
-  process.env.CHROMIUM ?? "/usr/bin/chromium",
-  [
-    ...flags.split(" "),
-    "--no-proxy-server",
-    "--no-first-run",
-    "--remote-debugging-pipe",
-    profileFlag,
-    "about:blank",
-  ],
-  { stdio: ["ignore", "ignore", "ignore", "pipe", "pipe"], detached: true },
+const relay = await driver.Node.createRelay(
+  "relay",
+  [],
+  resolve(process.env.SHARDFEED_BINARY_0_2_0),
 );
-process.prependListener("exit", () => process.kill(-browser.pid, "SIGKILL"));
+const target = { host: "127.0.0.1", port: Number(new URL(relay.appUrl).port) };
+const enginePaths = [];
+let [isSlow, hasFailed] = [false, false];
 
-const resolvers = [];
-let partialMessage = "";
-browser.stdio[4].on("data", (bytes) => {
-  const texts = (partialMessage + bytes).split("\0");
-  partialMessage = texts.pop();
-  for (const { id, result } of texts.map((text) => JSON.parse(text))) resolvers[id - 1]?.(result);
+const proxy = createServer(({ url: path, method, headers }, outgoing) => {
+  const isWorker = isSlow && path.startsWith("/service-worker");
+  const isEngine = isSlow && /^\/host\/engine(_bg|-parts)/.test(path);
+  if (isEngine && enginePaths.length === 3 && !hasFailed) {
+    hasFailed = true;
+    return void outgoing.writeHead(504).end();
+  }
+  if (isEngine) enginePaths.push(path);
+  request({ ...target, path, method, headers: isWorker ? {} : headers }, async (response) => {
+    let body = Buffer.concat(await response.toArray());
+    if (isWorker && method === "GET") {
+      if (!body.includes(TIMEOUT_DEFINITION))
+        throw new Error(`${path} lacks ${TIMEOUT_DEFINITION}`);
+      body = String(body).replace(TIMEOUT_DEFINITION, "TRANSITIONAL_DOWNLOAD_TIMEOUT_MS =  10_000");
+    }
+    outgoing.writeHead(response.statusCode, response.headers);
+    if (isSlow && path === ENGINE_PATH) outgoing.write(body.subarray(0, FIRST_ATTEMPT_BYTES));
+    else outgoing.end(body);
+  })
+    .on("error", () => outgoing.destroy())
+    .end();
 });
-
-function sendCommand(method, params, sessionId) {
-  return new Promise((resolveResult) => {
-    browser.stdio[3].write(
-      `${JSON.stringify({ id: resolvers.push(resolveResult), method, params, sessionId })}\0`,
-    );
-  });
-}
-
-/** Opens the app, polls expression in it for up to timeoutSeconds, and closes it. Returns whether it became true. */
-async function pollInNewTab(expression, timeoutSeconds) {
-  const { targetId } = await sendCommand("Target.createTarget", { url: proxy.appUrl });
-  const { sessionId } = await sendCommand("Target.attachToTarget", { targetId, flatten: true });
-  const params = {
-    expression: `document.documentElement.dataset.host && ${expression}`,
-    awaitPromise: true,
-  };
-  const evaluate = async () =>
-    (await sendCommand("Runtime.evaluate", params, sessionId)).result.value === true;
-  const isTrue = await driver.pollUntil(evaluate, timeoutSeconds);
-  await sendCommand("Target.closeTarget", { targetId });
-  await driver.sleep(2000);
-  return isTrue;
-}
+proxy.on("upgrade", ({ url, headers }, client) => {
+  const socket = connect(target);
+  const lines = Object.entries(headers).map(([name, value]) => `${name}: ${value}\r\n`);
+  socket.write(`GET ${url} HTTP/1.1\r\n${lines.join("")}\r\n`);
+  for (const stream of [client, socket]) stream.on("error", () => client.destroy());
+  client.pipe(socket).pipe(client);
+});
+const port = await driver.allocatePort();
+await once(proxy.listen(port, "127.0.0.1"), "listening");
+const pollInNewTab = driver.startPlainChromium(`http://127.0.0.1:${port}`);
 
 if (!(await pollInNewTab("navigator.serviceWorker.ready.then(() => true)", 60)))
   throw new Error("the app is not installed");
 await relay.stop();
 relay.binary = driver.BINARY;
 await relay.start();
-Object.assign(proxy, { rateKbitPerSecond: driver.IS_CONTROL ? 64 : 44, byteCount: 0 });
+isSlow = true;
 
 const isDownloaded = await pollInNewTab(
-  "navigator.serviceWorker.ready.then(({ waiting }) => waiting !== null)",
-  700,
+  `navigator.serviceWorker.ready.then(({ waiting }) => /worker-\\d/.test(waiting?.scriptURL))`,
+  80,
 );
-console.log(`the release is downloaded: ${isDownloaded}; bytes on the link: ${proxy.byteCount}`);
 const isSynced = await pollInNewTab(
   `fetch("/v1/status").then(async (r) => (await r.json()).peers[0].synced)`,
   20,
 );
-await driver.reportFailures("devices that do not sync after the upgrade", Number(!isSynced));
+const checks = {
+  isDownloaded,
+  isSynced,
+  hasFailed,
+  repeatsNoRequest: new Set(enginePaths).size === enginePaths.length,
+  keepsFirstAttempt: !enginePaths.includes("/host/engine-parts/0"),
+};
+console.log(checks, enginePaths.join(" "));
+await driver.reportFailures("failed checks", Object.values(checks).filter((ok) => !ok).length);

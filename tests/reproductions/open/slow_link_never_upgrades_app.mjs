@@ -9,8 +9,7 @@
  * Cause: the download continues, but the release has grown, and takes about 520 s at this rate.
  */
 
-import { spawn } from "node:child_process";
-import { join, resolve } from "node:path";
+import { resolve } from "node:path";
 import * as driver from "../browser_driver.mjs";
 
 const oldBinary = resolve(process.env.SHARDFEED_BINARY_0_2_0);
@@ -19,54 +18,7 @@ if (!(await fetch(relay.appUrl)).ok)
   throw new Error(`SHARDFEED_BINARY_0_2_0=${oldBinary} lacks the browser app`);
 const proxy = await driver.startShapedProxy(relay);
 
-const flags =
-  "--headless --no-sandbox --disable-gpu --disable-background-networking --disable-component-update";
-const profileFlag = `--user-data-dir=${join(driver.SCRATCH, "profile")}`;
-const browser = spawn(
-  process.env.CHROMIUM ?? "/usr/bin/chromium",
-  [
-    ...flags.split(" "),
-    "--no-proxy-server",
-    "--no-first-run",
-    "--remote-debugging-pipe",
-    profileFlag,
-    "about:blank",
-  ],
-  { stdio: ["ignore", "ignore", "ignore", "pipe", "pipe"], detached: true },
-);
-process.prependListener("exit", () => process.kill(-browser.pid, "SIGKILL"));
-
-const resolvers = [];
-let partialMessage = "";
-browser.stdio[4].on("data", (bytes) => {
-  const texts = (partialMessage + bytes).split("\0");
-  partialMessage = texts.pop();
-  for (const { id, result } of texts.map((text) => JSON.parse(text))) resolvers[id - 1]?.(result);
-});
-
-function sendCommand(method, params, sessionId) {
-  return new Promise((resolveResult) => {
-    browser.stdio[3].write(
-      `${JSON.stringify({ id: resolvers.push(resolveResult), method, params, sessionId })}\0`,
-    );
-  });
-}
-
-/** Opens the app, polls expression in it for up to timeoutSeconds, and closes it. Returns whether it became true. */
-async function pollInNewTab(expression, timeoutSeconds) {
-  const { targetId } = await sendCommand("Target.createTarget", { url: proxy.appUrl });
-  const { sessionId } = await sendCommand("Target.attachToTarget", { targetId, flatten: true });
-  const params = {
-    expression: `document.documentElement.dataset.host && ${expression}`,
-    awaitPromise: true,
-  };
-  const evaluate = async () =>
-    (await sendCommand("Runtime.evaluate", params, sessionId)).result.value === true;
-  const isTrue = await driver.pollUntil(evaluate, timeoutSeconds);
-  await sendCommand("Target.closeTarget", { targetId });
-  await driver.sleep(2000);
-  return isTrue;
-}
+const pollInNewTab = driver.startPlainChromium(proxy.appUrl);
 
 if (!(await pollInNewTab("navigator.serviceWorker.ready.then(() => true)", 60)))
   throw new Error("the app is not installed");
