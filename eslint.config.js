@@ -8,6 +8,7 @@ const OPTIONAL_MEMBERS = [
   "connection",
   "createPolicy",
   "createScriptURL",
+  "estimate",
   "moveBefore",
   "trustedTypes",
 ];

@@ -1,6 +1,6 @@
 # Firefox erases the account on a small full disk
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** the model that fixed [the start on a full disk](firefox_does_not_start_on_full_disk.md).
 
@@ -8,6 +8,9 @@
 
 **Cause:** When a service worker fails to answer a navigation, Firefox clears an origin that has less than 400 MiB of quota left. With `dom.serviceWorkers.mitigations.group_usage_headroom_kb` at 0 the account survives. By that rule an origin near its quota on a larger full disk is also at risk; that was not run.
 
-**Fix:** A service worker that answers from the network when its cache fails was built, and did not help. The worker's own script is in that cache, so it probably never starts. Without a service worker the app would not open offline.
+**Fix:** In Firefox, an origin with less than 500 MiB of quota left installs a service worker without a fetch handler, so no request can fail in it. The page checks
+this every 5 s. The cost is that such a device needs its relay to open. The change of worker needs the relay too, so a device that nears its quota while offline stays at risk until it is online.
 
-**Test:** `tests/reproductions/open/firefox_erases_account_on_full_disk.mjs` is an expected failure.
+A service worker that answers from the network when its cache fails was built first, and did not help: its own script is in that cache.
+
+**Test:** `tests/reproductions/fixed/firefox_erases_account_on_full_disk.mjs`.

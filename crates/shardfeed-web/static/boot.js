@@ -9,6 +9,7 @@ import {
   applyUpdate,
   followRollback,
   installServiceWorker,
+  monitorQuotaHeadroom,
   retryFailedUpdates,
   trustScriptUrl,
 } from "./updates.js";
@@ -150,6 +151,7 @@ await waitForAdmission();
 await applyUpdate();
 await followRollback();
 retryFailedUpdates();
+monitorQuotaHeadroom();
 routeRequests(startNode());
 document.documentElement.dataset.host = "browser";
 requestPersistence();

@@ -5,6 +5,8 @@
  * Under the URL of an earlier store version this worker is transitional: a relay that is rolled back
  * could replace it, so it must not migrate the store. It serves the earlier release, with a boot
  * script that installs this one under its own URL.
+ *
+ * With the query `?passive` it handles no request; `lacksQuotaHeadroom` in `updates.js` says why.
  */
 
 /** The relay replaces these placeholders. */
@@ -132,12 +134,16 @@ async function serveFile(request) {
   return (await caches.match(pathname, { cacheName, ignoreVary: true })) ?? fetch(request);
 }
 
-scope.oninstall = (event) => event.waitUntil(installRelease());
-scope.onactivate = (event) => event.waitUntil(deleteOtherReleases());
-scope.onmessage = (event) => event.waitUntil(activateIfAlone());
-scope.onfetch = (event) => {
+/** @param {FetchEvent} event */
+function handleFetch(event) {
   const { origin, pathname } = new URL(event.request.url);
   // An earlier release may have files that this one lacks.
   if (origin === location.origin && (PATHS.includes(pathname) || location.pathname !== OWN_PATH))
     event.respondWith(serveFile(event.request));
-};
+}
+
+const isPassive = location.search === "?passive";
+scope.oninstall = (event) => event.waitUntil(isPassive ? scope.skipWaiting() : installRelease());
+scope.onactivate = (event) => event.waitUntil(deleteOtherReleases());
+scope.onmessage = (event) => event.waitUntil(activateIfAlone());
+if (!isPassive) scope.onfetch = handleFetch;

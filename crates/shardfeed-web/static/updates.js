@@ -6,6 +6,14 @@ const STORE_VERSION = "%STORE_VERSION%";
 const SERVICE_WORKER_URL = `/service-worker-${STORE_VERSION}.js`;
 /** Every release has this path. */
 const LEGACY_SERVICE_WORKER_URL = "/service-worker.js";
+const PASSIVE_QUERY = "?passive";
+/** Firefox's limit of 400 MiB, and room for what is written between two checks. */
+const MIN_HEADROOM_BYTES = 500 << 20;
+/** Keeps the cached release itself from changing the result. */
+const HEADROOM_HYSTERESIS_BYTES = 50 << 20;
+const HEADROOM_CHECK_INTERVAL_MS = 5000;
+/** The relay replaces this by the release, which is in the entity tag of each file. */
+const VERSION = "%VERSION%";
 const STORE_VERSION_KEY = "shardfeed.storeVersion";
 const UPDATE_TIMEOUT_MS = 2000;
 const UPDATE_RETRY_DELAY_MS = 5000;
@@ -31,9 +39,42 @@ function reportUpdateFailure(error) {
   return undefined;
 }
 
+function isControllerPassive() {
+  return navigator.serviceWorker.controller?.scriptURL.endsWith(PASSIVE_QUERY) ?? false;
+}
+
+/**
+ * On a full disk Firefox cannot start a service worker. After three requests that one should have handled,
+ * it deletes the data of an origin with little quota left. Such an origin must use the network instead.
+ */
+async function lacksQuotaHeadroom() {
+  if (!navigator.userAgent.includes("Firefox/")) return false;
+  const estimate = await navigator.storage.estimate().catch(reportUpdateFailure);
+  if (!estimate?.quota) return isControllerPassive();
+  const minBytes = MIN_HEADROOM_BYTES + (isControllerPassive() ? HEADROOM_HYSTERESIS_BYTES : 0);
+  return estimate.quota - (estimate.usage ?? 0) < minBytes;
+}
+
+/** Installs the passive service worker once the origin nears its quota. */
+export function monitorQuotaHeadroom() {
+  setInterval(async () => {
+    if (!isControllerPassive() && (await lacksQuotaHeadroom())) installServiceWorker();
+  }, HEADROOM_CHECK_INTERVAL_MS);
+}
+
+/** Reloads the page, unless it already runs the release that the network would supply. */
+async function handleControllerChange() {
+  const response =
+    isControllerPassive() &&
+    (await fetch(SERVICE_WORKER_URL, { method: "HEAD" }).catch(reportUpdateFailure));
+  if (response === false || response?.headers.get("etag")?.includes(VERSION) === false)
+    location.reload();
+}
+
 /** Returns the registration, unless the relay does not supply this release's service worker. */
-export function installServiceWorker() {
-  return registerScript(trustScriptUrl(SERVICE_WORKER_URL)).catch(reportUpdateFailure);
+export async function installServiceWorker() {
+  const query = (await lacksQuotaHeadroom()) ? PASSIVE_QUERY : "";
+  return registerScript(trustScriptUrl(SERVICE_WORKER_URL + query)).catch(reportUpdateFailure);
 }
 
 /**
@@ -42,7 +83,7 @@ export function installServiceWorker() {
  */
 export async function applyUpdate() {
   const isControlled = navigator.serviceWorker.controller !== null;
-  navigator.serviceWorker.oncontrollerchange = () => isControlled && location.reload();
+  navigator.serviceWorker.oncontrollerchange = () => isControlled && handleControllerChange();
   const update = (await navigator.serviceWorker.getRegistration())?.waiting;
   update?.postMessage("activate");
   // The browser activates it only while the old service worker has no request to answer.
