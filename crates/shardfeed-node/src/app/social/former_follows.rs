@@ -80,7 +80,8 @@ impl App {
             if self
                 .social
                 .own_posts
-                .contains(&mut self.store, own_id, &target_id)?
+                .read_ids(&mut self.store, own_id)?
+                .contains(&target_id)
             {
                 return Ok(true);
             }

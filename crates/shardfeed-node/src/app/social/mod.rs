@@ -8,6 +8,7 @@ mod contacts;
 mod deletions;
 mod delivery;
 mod directory;
+mod evicted_notifications;
 mod former_follows;
 mod hints;
 mod losses;
@@ -258,9 +259,9 @@ impl App {
         self.handle_loss_notices(losses)
     }
 
-    /// Adds `record` with the present time, unless its user is this one or blocked. Returns it if it is new.
+    /// Adds `record` with the present time, if it is listable. Returns it if it is new.
     fn add_notification(&mut self, mut record: Record) -> Result<Option<Record>> {
-        if !self.accepts_notifications(&record.user_id)? {
+        if !self.is_record_listable(&record)? {
             return Ok(None);
         }
         let notifications = &mut self.social.notifications;
@@ -268,6 +269,13 @@ impl App {
         let is_new = notifications.insert(&mut self.store, record.clone())?;
         self.push_action(Action::Emit(Event::Notifications));
         Ok(is_new.then_some(record))
+    }
+
+    fn is_record_listable(&self, record: &Record) -> Result<bool> {
+        Ok(
+            self.accepts_notifications(&record.user_id)?
+                && !self.is_notification_evicted(record)?,
+        )
     }
 
     fn accepts_notifications(&self, user_id: &UserId) -> Result<bool> {
@@ -297,7 +305,7 @@ impl App {
         let (purpose, mut records) = (item.log.scope.as_purpose(), Vec::new());
         if item.log.author != user_id
             && let Some((kind, target_id, _)) = read_reaction(purpose, content)
-            && (self.social.own_posts).contains(&mut self.store, user_id, &target_id)?
+            && (self.social.own_posts.read_ids(&mut self.store, user_id)?).contains(&target_id)
         {
             records.push(Record::new(
                 kind,
@@ -305,9 +313,15 @@ impl App {
                 Some((entry_id, target_id)),
             ));
         }
-        if item.log.author != user_id || purpose != Some(POSTS_PURPOSE) {
-            return Ok(records);
+        if item.log.author == user_id && purpose == Some(POSTS_PURPOSE) {
+            records = self.list_post_reactions(entry_id)?;
         }
+        Ok(records)
+    }
+
+    /// Lists the indexed replies and likes of the post `entry_id`.
+    fn list_post_reactions(&mut self, entry_id: Hash) -> Result<Vec<Record>> {
+        let mut records = Vec::new();
         for (kind, relation, purpose) in [
             (
                 NotificationKind::Reply,

@@ -4,13 +4,15 @@
 //! Copies merge in any order: a read one wins, and then the earliest.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, btree_map};
+use std::collections::{BTreeMap, BTreeSet, btree_map};
 
 use serde::{Deserialize, Serialize};
 use shardfeed_core::codec::{decode_value, encode_value};
+use shardfeed_core::crypto::compute_hash;
 use shardfeed_core::{Hash, UserId};
 use shardfeed_store::Store;
 
+use super::evicted_notifications::{ReactionKey, record_eviction};
 use crate::app::Action;
 use crate::app::feed::{PageRequest, TimelineEntry, encode_cursor};
 use crate::{App, Error, Event, Result};
@@ -74,7 +76,7 @@ pub(in crate::app) struct Record {
     /// The reply or like, and the post that it names.
     entry_ids: Option<(Hash, Hash)>,
     pub(in crate::app) timestamp: u64,
-    is_unread: bool,
+    pub(super) is_unread: bool,
 }
 
 type SortKey = (bool, u64, NotificationKind, UserId, Option<Hash>);
@@ -105,6 +107,13 @@ impl Record {
         )
     }
 
+    /// Returns `None` for a follow, which no device derives from a log.
+    pub(super) fn compute_reaction_key(&self) -> Option<ReactionKey> {
+        let identity = encode_value(&(self.kind, self.user_id, self.get_entry_id()?));
+        let hash = compute_hash("shardfeed v1 notification", &[&identity]);
+        hash.0.first_chunk().copied()
+    }
+
     /// Returns the id that the API lists. A repeated like has the same one.
     fn get_entry_id(&self) -> Option<Hash> {
         let (reaction_id, target_id) = self.entry_ids?;
@@ -118,7 +127,7 @@ impl Record {
 /// The effect of [`Notifications::merge_record`].
 struct Insertion {
     sequence: u64,
-    evicted_sequence: Option<u64>,
+    evicted: Option<(u64, Record)>,
     is_new: bool,
 }
 
@@ -140,11 +149,12 @@ impl Notifications {
     pub(super) fn insert(&mut self, store: &mut Store, record: Record) -> Result<bool> {
         let Insertion {
             sequence,
-            evicted_sequence,
+            evicted,
             is_new,
         } = self.merge_record(record);
-        if let Some(evicted) = evicted_sequence {
-            store.delete_value(NAMESPACE, &evicted.to_be_bytes())?;
+        if let Some((evicted_sequence, evicted)) = evicted {
+            store.delete_value(NAMESPACE, &evicted_sequence.to_be_bytes())?;
+            record_eviction(store, &evicted)?;
         }
         let record = self.records[&sequence].clone();
         self.save_record(store, sequence, record).map(|()| is_new)
@@ -165,7 +175,7 @@ impl Notifications {
             self.records.insert(sequence, record);
             return Insertion {
                 sequence,
-                evicted_sequence: None,
+                evicted: None,
                 is_new: false,
             };
         }
@@ -175,15 +185,41 @@ impl Notifications {
             self.records.keys().nth_back(MAX_NOTIFICATIONS - 1).copied()
         };
         let sequence = self.records.keys().next_back().map_or(0, |last| last + 1);
-        if let Some(evicted) = evicted {
-            self.records.remove(&evicted);
-        }
+        let evicted = evicted.and_then(|sequence| self.records.remove_entry(&sequence));
         self.records.insert(sequence, record);
         Insertion {
             sequence,
-            evicted_sequence: evicted,
+            evicted,
             is_new: true,
         }
+    }
+
+    pub(super) fn has_evicted_records(&self) -> bool {
+        (self.records.keys().next_back()).is_some_and(|last| *last >= self.records.len() as u64)
+    }
+
+    pub(super) fn list_reaction_keys(&self) -> BTreeSet<ReactionKey> {
+        (self
+            .records
+            .values()
+            .filter_map(Record::compute_reaction_key))
+        .collect()
+    }
+
+    pub(super) fn remove_unread(
+        &mut self,
+        store: &mut Store,
+        keys: &BTreeSet<ReactionKey>,
+    ) -> Result<()> {
+        let is_named = |record: &Record| {
+            (record.compute_reaction_key()).is_some_and(|key| keys.contains(&key))
+        };
+        for (sequence, _) in
+            (self.records).extract_if(.., |_, record| record.is_unread && is_named(record))
+        {
+            store.delete_value(NAMESPACE, &sequence.to_be_bytes())?;
+        }
+        Ok(())
     }
 
     /// Returns `wall_clock_ms`, or the next time that no record has, which keeps the order of arrival.
@@ -243,7 +279,7 @@ impl App {
             .flat_map(|entries| &entries.notifications)
             .cloned()
         {
-            if self.accepts_notifications(&record.user_id)? {
+            if self.is_record_listable(&record)? {
                 record.timestamp = merged.select_timestamp(record.timestamp);
                 merged.merge_record(record);
             }
@@ -287,12 +323,14 @@ impl App {
     /// Marks every notification as read, on all of the user's devices.
     pub fn mark_notifications_read(&mut self) -> Result<()> {
         self.push_action(Action::Emit(Event::Notifications));
+        self.mark_evicted_notifications_read()?;
         let records = self.social.notifications.mark_read(&mut self.store)?;
         self.share_notifications(&records)
     }
 
     /// Publishes every notification, for a device that was just linked.
     pub(crate) fn publish_notifications(&mut self) -> Result<()> {
+        self.publish_evicted_notifications()?;
         let mut records = self.social.notifications.list_records(None);
         records.reverse();
         self.share_notifications(&records)
@@ -316,7 +354,7 @@ impl App {
     pub(crate) fn import_notifications(&mut self, bytes: &[u8]) -> Result<bool> {
         let Ok((ENTRY_TAG, records)) = decode_value::<(u8, Vec<(Record, Option<String>)>)>(bytes)
         else {
-            return Ok(false);
+            return self.import_evicted_notifications(bytes);
         };
         for (record, name) in records {
             // The hint that would fetch the reply or like may have left the inbox.

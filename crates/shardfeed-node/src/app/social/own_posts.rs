@@ -19,13 +19,12 @@ pub(super) struct OwnPosts {
 }
 
 impl OwnPosts {
-    /// Whether `entry_id` is or was a post of `user_id`, who is this device's user.
-    pub(super) fn contains(
+    /// Returns the ids of the present and deleted posts of `user_id`, who is this device's user.
+    pub(super) fn read_ids(
         &mut self,
         store: &mut Store,
         user_id: UserId,
-        entry_id: &Hash,
-    ) -> Result<bool> {
+    ) -> Result<&BTreeSet<Hash>> {
         let topic = Topic::User(user_id);
         let position = store.read_topic_position(&topic)?;
         if std::mem::replace(&mut self.position, position) != position {
@@ -39,6 +38,6 @@ impl OwnPosts {
                 }
             }
         }
-        Ok(self.entry_ids.contains(entry_id))
+        Ok(&self.entry_ids)
     }
 }

@@ -152,3 +152,58 @@ fn block_and_unblock_emit_a_notifications_event_on_each_device() {
         }
     }
 }
+
+#[test]
+fn new_device_lists_no_evicted_notification_as_unread() {
+    let list_states = |village: &mut Village, node| {
+        let page = PageRequest {
+            limit: Some(1000),
+            after: None,
+        };
+        let list = village.call(node, |app| app.list_notifications(&page));
+        Vec::from_iter((list.notifications.iter()).map(|item| (item.entry_id, item.is_unread)))
+    };
+    // Two rounds evict read notifications, and one round evicts unread ones.
+    for (round_count, is_recovery) in [(1, false), (2, false), (1, true), (2, true)] {
+        let mut village = Village::new();
+        let (phone, post_id, [friend]) = village.create_post(["Lan"]);
+        if is_recovery {
+            let relay_id = village.get_user_id(village.relay);
+            village.call(phone, |app| app.set_default_mirrors(&[relay_id]));
+            village.settle();
+        }
+        for _ in 0..round_count {
+            for index in 0..230 / round_count {
+                village.reply(friend, post_id, &index.to_string());
+            }
+            village.settle();
+            list_states(&mut village, phone);
+            village.call(phone, App::mark_notifications_read);
+        }
+        village.reply(friend, post_id, "unread");
+        village.settle();
+        let expected = list_states(&mut village, phone);
+        assert_eq!(
+            expected.iter().filter(|(_, is_unread)| *is_unread).count(),
+            1
+        );
+        let node = if is_recovery {
+            let phrase = village.call(phone, |app| app.get_recovery_phrase());
+            village.network.crash_node(phone);
+            let node = village.network.add_node(AppConfig {
+                identity: IdentitySource::Recover(phrase),
+                ..AppConfig::default()
+            });
+            village.network.connect(node, village.relay);
+            village.settle();
+            node
+        } else {
+            link_device(&mut village, phone)
+        };
+        let actual = list_states(&mut village, node);
+        assert!(
+            actual == expected,
+            "{round_count} {is_recovery}: {actual:?}"
+        );
+    }
+}
