@@ -79,6 +79,12 @@ impl From<rusqlite::Error> for StoreError {
             {
                 Self::DiskFull
             }
+            // An unreadable header. SQLite reports any other unreadable page as corrupt.
+            (_, rusqlite::Error::SqliteFailure(failure, _))
+                if failure.extended_code.get() == rusqlite::ffi::SQLITE_IOERR_CORRUPTFS =>
+            {
+                Self::Damaged(error.to_string())
+            }
             (Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase), _)
             | (
                 _,

@@ -197,7 +197,7 @@ pub(crate) fn check_wal(directory: &Path) -> Result<(), StoreError> {
     if !path.exists() {
         return Ok(());
     }
-    let wal = Wal::read_file(directory).map_err(StoreError::from_io(&path))?;
+    let wal = crate::recovery::read_wal_past_errors(directory, directory)?;
     match wal.state {
         WalState::Intact => {}
         WalState::Damaged => {

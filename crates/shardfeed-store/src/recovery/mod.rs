@@ -14,6 +14,7 @@ mod redaction;
 mod rows;
 mod salvage;
 mod source;
+mod unreadable_wal;
 mod unsigned;
 
 use std::fs;
@@ -28,6 +29,7 @@ pub(crate) use self::key_copy::{FILE_NAME as KEY_COPY_FILE_NAME, KeyCopyState};
 pub use self::key_copy::{IDENTITY_KEY, IDENTITY_NAMESPACE, VOLATILE_NAMESPACE_PREFIX};
 pub(crate) use self::redaction::Redaction;
 pub(crate) use self::source::DamagedEntries;
+pub(crate) use self::unreadable_wal::read_wal_past_errors;
 pub use self::unsigned::UnsignedEntries;
 use crate::backup::INCOMPLETE_MARKER_NAME;
 use crate::blobs::{BlobStore, DirectoryStorage};

@@ -29,7 +29,7 @@ const PAYLOAD_BYTES_MAX: u64 = 256 << 20;
 const SAMPLE_BYTES: u64 = 4 << 20;
 const READ_ATTEMPT_COUNT: usize = 3;
 /// A sector that stays unreadable for this long counts as damaged.
-const READ_FAILURE_TIMEOUT: Duration = Duration::from_secs(10);
+pub(super) const READ_FAILURE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// One row of an unknown table or index.
 pub(super) struct Cell {

@@ -11,7 +11,7 @@ use shardfeed_core::SeededRng;
 use super::key_copy::{Values, find_owner, salvage_values};
 use super::pages::PageReader;
 use super::source::DamagedDatabase;
-use super::{DAMAGED_DIRECTORY_NAME, REBUILD_NAMESPACE};
+use super::{DAMAGED_DIRECTORY_NAME, REBUILD_NAMESPACE, read_wal_past_errors};
 use crate::database::Database;
 use crate::directory::{
     WAL_FILE_NAME, is_same_inode, open_private_file, read_file_identity, remove_file,
@@ -69,12 +69,12 @@ impl Store {
         rng: &mut SeededRng,
     ) -> Result<Self, StoreError> {
         let damaged_directory = directory.join(DAMAGED_DIRECTORY_NAME);
-        let (wal_state, pages) = Wal::read_file(&damaged_directory)
-            .and_then(|wal| Ok((wal.state, PageReader::open(&damaged_directory, &wal)?)))
+        let wal = read_wal_past_errors(directory, &damaged_directory)?;
+        let pages = PageReader::open(&damaged_directory, &wal)
             .map_err(StoreError::from_io(&damaged_directory))?;
         let mut damaged = DamagedDatabase::scan_pages(pages)?;
         let previous = Self::open_damaged(&damaged_directory.join(DATABASE_FILE_NAME))?;
-        let are_values_complete = wal_state != WalState::Damaged && previous.has_intact_values();
+        let are_values_complete = wal.state != WalState::Damaged && previous.has_intact_values();
         let values = salvage_values(
             std::mem::take(&mut damaged.values),
             are_values_complete,
@@ -159,10 +159,10 @@ impl Store {
     pub(crate) fn open_damaged(path: &Path) -> Result<Self, StoreError> {
         // SQLite would delete the WAL of an empty database file.
         let is_empty = fs::metadata(path).map_or(true, |metadata| metadata.len() == 0);
-        let connection = if is_empty {
-            Connection::open_in_memory()?
-        } else {
-            Connection::open(path)?
+        let connection = match (!is_empty).then(|| Connection::open(path).map_err(StoreError::from))
+        {
+            None | Some(Err(StoreError::Damaged(_))) => Connection::open_in_memory()?,
+            Some(result) => result?,
         };
         connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
         // writable_schema makes SQLite accept a truncated file and unreadable schema rows.
