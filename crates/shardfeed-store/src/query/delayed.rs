@@ -4,6 +4,7 @@
 //! block or an admin hid until later is *delayed*: it gets a new position in `delayed_entries`. Sync and
 //! receipts keep using the arrival position.
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use shardfeed_core::codec::{decode_value, encode_value};
@@ -22,6 +23,8 @@ const SHOWN_LENGTH_RECORD: &[u8] = b"shown length";
 const HIDDEN_NAMESPACE: &str = "volatile/hidden entries";
 /// The number of delayed entries that one page examines.
 const SCANNED_ENTRY_COUNT_MAX: usize = 8_192;
+/// The smallest page in which [`Store::record_passed_entries`] reads.
+const PASSED_PAGE_LIMIT_MIN: usize = 32;
 
 impl Store {
     /// Lists the committed entries that match `filter` and became visible after `position`, in that
@@ -54,6 +57,44 @@ impl Store {
             .into_iter()
             .try_for_each(|item| builder.push_item(item));
         Ok(builder.page)
+    }
+
+    /// Records that a client's cursor moved from `position` to `end_position` and that it has `read_ids`.
+    /// The other entries there are hidden, and are delayed when they are shown again.
+    pub fn record_passed_entries(
+        &mut self,
+        filter: &EntryFilter,
+        mut position: u64,
+        end_position: u64,
+        read_ids: &BTreeSet<Hash>,
+    ) -> Result<(), StoreError> {
+        let filter = EntryFilter {
+            include_hidden: true,
+            ..filter.clone()
+        };
+        while position < end_position {
+            let limit = (read_ids.len() + 1).max(PASSED_PAGE_LIMIT_MIN);
+            let page = self.list_entries_by_visibility(&filter, position, limit)?;
+            for item in page.items {
+                if item.cursor.position <= end_position && !read_ids.contains(&item.entry.hash) {
+                    self.record_unread_entry(&item)?;
+                }
+            }
+            position = page.next.map_or(end_position, |cursor| cursor.position);
+        }
+        Ok(())
+    }
+
+    /// Makes the hidden `item` count as never visible.
+    fn record_unread_entry(&mut self, item: &ContentEntry) -> Result<(), StoreError> {
+        let (entry, position) = (&item.entry, item.cursor.position);
+        if self.get_value::<u64>(HIDDEN_NAMESPACE, &entry.hash.0)? >= Some(position) {
+            self.put_value(HIDDEN_NAMESPACE, &entry.hash.0, &(position - 1))?;
+        }
+        if self.read_shown_length(item.log.key)? >= entry.sequence {
+            self.write_shown_length(item.log.key, entry.sequence - 1)?;
+        }
+        Ok(())
     }
 
     fn list_delayed_entries(
@@ -250,13 +291,15 @@ impl Store {
                  AND ifnull(delayed_entries.position, entries.position) <= ? ORDER BY sequence DESC",
             (log.0, length.max(self.read_shown_length(log)?), previous_length, position),
         )?;
-        sequence.map_or(Ok(()), |sequence| {
-            self.put_record(
-                RecordOwner::Log(log),
-                SHOWN_LENGTH_RECORD,
-                &encode_value(&sequence),
-            )
-        })
+        sequence.map_or(Ok(()), |sequence| self.write_shown_length(log, sequence))
+    }
+
+    fn write_shown_length(&mut self, log: LogKey, length: u64) -> Result<(), StoreError> {
+        self.put_record(
+            RecordOwner::Log(log),
+            SHOWN_LENGTH_RECORD,
+            &encode_value(&length),
+        )
     }
 
     pub(super) fn read_shown_length(&self, log: LogKey) -> Result<u64, StoreError> {

@@ -56,6 +56,16 @@ impl App {
                 break;
             }
         }
+        // A failed write would fail the read.
+        if !self.store.is_disk_nearly_full() {
+            let read_ids = items.iter().map(|item| item.entry.hash).chain(omitted_id);
+            (self.store).record_passed_entries(
+                filter,
+                position,
+                end_position,
+                &read_ids.collect(),
+            )?;
+        }
         // The pages of a client that uses `resume` must not change what an id means to another.
         if !uses_resume {
             self.record_page_boundaries(&items, id_cursor.as_ref())?;

@@ -94,6 +94,47 @@ fn message_arrives_and_is_unread_when_it_first_becomes_visible() {
 }
 
 #[test]
+fn message_that_is_hidden_between_two_polls_arrives_once_when_it_is_shown() {
+    for (hiding_kind, polls_while_hidden) in (0..3).flat_map(|kind| [(kind, true), (kind, false)]) {
+        let (mut fixture, mut reader) = create_fixture();
+        let (node, author) = (reader.node, fixture.add_member(LEFT_RELAY));
+        let author_id = fixture.get_user_id(author);
+        fixture.send_message(author, "read");
+        assert_eq!(reader.read_new_texts(&mut fixture), ["read"]);
+        fixture.send_message(author, "hidden");
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        let entry_id = fixture.list_entries(node)[1].entry_id;
+        let set_hidden = |fixture: &mut Fixture, is_hidden| {
+            match (hiding_kind, is_hidden) {
+                (0, true) => fixture.call(node, |app, _| app.block_user(author_id)),
+                (0, false) => fixture.call(node, |app, _| app.unblock_user(author_id)),
+                (1, _) => fixture.call(FOUNDER, |app, group_id| {
+                    app.set_author_hidden(group_id, author_id, is_hidden)
+                }),
+                _ => fixture.call(FOUNDER, |app, group_id| {
+                    app.set_message_hidden(group_id, entry_id, is_hidden)
+                }),
+            }
+            fixture.network.run_for(DELIVERY_TIMEOUT);
+        };
+        set_hidden(&mut fixture, true);
+        fixture.send_message(FOUNDER, "during");
+        let mut texts = Vec::new();
+        if polls_while_hidden {
+            texts = reader.read_new_texts(&mut fixture);
+        }
+        set_hidden(&mut fixture, false);
+        texts.extend(reader.read_new_texts(&mut fixture));
+        for is_hidden in [true, false] {
+            set_hidden(&mut fixture, is_hidden);
+            texts.extend(reader.read_new_texts(&mut fixture));
+        }
+        texts.sort();
+        assert_eq!(texts, ["during", "hidden"], "kind {hiding_kind}");
+    }
+}
+
+#[test]
 fn message_that_was_hidden_before_its_arrival_arrives_when_it_is_shown() {
     let (mut fixture, mut reader) = create_fixture();
     fixture.send_message(FOUNDER, "read");
