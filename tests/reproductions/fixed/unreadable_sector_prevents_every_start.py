@@ -88,7 +88,9 @@ for _ in range(3):
     processes.append(process)
     # A rebuild waits 10 s for each check of an unreadable sector.
     wait_until(
-        lambda process=process: api_path.exists() or process.poll() is not None, "the start ends", 90
+        lambda process=process: api_path.exists() or process.poll() is not None,
+        "the start ends",
+        90,
     )
     if api_path.exists():
         break
