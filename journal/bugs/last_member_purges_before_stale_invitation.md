@@ -1,6 +1,6 @@
 # The last member deleted messages that the invitee of its stale device needed
 
-**Status:** fixed for the last member's own devices in a group without a mirror. Open with a mirror, and for another user who leaves concurrently.
+**Status:** fixed for the last member's own devices. Open for another user who leaves concurrently.
 
 **Found by** an independent check of the core at 5727263, by a model that wrote none of the code.
 
@@ -8,10 +8,12 @@
 
 **Cause.** A device purged as soon as it held the departure. Only the devices that take part in the session that appends it have shown their additions by then.
 
-**Fix.** Each device keeps its hidden copy until every other live device with a log in the group has sent `GroupEmpty`. It hands over to a user that one of them invited.
+**Fix:** each device keeps its hidden copy until every other live device with a log in the group has reported, and hands over to a user that one of
+them invited. A device reports by `GroupEmpty`, or by the setting `DeviceDeparture`, so the devices need not be online together. A mirror's
+`GroupEmpty` takes effect only then, and a mirror sends none to a user whose void additions continue the group.
 
-**Cost and limits.** A last member with an absent device keeps the hidden messages until that device connects, is removed, or the user discards the group.
-With a mirror the devices may never be online together, and the mirror deletes the group, so they do not wait there.
+**Cost and limits:** a last member with an absent device keeps the hidden messages until that device connects, is removed, or the user discards the group.
+Each departure costs one or two settings per device. The mirror does not serve the invitee, so that user lacks what only the mirror held.
 
-**Test.** `last_member_keeps_its_messages_for_the_invitee_of_a_stale_device` and `last_member_purges_once_its_absent_device_is_retired`.
-`last_member_of_a_mirrored_group_keeps_its_messages_for_the_invitee_of_a_stale_device` is expected to fail.
+**Test:** `last_member_keeps_its_messages_for_the_invitee_of_a_stale_device`, its variant for a mirrored group, `last_members_devices_purge_without_being_online_together`
+and `last_member_purges_once_its_absent_device_is_retired`.

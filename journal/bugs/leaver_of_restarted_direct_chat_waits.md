@@ -1,12 +1,15 @@
 # A device that started and left a direct chat twice does not finish its handover
 
-**Status:** open. No fix was built.
+**Status:** one cause is fixed. The finder's replay was not available, so it was not run again.
 
 **Found by** an independent check of the fixes to groups and devices at d3eb3b1, by a model that wrote none of the code. It reports that 5727263 passes.
 
 **Symptom.** An offline phone starts a direct chat with a mirror and leaves it. The user recovers on a third device. The phone starts the chat again while it reaches only the partner, connects to the
 relay, and leaves once more after the recovered device has gone offline. When all connect and the partner accepts, the phone stays at `waiting_for: delivery`. No message was missing in these runs.
 
-**Cause.** Not established. The phone gets an anonymous refusal and no `Ready`, probably because the chat was restarted on another device and shares no epoch with it.
+**Cause:** leaving withdrew the device's invitations. If none had left the device, the partner never heard of the group, and nobody could take its
+messages. A chat that was started, written to and left offline thus never reached the partner.
 
-**Test.** None. The finder's fuzzer showed it in 6 of 6 replays, shortened ones included, but a script with those steps did not.
+**Fix:** a leaver keeps offering its invitations until its handover ends.
+
+**Test:** `messages_of_a_chat_that_its_founder_left_reach_the_invited_partner` and `device_that_leaves_and_restarts_a_chat_offline_delivers_both_groups`.

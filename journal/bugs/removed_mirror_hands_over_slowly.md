@@ -1,6 +1,6 @@
 # A replaced mirror hands over slowly
 
-**Status:** open; not traced.
+**Status:** fixed.
 
 **Found by:** a run of the script of [replacement_mirror_lacks_old_files](replacement_mirror_lacks_old_files.md) at c503841, by a model.
 
@@ -14,4 +14,10 @@ show a regression in two steps:
 | c458fb5 | 74, 86, 86 | 1 |
 | 6b653f4 | 73, 75, 81, 89 | 0 |
 
-**Test:** none in this repository.
+**Cause:** the new mirror is not on the old one's roster, so its receipt does not count. If it connected first, it got the whole upload, and each session
+with the admin was cancelled meanwhile. The router then backed off from the admin, which got the file a second time. This was also the cause of
+the occasional timeout of that script.
+
+**Fix:** a receiver whose receipt counts takes precedence, and an upload to any other is cancelled for it.
+
+**Test:** `replaced_mirror_uploads_a_file_once_over_a_slow_link`.

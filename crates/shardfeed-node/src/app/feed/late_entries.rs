@@ -349,7 +349,7 @@ impl App {
         }
         for group_id in self.list_known_group_ids() {
             if self.is_purge_requested(group_id)? {
-                items.extend(self.list_retained_items(group_id)?);
+                items.extend(self.list_decidable_items(group_id)?);
             }
         }
         items.sort_by_key(|item| (item.log_key, item.source.sequence));

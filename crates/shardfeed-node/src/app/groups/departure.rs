@@ -46,12 +46,16 @@ impl App {
             return Ok(());
         }
         self.get_listed_record(group_id)?;
+        let mut joined_ids = Vec::new();
         for group_id in self.list_merged_groups(group_id) {
-            if is_selected(self.get_record(group_id)?.state) {
+            let state = self.get_record(group_id)?.state;
+            if is_selected(state) {
                 self.leave_single_group(group_id)?;
+                joined_ids.extend((state == GroupState::Member).then_some(group_id));
             }
         }
-        Ok(())
+        // The handover may purge the messages before the departure is appended.
+        (joined_ids.into_iter()).try_for_each(|group_id| self.record_departure_state(group_id))
     }
 
     /// Completes the departures that release 0.2.0 postponed.
@@ -218,6 +222,9 @@ impl App {
             return Ok(());
         }
         self.appoint_successor(group_id)?;
+        if (self.list_departure_states(group_id, author.membership)?).is_empty() {
+            self.record_departure_state(group_id)?;
+        }
         let current = author.membership;
         // A lifting would restore a suspended admission.
         let older = ledger

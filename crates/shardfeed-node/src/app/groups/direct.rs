@@ -4,11 +4,13 @@
 //! every query treats the groups of one pair of users as one conversation.
 
 use std::collections::BTreeSet;
+use std::ops::ControlFlow;
 
 use serde::{Deserialize, Serialize};
 use shardfeed_core::group::{Claim, GroupKind, Role, Standing};
+use shardfeed_core::log::{EntryKind, PayloadHeader};
 use shardfeed_core::{GroupId, Topic, UserId};
-use shardfeed_store::LogKind;
+use shardfeed_store::LogRow;
 
 use super::GroupState;
 use super::record::GroupRecord;
@@ -254,8 +256,9 @@ impl App {
         Ok(())
     }
 
-    /// Whether this user wrote in `group_id` after `partner` left it, and has joined a group with which
-    /// `partner` restarted the conversation after that departure.
+    /// Whether this user wrote a message in `group_id` that `partner` lacked when it left, and has joined
+    /// a group with which `partner` restarted the conversation. Logical clocks decide only for a
+    /// departure without a recorded state.
     fn has_undelivered_write(&mut self, group_id: GroupId, partner: UserId) -> Result<bool> {
         let twin_ids = self.list_active_twins(group_id);
         if twin_ids.is_empty()
@@ -276,26 +279,56 @@ impl App {
         else {
             return Ok(false);
         };
-        let logs = (self.store).list_author_logs(&Topic::Group(group_id), &self.get_user_id())?;
-        if !(logs.iter()).any(|log| log.kind == LogKind::Group && log.activity_ms > departure_clock)
-        {
+        let states = self.list_departure_states(group_id, membership)?;
+        let mut has_unseen_message = false;
+        for log in self.list_message_logs(group_id, self.get_user_id())? {
+            let held_sequences =
+                (states.iter()).map(|state| state.get_held_sequence(&log.head.log_id));
+            has_unseen_message |= match held_sequences.max() {
+                Some(held_sequence) => self.has_message_after(&log, held_sequence)?,
+                None => log.activity_ms > departure_clock,
+            };
+        }
+        if !has_unseen_message {
             return Ok(false);
         }
         for twin_id in twin_ids {
             let record = self.get_record(twin_id)?;
-            if (record.state, record.descriptor.founder) == (GroupState::Member, partner)
-                && !self.has_partner_left(twin_id)
-                && (self.load_ledger(twin_id)?.graph.iter())
+            if (record.state, record.descriptor.founder) != (GroupState::Member, partner)
+                || self.has_partner_left(twin_id)
+            {
+                continue;
+            }
+            let is_restart = if states.is_empty() {
+                (self.load_ledger(twin_id)?.graph.iter())
                     .map(|operation| &operation.source)
                     .filter(|source| source.author.membership.user_id == partner)
                     .map(|source| source.header.logical_clock)
                     .min()
                     >= Some(departure_clock)
-            {
+            } else {
+                !(states.iter()).any(|state| state.has_ended(group_id, twin_id))
+            };
+            if is_restart {
                 return Ok(true);
             }
         }
         Ok(false)
+    }
+
+    /// Whether `log` has a message after `sequence` that is not deleted.
+    fn has_message_after(&self, log: &LogRow, sequence: u64) -> Result<bool> {
+        let (sequences, mut has_message) = (sequence.saturating_add(1)..=log.head.sequence, false);
+        self.store.visit_entries(log.key, sequences, |entry| {
+            has_message = !entry.is_erased
+                && PayloadHeader::split_payload(&entry.payload)
+                    .is_ok_and(|(header, _)| header.kind == EntryKind::Content);
+            match has_message {
+                true => ControlFlow::Break(()),
+                false => ControlFlow::Continue(()),
+            }
+        })?;
+        Ok(has_message)
     }
 
     /// Returns the clock that a new entry in `group_id` must follow.

@@ -1,5 +1,7 @@
 //! The inviter's side of an invitation: offering it to the invitee's inbox.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use shardfeed_core::batch::MAX_ENVELOPE_BYTES;
 use shardfeed_core::group::{
@@ -7,6 +9,7 @@ use shardfeed_core::group::{
 };
 use shardfeed_core::{DeviceId, GroupId, LogId, UserId};
 
+use super::GroupState;
 use super::ledger::Ledger;
 use crate::Result;
 use crate::app::App;
@@ -63,6 +66,9 @@ impl App {
         role: Role,
     ) -> Result<Invitation> {
         let attestation = self.sign_claim(group_id, claim)?;
+        if role != Role::Mirror {
+            self.record_own_invitation(group_id)?;
+        }
         let descriptor = &self.get_record(group_id)?.descriptor;
         let invitation = Invitation {
             descriptor: if role == Role::Mirror {
@@ -239,8 +245,11 @@ impl App {
     }
 
     /// Withdraws the offers to invitees that are not on the roster, and all offers once this user is removed.
+    /// A leaver keeps them during its handover, because its invitees may be the only receivers.
     pub(super) fn review_offers(&mut self, group_id: GroupId, ledger: &Ledger) -> Result<()> {
-        let is_active = self.get_record(group_id)?.is_active();
+        let record = self.get_record(group_id)?;
+        let is_active = record.is_active()
+            || record.state == GroupState::Left && self.is_handing_over(group_id)?;
         let offers = self
             .groups
             .offers
@@ -255,6 +264,38 @@ impl App {
         user_ids
             .into_iter()
             .try_for_each(|user_id| self.withdraw_offer(user_id, group_id))
+    }
+
+    /// Invites the refusing mirror `mirror_id` once per void addition of its membership. It has deleted
+    /// the group, and returns in that admission only by an invitation.
+    pub(super) fn reinstate_mirror(&mut self, group_id: GroupId, mirror_id: UserId) -> Result<()> {
+        let ledger = self.load_ledger(group_id)?;
+        let Standing::Active(membership, Role::Mirror) =
+            ledger.roster.get_user_standing(&mirror_id)
+        else {
+            return Ok(());
+        };
+        if self
+            .get_record(group_id)?
+            .require_role(Role::Admin)
+            .is_err()
+            || !self.is_device_linked()
+        {
+            return Ok(());
+        }
+        let valid_operations = ledger.roster.iter_valid_operations(&ledger.graph);
+        let valid_ids = BTreeSet::from_iter(valid_operations.map(|operation| operation.source.id));
+        for operation in ledger.graph.iter() {
+            let id = operation.source.id;
+            if operation.change.get_invitees().contains(&membership)
+                && !valid_ids.contains(&id)
+                && (self.store.get_value::<()>(REINSTATEMENT_NAMESPACE, &id.0)?).is_none()
+            {
+                self.store.put_value(REINSTATEMENT_NAMESPACE, &id.0, &())?;
+                self.offer_invitation(group_id, membership, Role::Mirror)?;
+            }
+        }
+        Ok(())
     }
 
     /// Invites again the members whose exclusion proved void. They may have accepted its notice and

@@ -4,15 +4,16 @@
 //! void, and a member that accepts the device may just be behind. Only the signer can tell the two
 //! apart. To any other member, an excluded device passes on a record of its notice.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shardfeed_core::GroupId;
-use shardfeed_core::crypto::DecryptionKey;
+use shardfeed_core::crypto::{DecryptionKey, EncryptionKey};
 use shardfeed_core::group::{
-    Attestation, Author, Claim, Membership, OperationBody, RemovedParties, Role, Standing,
-    open_envelope, seal_envelope,
+    Attestation, Author, Claim, MAX_ENVELOPE_RECIPIENTS, Membership, OperationBody, RemovedParties,
+    Role, Standing, open_envelope, seal_envelope,
 };
+use shardfeed_core::{GroupId, UserId};
 
 use super::GroupState;
 use crate::{App, Result};
@@ -140,19 +141,33 @@ impl App {
                 .any(|author| author.membership.user_id == *user_id)
         };
         for (user_id, key, _) in self.list_key_recipients(group_id, is_named)? {
-            let envelope = seal_envelope(
-                CHECK_REQUEST_TAG,
-                &user_id,
-                [key].into_iter(),
-                &group_id.0,
-                &mut self.rng,
-            );
-            self.send_notice(user_id, envelope)?;
+            self.send_check_request(group_id, user_id, [key].into())?;
         }
         Ok(())
     }
 
-    /// Starts a removal check if `sealed` is from [`Self::request_removal_checks`] and one of `keys` opens it.
+    /// Asks the devices with `keys` of the former member `user_id` to check their removal.
+    pub(super) fn send_check_request(
+        &mut self,
+        group_id: GroupId,
+        user_id: UserId,
+        keys: BTreeSet<EncryptionKey>,
+    ) -> Result<()> {
+        if keys.is_empty() {
+            return Ok(());
+        }
+        let keys = keys.into_iter().take(MAX_ENVELOPE_RECIPIENTS);
+        let envelope = seal_envelope(
+            CHECK_REQUEST_TAG,
+            &user_id,
+            keys,
+            &group_id.0,
+            &mut self.rng,
+        );
+        self.send_notice(user_id, envelope)
+    }
+
+    /// Starts a removal check if `sealed` is from [`Self::send_check_request`] and one of `keys` opens it.
     pub(super) fn open_check_request(
         &mut self,
         keys: &[DecryptionKey],
@@ -162,9 +177,13 @@ impl App {
         if let Some(plaintext) =
             (keys.iter()).find_map(|key| open_envelope(CHECK_REQUEST_TAG, &user_id, key, sealed))
             && let Ok(group_id) = plaintext[..].try_into().map(GroupId)
-            && self
-                .get_record(group_id)
-                .is_ok_and(|record| record.state == GroupState::Excluded)
+            && self.get_record(group_id).is_ok_and(|record| {
+                record.state == GroupState::Excluded
+                    || record.state == GroupState::Left && !record.keys.is_empty()
+            })
+            // Each of these cases opens the channel when its wait ends.
+            && !self.is_departure_deferred(group_id)?
+            && !self.is_chat_deletion_pending(group_id)?
         {
             self.start_removal_check(group_id)?;
         }

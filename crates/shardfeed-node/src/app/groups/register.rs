@@ -23,10 +23,13 @@ pub(super) const MEMBERSHIP_HEAD_TAG: u8 = 8;
 pub(super) const LATE_CHANGE_TAG: u8 = 10;
 /// The first byte of the key of a [`Setting::ChatDeletion`]. The group id and the device id follow.
 pub(super) const CHAT_DELETION_TAG: u8 = 11;
+/// The same for a [`Setting::DeviceDeparture`].
+const DEVICE_DEPARTURE_TAG: u8 = 20;
 /// Version 1 lacks the variants of [`Setting`] from `MembershipHead` on.
 const SHARED_STATE_VERSION: u8 = 2;
 /// An entry ends once its registers reach this size.
 const ENTRY_TARGET_BYTES: usize = 24 << 10;
+const DEPARTURES_PER_ENTRY: usize = 128;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) enum Setting {
@@ -49,6 +52,8 @@ pub(super) enum Setting {
     LateChange(Hash, LateSource, Vec<u8>),
     /// A device has erased a direct conversation. It holds while the user's rights were not used beyond these heads.
     ChatDeletion(GroupId, Author, Vec<CutOff>),
+    /// A device has left a group. These are the ids of its last additions, unless it knows that no member remains.
+    DeviceDeparture(GroupId, Author, Vec<Hash>),
 }
 
 /// What another device of the user needs to join or leave a group. It holds no epoch key.
@@ -151,7 +156,13 @@ impl Settings {
 
     pub(super) fn split_into_entries(self) -> Vec<Vec<Register>> {
         let (mut entries, mut registers, mut byte_count) = (Vec::new(), Vec::new(), 0);
+        let mut departures = Vec::new();
         for register in self.0 {
+            // A build without this variant skips the whole entry.
+            if matches!(register.setting, Setting::DeviceDeparture(..)) {
+                departures.push(register);
+                continue;
+            }
             byte_count += encode_value(&register).len();
             registers.push(register);
             if byte_count >= ENTRY_TARGET_BYTES {
@@ -160,6 +171,7 @@ impl Settings {
             }
         }
         entries.extend((!registers.is_empty()).then_some(registers));
+        entries.extend(departures.chunks(DEPARTURES_PER_ENTRY).map(<[_]>::to_vec));
         entries
     }
 
@@ -224,6 +236,9 @@ impl Setting {
             }
             Self::GroupProperties(group_id, ..) => (9, group_id.0),
             Self::LateChange(key_hash, ..) => (LATE_CHANGE_TAG, key_hash.0),
+            Self::DeviceDeparture(group_id, author, _) => {
+                return encode_value(&(DEVICE_DEPARTURE_TAG, group_id.0, author.device_id.0));
+            }
             Self::ChatDeletion(group_id, author, _) => {
                 return encode_value(&(CHAT_DELETION_TAG, group_id.0, author.device_id.0));
             }

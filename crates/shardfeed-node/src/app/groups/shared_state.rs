@@ -504,6 +504,7 @@ impl App {
             Setting::GroupProperties(group_id, ..) => self.restore_group_properties(group_id)?,
             Setting::UnsharedGroup(group_id, _)
             | Setting::MembershipHead(group_id, ..)
+            | Setting::DeviceDeparture(group_id, ..)
             | Setting::ChatDeletion(group_id, ..) => {
                 if self.groups.registry.contains(&group_id) {
                     self.review_group(group_id)?;

@@ -128,7 +128,6 @@ fn mirror_whose_addition_was_void_returns_by_invitation() {
 }
 
 #[test]
-#[should_panic(expected = "the mirror has not joined")]
 fn mirror_whose_addition_was_void_returns_by_request() {
     let mut fixture = Fixture::new(4);
     let admin = fixture.add_admin(MIRROR);

@@ -114,6 +114,36 @@ fn restarted_chat_delivers_only_after_a_write_that_follows_the_departure() {
 }
 
 #[test]
+fn restarted_chat_delivers_a_message_that_the_leaver_lacked_whatever_the_clocks() {
+    for (is_leaver_offline, is_leaver_ahead) in [(false, true), (true, true), (true, false)] {
+        let mut fixture = Fixture::new(22);
+        let partner = fixture.add_device(LEFT_RELAY, IdentitySource::NewUser);
+        let first_id = fixture.open_chat(FOUNDER, partner);
+        fixture.choose_mirrors(FOUNDER, &[LEFT_RELAY]);
+        fixture.accept_invitation(partner);
+        let offline_node = if is_leaver_offline { FOUNDER } else { partner };
+        fixture.disconnect_nodes(&[offline_node]);
+        if is_leaver_ahead {
+            fixture.network.set_wall_clock(FOUNDER, 4_000_000_000_000);
+        }
+        fixture.call(FOUNDER, App::leave_group);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        let second_id = fixture.open_chat(FOUNDER, partner);
+        fixture.group_id = first_id;
+        fixture.send_message(partner, "unseen");
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        fixture.reconnect_nodes(&[offline_node]);
+        fixture.group_id = second_id;
+        fixture.call(partner, App::join_group);
+        fixture.wait_for_texts(FOUNDER, &["unseen"]);
+
+        fixture.call(FOUNDER, App::leave_group);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        assert_eq!(fixture.get_view(FOUNDER).unwrap().state, GroupState::Left);
+    }
+}
+
+#[test]
 fn chat_of_a_device_that_a_stale_primary_revokes_reaches_the_partner() {
     for has_mirror in [false, true] {
         let mut fixture = Fixture::new(21);
@@ -169,4 +199,77 @@ fn every_id_of_a_direct_chat_gets_its_events() {
             assert!(events.contains(&Event::Group { group_id }));
         }
     }
+}
+
+#[test]
+fn messages_of_a_chat_that_its_founder_left_reach_the_invited_partner() {
+    for (has_mirror, is_offline) in [(false, false), (true, false), (false, true), (true, true)] {
+        let mut fixture = Fixture::new(23);
+        let partner = fixture.add_device(LEFT_RELAY, IdentitySource::NewUser);
+        fixture.disconnect_nodes(&[partner, FOUNDER][..=usize::from(is_offline)]);
+        fixture.open_chat(FOUNDER, partner);
+        fixture.choose_mirrors(FOUNDER, &[LEFT_RELAY][usize::from(!has_mirror)..]);
+        fixture.send_message(FOUNDER, "first");
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        fixture.call(FOUNDER, App::leave_group);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        fixture.reconnect_nodes(&[partner, FOUNDER][..=usize::from(is_offline)]);
+        fixture.accept_invitation(partner);
+        fixture.wait_for_texts(partner, &["first"]);
+        fixture.wait_for_value(0, |fixture| fixture.count_ciphertexts(FOUNDER));
+    }
+}
+
+#[test]
+fn mirror_that_an_offline_device_removed_from_a_deleted_chat_erases_it() {
+    for is_sequential in [false, true] {
+        let mut fixture = Fixture::new(24);
+        let tablet = fixture.link_device(FOUNDER, LEFT_RELAY);
+        let partner = fixture.add_device(LEFT_RELAY, IdentitySource::NewUser);
+        fixture.open_chat(FOUNDER, partner);
+        fixture.choose_mirrors(FOUNDER, &[LEFT_RELAY]);
+        fixture.accept_invitation(partner);
+        fixture.send_message(partner, "first");
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        fixture.call(partner, App::leave_group);
+        fixture.disconnect_nodes(&[tablet, partner]);
+        fixture.choose_mirrors(tablet, &[]);
+        fixture.call(FOUNDER, App::delete_chat);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        if is_sequential {
+            fixture.disconnect_nodes(&[FOUNDER]);
+            for node in [tablet, FOUNDER, tablet] {
+                fixture.reconnect_nodes(&[node]);
+                fixture.disconnect_nodes(&[node]);
+            }
+        }
+        fixture.reconnect_nodes(&[tablet, FOUNDER][..=usize::from(is_sequential)]);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        for node in [FOUNDER, tablet, LEFT_RELAY] {
+            fixture.wait_for_value((node, 0), |fixture| (node, fixture.count_ciphertexts(node)));
+        }
+    }
+}
+
+#[test]
+fn device_that_leaves_and_restarts_a_chat_offline_delivers_both_groups() {
+    let mut fixture = Fixture::new(25);
+    let partner = fixture.add_device(LEFT_RELAY, IdentitySource::NewUser);
+    fixture.disconnect_nodes(&[FOUNDER]);
+    let group_ids = ["first", "second"].map(|text| {
+        let group_id = fixture.open_chat(FOUNDER, partner);
+        fixture.choose_mirrors(FOUNDER, &[LEFT_RELAY]);
+        fixture.send_message(FOUNDER, text);
+        fixture.call(FOUNDER, App::leave_group);
+        group_id
+    });
+    fixture.reconnect_nodes(&[FOUNDER]);
+    for group_id in group_ids {
+        fixture.group_id = group_id;
+        fixture.call(partner, App::join_group);
+    }
+    fixture.wait_for_texts(partner, &["first", "second"]);
+    fixture.wait_for_value(None, |fixture| {
+        fixture.get_view(FOUNDER).unwrap().waiting_for
+    });
 }

@@ -301,6 +301,41 @@ fn leaver_retains_the_target_of_a_late_deletion_that_it_has_not_received() {
 }
 
 #[test]
+fn leaver_decides_on_a_late_deletion_that_it_has_not_received() {
+    for is_kept in [false, true] {
+        let mut fixture = Fixture::new(7);
+        let (phone, admin) = (fixture.pair_device(), fixture.network.add_device());
+        let tablet = fixture.pair_device();
+        fixture.network.connect(admin, RELAY);
+        let group_id = fixture.create_group(admin, &[PRIMARY]);
+        let entry_id = fixture.send_message(PRIMARY, group_id, "first");
+        let phone_id = fixture.call(phone, |app| Ok(app.get_device_id()));
+        fixture.sync_and_disconnect(&[PRIMARY, tablet]);
+        for device in [tablet, phone] {
+            fixture.revoke_device(PRIMARY, device);
+        }
+        fixture.call(phone, |app| app.delete_entry(entry_id));
+        fixture.sync_and_disconnect(&[phone]);
+        fixture.call(PRIMARY, |app| app.leave_group(group_id));
+        fixture.connect_and_sync(PRIMARY, RELAY);
+        fixture.run_sync();
+        let late_entries = fixture.list_late_entries(PRIMARY);
+        let device_ids = Vec::from_iter(late_entries.iter().map(|late| late.device_id));
+        assert_eq!(device_ids, [phone_id]);
+        assert_eq!(late_entries[0].entry.parse_content()["text"], "first");
+
+        fixture.decide_late_entries(PRIMARY, is_kept);
+        fixture.run_sync();
+        assert_eq!(
+            list_ordered_messages(&mut fixture, admin, group_id),
+            ["first"][usize::from(is_kept)..]
+        );
+        assert_eq!(count_message_logs(&mut fixture, PRIMARY, group_id), 0);
+        assert!(fixture.list_late_entries(PRIMARY).is_empty());
+    }
+}
+
+#[test]
 fn departure_does_not_restore_a_message_that_the_revoked_device_wrote_and_deleted() {
     let mut fixture = Fixture::new(3);
     let (phone, admin) = (fixture.pair_device(), fixture.network.add_device());

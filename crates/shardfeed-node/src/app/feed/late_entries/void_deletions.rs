@@ -3,14 +3,17 @@
 //! Nobody can confirm such a deletion, so it is *void*: a member that holds its target restores it in
 //! place on the members that erased it. The user's own devices do that only on the user's request.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
+use shardfeed_core::crypto::compute_hash;
 use shardfeed_core::group::{Roster, Standing};
-use shardfeed_core::{GroupId, Topic, UserId};
+use shardfeed_core::log::Tombstone;
+use shardfeed_core::{GroupId, LogId, Topic, UserId};
 use shardfeed_store::{LogKind, LogRow};
 
 use super::PublicItem;
 use crate::app::feed::Audience;
+use crate::app::groups::LateSource;
 use crate::app::identity::DeviceState;
 use crate::{App, Result};
 
@@ -93,7 +96,7 @@ impl App {
 
     /// Lists the undecided late deletions in a group that the user has left whose targets this device
     /// holds. It may hold the last copies, so it does not delete the group's messages yet.
-    pub(super) fn list_retained_items(&mut self, group_id: GroupId) -> Result<Vec<PublicItem>> {
+    fn list_retained_items(&mut self, group_id: GroupId) -> Result<Vec<PublicItem>> {
         let (logs, mut items) = (
             self.list_message_logs(group_id, self.get_user_id())?,
             Vec::new(),
@@ -112,6 +115,65 @@ impl App {
             }
         }
         Ok(items)
+    }
+
+    /// Does [`Self::list_retained_items`], and adds the deletions that this device knows only from the
+    /// receiver of its handover. A leaver gets no entry, so it lacks their tombstones.
+    pub(super) fn list_decidable_items(&mut self, group_id: GroupId) -> Result<Vec<PublicItem>> {
+        let mut items = self.list_retained_items(group_id)?;
+        if self.get_local_device_state() >= Some(DeviceState::Retired) {
+            return Ok(items);
+        }
+        let listed =
+            BTreeSet::from_iter(items.iter().map(|item| item.get_subject().without_hash()));
+        for ((log_id, sequence), (device_id, timestamp_ms)) in
+            self.list_reported_erasures(group_id)?
+        {
+            let Some(log) = self.store.get_log(&Topic::Group(group_id), &log_id)? else {
+                continue;
+            };
+            let Some(entry) = self.store.get_entry(log.key, sequence)? else {
+                continue;
+            };
+            let target = Tombstone {
+                log_id,
+                sequence,
+                entry_hash: Some(entry.hash),
+            };
+            let item = PublicItem {
+                entry_id: compute_hash("shardfeed v1 reported deletion", &[&entry.hash.0]),
+                log_key: log.key,
+                source: LateSource {
+                    device_id,
+                    log_id,
+                    sequence,
+                    timestamp_ms,
+                },
+                audience: Audience::Group(group_id),
+                target: Some(target),
+            };
+            if !listed.contains(&target.without_hash())
+                && !(self.store.list_void_deletions(&log)?).contains(&sequence)
+                && self.read_subject(&item)?.is_some()
+            {
+                items.push(item);
+            }
+        }
+        Ok(items)
+    }
+
+    /// Maps the log and the sequence of the target of each late deletion by `user_id` to its source.
+    pub(crate) fn index_late_deletions(
+        &mut self,
+        group_id: GroupId,
+        user_id: UserId,
+    ) -> Result<BTreeMap<(LogId, u64), LateSource>> {
+        let items = self.list_late_items(&self.list_message_logs(group_id, user_id)?)?;
+        let sources = items.into_iter().map(|item| {
+            let target = item.get_subject();
+            ((target.log_id, target.sequence), item.source)
+        });
+        Ok(sources.collect())
     }
 
     /// Whether [`Self::list_retained_items`] has an item.

@@ -34,7 +34,7 @@ struct DepartureReport {
     session_count: u8,
 }
 
-fn build_reporter_name(reporter: &Author) -> Vec<u8> {
+pub(super) fn build_reporter_name(reporter: &Author) -> Vec<u8> {
     let key = encode_value(&(reporter.membership, reporter.device_id));
     [REPORTER_RECORD_PREFIX, &key].concat()
 }
@@ -68,25 +68,6 @@ impl App {
                 .all(|departure| is_own(departure) || !frontier.contains(&departure.source.id)))
     }
 
-    /// Whether this user left last, and another of its devices may have invited someone before it heard
-    /// of that. With a mirror the devices need never meet, so none waits for another.
-    fn awaits_sibling_report(&mut self, group_id: GroupId) -> Result<bool> {
-        let (own, record) = (self.get_own_author(group_id)?, self.get_record(group_id)?);
-        if record.get_partner().is_some()
-            || record.mirror_count > 0
-            || self.is_local_device_removed()
-            || !self.is_last_leaver(group_id, own.membership)?
-        {
-            return Ok(false);
-        }
-        for sibling in self.list_sibling_devices(group_id, &own)? {
-            if !self.read_group_value::<bool>(group_id, &build_reporter_name(&sibling))? {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
     /// Records that the peer of `session`, another device of this user, has left and knows no member.
     /// It counts only if the peer has this device's report too, because this one may now close the channel.
     pub(super) fn record_sibling_report(&mut self, session: &ControlSession) -> Result<()> {
@@ -109,7 +90,9 @@ impl App {
         let records = self.groups.registry.iter();
         let left = records.filter(|(_, record)| record.state == GroupState::Left);
         for group_id in Vec::from_iter(left.map(|(group_id, _)| group_id)) {
-            if self.awaits_purge(group_id) && self.is_last_member(group_id)? {
+            if self.awaits_purge(group_id)
+                && (self.is_last_member(group_id)? || self.is_empty_report_final(group_id)?)
+            {
                 self.review_group(group_id)?;
             }
         }
@@ -144,6 +127,16 @@ impl App {
             GroupState::Left | GroupState::Member => Vec::new(),
             _ => return Ok(None),
         };
+        // The sender's user continues the group with its invitees, whose additions are void for others.
+        let user_id = peer.membership.user_id;
+        if user_id != self.get_user_id()
+            && (ledger.roster.iter_void_additions()).any(|addition| addition.author == user_id)
+            && (ledger.roster)
+                .compute_fallback(&self.get_record(group_id)?.descriptor, &ledger.graph)
+                .is_some_and(|fallback| iter_remaining_members(&fallback, &[]).count() > 0)
+        {
+            return Ok(None);
+        }
         let member_ids = Vec::from_iter(iter_remaining_members(&ledger.roster, &leaver_ids));
         let is_empty = member_ids.is_empty() || self.read_progress(group_id)?.is_group_empty;
         session.owes_empty_report &= !is_empty;

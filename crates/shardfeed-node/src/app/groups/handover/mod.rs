@@ -4,6 +4,7 @@
 //! leaving. It has no data channel, so it keeps the control channel open and offers its logs and
 //! files there, until a remaining member or a mirror confirms all of them.
 
+mod annotations;
 mod empty_groups;
 mod erasures;
 mod files;
@@ -15,6 +16,7 @@ mod receiver;
 mod removed_devices;
 mod repetition;
 mod sender;
+mod sibling_reports;
 
 use std::collections::BTreeSet;
 
@@ -142,10 +144,7 @@ impl App {
         let Some((peer, role)) = self.find_current_peer(session)? else {
             return self.record_sibling_report(session);
         };
-        // The peer's operations may have put it on the roster since its hello.
-        if session.is_peer_unattested
-            && self.get_peer_standing(group_id, &peer)? == Standing::Unknown
-        {
+        if self.is_receiver_unattested(session, &peer)? {
             return Ok(());
         }
         let position = self.store.read_topic_position(&Topic::Group(group_id))?;
@@ -162,6 +161,13 @@ impl App {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Whether only a key shows that `peer` is a party. Its operations may have put it on the roster
+    /// since its hello.
+    fn is_receiver_unattested(&mut self, session: &ControlSession, peer: &Author) -> Result<bool> {
+        Ok(session.is_peer_unattested
+            && self.get_peer_standing(session.group_id, peer)? == Standing::Unknown)
     }
 
     /// Returns the session's peer and its role, if it is a member or a mirror and not barred.

@@ -19,7 +19,7 @@ const DECLINED_RECORD: &[u8] = b"handover declined";
 pub(super) struct Progress {
     /// Whether the user left. The messages then stay hidden, also after a new invitation.
     is_purge_requested: bool,
-    is_complete: bool,
+    pub(super) is_complete: bool,
     /// Whether it is complete because every member has left.
     pub(super) is_group_empty: bool,
     /// The first device that confirmed everything.
@@ -113,7 +113,9 @@ impl App {
             self.emit_entries_event(topic);
             self.start_departure_report(group_id)?;
         }
+        self.share_device_departure(group_id)?;
         let is_last_member = self.is_last_member(group_id)?;
+        let is_group_empty = self.is_empty_report_final(group_id)?;
         self.update_progress(group_id, |progress| {
             // The receipts from the time in which this device kept its copy may be outdated.
             if is_new_request {
@@ -124,7 +126,8 @@ impl App {
                     ..*progress
                 };
             }
-            progress.is_complete |= is_last_member;
+            progress.is_group_empty |= is_group_empty;
+            progress.is_complete |= is_last_member || is_group_empty;
         })?;
         // Nobody is left to confirm the departure. An excluded user still sees the marks.
         if is_purge_requested && (is_last_member || self.read_progress(group_id)?.is_group_empty) {
@@ -177,14 +180,6 @@ impl App {
         self.groups.control_sessions.clear();
     }
 
-    /// Completes the handover because no member remains.
-    pub(super) fn record_empty_group(&mut self, group_id: GroupId) -> Result<()> {
-        self.update_progress(group_id, |progress| {
-            (progress.is_complete, progress.is_group_empty) = (true, true)
-        })?;
-        self.review_group(group_id)
-    }
-
     /// Records the positive `receipt` of the session's `peer`, which has `role`.
     pub(super) fn record_holder(
         &mut self,
@@ -219,6 +214,8 @@ impl App {
         &mut self,
         group_id: GroupId,
     ) -> Result<()> {
+        self.delete_empty_report(group_id)?;
+        self.delete_reported_erasures(group_id)?;
         self.update_progress(group_id, |progress| *progress = Progress::default())
             .map(drop)
     }

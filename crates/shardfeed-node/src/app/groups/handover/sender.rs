@@ -10,7 +10,7 @@ use shardfeed_core::{DeviceId, GroupId, Instant, LogId, Topic};
 use shardfeed_store::{LogKind, LogRow, Scope};
 
 use super::Handover;
-use super::erasures::{has_undone_deletion, holds_erased_message};
+use super::erasures::{has_undone_deletion, record_erasures};
 use super::files::{FileUpload, SealedFile};
 use super::message::{Gap, GapStart, HandoverMessage, Item, OfferedFile, OfferedLog, Receipt};
 use crate::app::groups::control::ControlSession;
@@ -68,6 +68,8 @@ pub(in crate::app::groups) struct Sender {
     /// The upload in progress, and the index of its item.
     upload: Option<(usize, Upload)>,
     last_sent_at: Option<Instant>,
+    /// Whether the receiver's receipt would not count.
+    is_receiver_unattested: bool,
     offered_file_bytes: u64,
     has_sealed_keys: bool,
     has_required_erasures: bool,
@@ -105,7 +107,7 @@ impl Sender {
                 Ok(Handover::Sending(self))
             }
             HandoverMessage::Erasures(erasures) if self.stage == Stage::AwaitingReceipt => {
-                self.holds_erased_message |= holds_erased_message(app, session, &erasures)?;
+                self.holds_erased_message |= record_erasures(app, session, &erasures)?;
                 Ok(Handover::Sending(self))
             }
             HandoverMessage::Receipt(receipt)
@@ -137,11 +139,16 @@ impl Sender {
         let Some(receiver) = find_receiver(app, session)? else {
             return Ok(Some(HandoverMessage::Cancel));
         };
+        self.is_receiver_unattested = app.is_receiver_unattested(session, &receiver)?;
+        // A receiver whose receipt counts takes precedence, because it ends the handover.
+        if self.is_receiver_unattested && has_other_upload(app, session.group_id, false) {
+            return Ok(Some(HandoverMessage::Cancel));
+        }
         if self.stage == Stage::Starting {
             let deadlines = &app.groups.handover_retry_deadlines;
             if deadlines.get(&(session.group_id, receiver.device_id)) > Some(&app.now)
                 || !app.is_handing_over(session.group_id)?
-                || has_other_upload(app, session.group_id)
+                || has_other_upload(app, session.group_id, self.is_receiver_unattested)
             {
                 return Ok(Some(HandoverMessage::Cancel));
             }
@@ -321,10 +328,11 @@ fn find_receiver(app: &mut App, session: &ControlSession) -> Result<Option<Autho
 }
 
 /// Whether another session of the group makes progress, so that this one would repeat its data.
-fn has_other_upload(app: &App, group_id: GroupId) -> bool {
+fn has_other_upload(app: &App, group_id: GroupId, includes_unattested: bool) -> bool {
     app.groups.control_sessions.values().any(|other| {
         other.group_id == group_id
             && matches!(&other.handover, Handover::Sending(sender)
-                if sender.last_sent_at.is_some_and(|sent_at| app.now < sent_at + STALL_TIMEOUT))
+                if (includes_unattested || !sender.is_receiver_unattested)
+                    && sender.last_sent_at.is_some_and(|sent_at| app.now < sent_at + STALL_TIMEOUT))
     })
 }

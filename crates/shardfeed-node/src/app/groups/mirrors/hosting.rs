@@ -459,6 +459,17 @@ impl App {
             };
             match record.state {
                 _ if record.role != Role::Mirror => self.release_hosted_group(group_id)?,
+                // No receiver is left, and a leaver's `GroupEmpty` does not count.
+                GroupState::Excluded
+                    if !record.keys.is_empty()
+                        && record.member_count == record.mirror_count
+                        && self.is_handing_over(group_id)? =>
+                {
+                    match self.has_voidable_departure(group_id)? {
+                        true => self.groups.registry.set_cached_ledger(group_id, None),
+                        false => self.delete_ended_group(group_id)?,
+                    }
+                }
                 _ if self.is_handing_over(group_id)? => {}
                 GroupState::Left => self.release_hosted_group(group_id)?,
                 GroupState::Excluded => self.delete_ended_group(group_id)?,
@@ -467,6 +478,10 @@ impl App {
                         true => self.groups.registry.set_cached_ledger(group_id, None),
                         false => self.delete_ended_group(group_id)?,
                     }
+                }
+                GroupState::Member => {
+                    self.notify_secret_holders(group_id)?;
+                    self.groups.registry.set_cached_ledger(group_id, None);
                 }
                 _ => {}
             }

@@ -1,14 +1,15 @@
 //! Secrets that a former member passes through a mirror to a device without an envelope.
 //!
 //! The former member's roster may lack the device's user, and the mirror's word admits nobody. The mirror
-//! therefore keeps the certificate and the signed invitation of each device that lacks a secret.
+//! therefore keeps the certificate and the signed invitation of each device that lacks a secret, and
+//! takes those of its inviters from their membership logs.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use shardfeed_core::codec::{decode_value, encode_value};
-use shardfeed_core::crypto::EncryptionKey;
-use shardfeed_core::group::{Attestation, Author, EpochId, Membership, Role, Standing};
+use shardfeed_core::crypto::{EncryptionKey, compute_hash};
+use shardfeed_core::group::{Attestation, Author, Change, EpochId, Membership, Role, Standing};
 use shardfeed_core::tree::DeviceCertificate;
 use shardfeed_core::{GroupId, Topic, UserId};
 use shardfeed_store::{RecordOwner, StoreError};
@@ -20,9 +21,13 @@ use crate::{App, Result};
 
 /// The user id and the device id follow it in the name of a topic's [`RequesterRecord`].
 const RECORD_PREFIX: &[u8] = b"secret requester";
-/// With [`MAX_INVITATION_COUNT`], it makes the requesters of one session fit a message.
+/// A former member's user id follows it in the name of the record of the last check that it was asked for.
+const CHECK_RECORD_PREFIX: &[u8] = b"secret holder check";
 const MAX_REQUESTER_COUNT: usize = 16;
-const MAX_INVITATION_COUNT: usize = 4;
+/// The most invitations of all requesters of one session, so that they fit a message.
+const MAX_INVITATION_COUNT: usize = 128;
+/// The most former members that one review of a group asks for a check.
+const MAX_CHECK_REQUEST_COUNT: usize = 16;
 
 /// A device that lacks a secret.
 #[derive(Clone, Serialize, Deserialize)]
@@ -47,18 +52,6 @@ struct RequesterRecord {
 fn build_record_name(author: &Author) -> Vec<u8> {
     let user_id = author.membership.user_id;
     [RECORD_PREFIX, &user_id.0, &author.device_id.0].concat()
-}
-
-/// Lists the invitation of `record`, followed by those of its inviters that `records` have.
-fn list_invitations(record: &RequesterRecord, records: &[RequesterRecord]) -> Vec<Attestation> {
-    std::iter::successors(record.invitation.as_deref(), |invitation| {
-        (records.iter())
-            .filter(|inviter| inviter.author.membership == invitation.get_signer())
-            .find_map(|inviter| inviter.invitation.as_deref())
-    })
-    .take(MAX_INVITATION_COUNT)
-    .cloned()
-    .collect()
 }
 
 impl App {
@@ -89,6 +82,7 @@ impl App {
             packages: previous.map(|held| held.packages).unwrap_or_default(),
         };
         self.write_requester_record(group_id, &record)?;
+        self.mark_hosted_group_changed(group_id);
         let packages = record.packages.into_values();
         Ok(packages
             .filter(|package| !package.epoch_ids.is_disjoint(&record.missing_ids))
@@ -105,16 +99,8 @@ impl App {
     ) -> Result<Vec<Requester>> {
         let (group_id, held) = (session.group_id, BTreeSet::from_iter(&hello.epochs));
         let ledger = self.load_ledger(group_id)?;
-        let mut requests = self.list_open_requests(group_id, &ledger)?;
-        // An excluded party learns of a newcomer only if no member can open the secret.
-        if !ledger.has_left(peer.membership) {
-            for (membership, _) in ledger.roster.iter_members() {
-                let packaged_ids = self.list_packaged_epochs(group_id, membership.user_id)?;
-                for epoch_ids in requests.values_mut() {
-                    epoch_ids.retain(|epoch_id| !packaged_ids.contains(epoch_id));
-                }
-            }
-        }
+        let requests = self.list_answerable_requests(group_id, ledger.has_left(peer.membership))?;
+        let mut invitation_count = 0;
         let (records, mut requesters) = (
             self.read_requester_records(group_id, RECORD_PREFIX)?,
             Vec::new(),
@@ -134,14 +120,133 @@ impl App {
                 && (requested_ids.intersection(&record.missing_ids)).any(is_needed)
                 && (self.find_recipient_role(group_id, &record.author)?).is_some()
             {
+                let invitations = self.list_invitations(group_id, record, &records)?;
+                invitation_count += invitations.len();
+                if invitation_count > MAX_INVITATION_COUNT {
+                    break;
+                }
                 requesters.push(Requester {
                     admission: record.author.membership.admission,
                     certificate: record.certificate.clone(),
-                    invitations: list_invitations(record, &records),
+                    invitations,
                 });
             }
         }
         Ok(requesters)
+    }
+
+    /// Lists the open requests that a former member may learn of. Unless it `has_left`, those are the
+    /// requests for secrets that no member can open.
+    fn list_answerable_requests(
+        &mut self,
+        group_id: GroupId,
+        has_left: bool,
+    ) -> Result<BTreeMap<EncryptionKey, BTreeSet<EpochId>>> {
+        let ledger = self.load_ledger(group_id)?;
+        let mut requests = self.list_open_requests(group_id, &ledger)?;
+        if !has_left && !requests.is_empty() {
+            for (membership, _) in ledger.roster.iter_members() {
+                let packaged_ids = self.list_packaged_epochs(group_id, membership.user_id)?;
+                for epoch_ids in requests.values_mut() {
+                    epoch_ids.retain(|epoch_id| !packaged_ids.contains(epoch_id));
+                }
+            }
+        }
+        Ok(requests)
+    }
+
+    /// Lists the invitation of the user of `record`, then that of its inviter, and so on.
+    fn list_invitations(
+        &self,
+        group_id: GroupId,
+        record: &RequesterRecord,
+        records: &[RequesterRecord],
+    ) -> Result<Vec<Attestation>> {
+        let (mut invitations, mut invitees) = (Vec::new(), BTreeSet::new());
+        let mut invitee = record.author.membership;
+        while invitations.len() < MAX_INVITATION_COUNT && invitees.insert(invitee) {
+            let shown = ([record].into_iter().chain(records))
+                .filter(|other| other.author.membership == invitee)
+                .find_map(|other| other.invitation.as_deref());
+            let invitation = match shown {
+                Some(shown) => Some(shown.clone()),
+                None => self.find_recorded_invitation(group_id, invitee)?,
+            };
+            let Some(invitation) = invitation else {
+                break;
+            };
+            invitee = invitation.get_signer();
+            invitations.push(invitation);
+        }
+        Ok(invitations)
+    }
+
+    /// Asks the former members that started a requested epoch, or have an envelope of it, for a removal
+    /// check. Their own checks are rare, and end after about six days.
+    pub(super) fn notify_secret_holders(&mut self, group_id: GroupId) -> Result<()> {
+        let mut records = self.read_requester_records(group_id, RECORD_PREFIX)?;
+        records.retain(|record| !record.missing_ids.is_empty());
+        if records.is_empty() {
+            return Ok(());
+        }
+        let (ledger, owner) = (
+            self.load_ledger(group_id)?,
+            RecordOwner::Topic(Topic::Group(group_id)),
+        );
+        let requests = [
+            self.list_answerable_requests(group_id, false)?,
+            self.list_answerable_requests(group_id, true)?,
+        ];
+        let authors = self.list_log_authors(group_id)?;
+        let mut started_ids = BTreeMap::from_iter(
+            (authors.iter()).map(|author| (author.membership.user_id, BTreeSet::new())),
+        );
+        for operation in ledger.graph.iter() {
+            if let Change::StartEpoch { epoch_id, .. } = operation.change {
+                let user_id = operation.source.author.membership.user_id;
+                started_ids.entry(user_id).or_default().insert(epoch_id);
+            }
+        }
+        let mut notified_count = 0;
+        for (user_id, mut held_ids) in started_ids {
+            let Standing::Removed(membership) = ledger.roster.get_user_standing(&user_id) else {
+                continue;
+            };
+            held_ids.extend(self.list_packaged_epochs(group_id, user_id)?);
+            let requests = &requests[usize::from(ledger.has_left(membership))];
+            let mut needs = Vec::new();
+            for record in &records {
+                let device = record.certificate.proof.record();
+                let requested_ids = device.and_then(|device| requests.get(&device.encryption_key));
+                let supplied = record.packages.get(&user_id);
+                let needed_ids = requested_ids.into_iter().flatten().filter(|epoch_id| {
+                    held_ids.contains(epoch_id)
+                        && record.missing_ids.contains(epoch_id)
+                        && supplied.is_none_or(|package| !package.epoch_ids.contains(epoch_id))
+                });
+                needs.extend(needed_ids.map(|epoch_id| (record.author.device_id, *epoch_id)));
+            }
+            let name = [CHECK_RECORD_PREFIX, &user_id.0].concat();
+            let digest = compute_hash("shardfeed v1 needed secrets", &[&encode_value(&needs)]);
+            if needs.is_empty() || self.store.get_record(owner, &name)? == Some(digest.0.to_vec()) {
+                continue;
+            }
+            if notified_count == MAX_CHECK_REQUEST_COUNT {
+                self.mark_hosted_group_changed(group_id);
+                break;
+            }
+            notified_count += 1;
+            self.store.put_record(owner, &name, &digest.0)?;
+            let mut keys = BTreeSet::new();
+            for author in (authors.iter()).filter(|author| author.membership.user_id == user_id) {
+                let certificate =
+                    (self.store).read_member_certificate(&user_id, &author.device_id)?;
+                let device = certificate.as_ref().and_then(|held| held.proof.record());
+                keys.extend(device.map(|device| device.encryption_key));
+            }
+            self.send_check_request(group_id, user_id, keys)?;
+        }
+        Ok(())
     }
 
     /// Seals the secrets of this former member to those of `requesters` that it would admit in a session.

@@ -395,6 +395,9 @@ impl App {
         {
             self.reset_receipts(Topic::Group(group_id))?;
         }
+        if state == MirrorState::Refused {
+            self.reinstate_mirror(group_id, mirror_id)?;
+        }
         record.verified_start_id = (state == MirrorState::Active).then_some(start_id);
         self.save_audit_record(group_id, mirror_id, &record)?;
         let contact = self.get_contact_mut(mirror_id);

@@ -1,8 +1,11 @@
 //! Handovers to mirrors, and the deletion of a group without members.
 
+use std::time::Duration;
+
 use shardfeed_node::App;
 use shardfeed_node::app::groups::GroupState;
 use shardfeed_node::app::identity::IdentitySource;
+use shardfeed_node::testing::PathConditions;
 
 use crate::groups::devices::revoke_device;
 use crate::groups::files::{PHOTO_BYTES, Visibility};
@@ -143,5 +146,76 @@ fn former_member_supplies_a_key_through_a_mirror_to_a_newcomer_that_its_roster_l
         fixture.network.start_node(LEFT_RELAY, store).unwrap();
         fixture.network.connect(member, LEFT_RELAY);
         fixture.wait_for_texts(member, &["last"]);
+    }
+}
+
+#[test]
+fn former_member_supplies_a_key_after_its_last_check_and_any_number_of_inviters() {
+    for (generation_count, is_late) in [(2, false), (6, false), (1, true)] {
+        let mut fixture = Fixture::new(generation_count);
+        let [leaver, author] = [LEFT_RELAY; 2].map(|relay| fixture.add_member(relay));
+        fixture.add_left_mirror();
+        fixture.disconnect_founder();
+        fixture.call(leaver, App::leave_group);
+        fixture.start_partition();
+        fixture.send_message(author, "last");
+        fixture.call(author, App::leave_group);
+        fixture.wait_until_purged(author);
+        fixture.network.stop_node(leaver);
+        if is_late {
+            fixture.network.run_for(8 * 24 * 60 * DELIVERY_TIMEOUT);
+        }
+        fixture.network.disconnect(author, LEFT_RELAY);
+        fixture.network.connect(FOUNDER, RIGHT_RELAY);
+        let mut member = FOUNDER;
+        for _ in 0..generation_count {
+            let successor = fixture.add_invitee(member, RIGHT_RELAY);
+            fixture.network.run_for(DELIVERY_TIMEOUT);
+            fixture.call(member, App::leave_group);
+            fixture.network.run_for(DELIVERY_TIMEOUT);
+            fixture.network.stop_node(member);
+            member = successor;
+        }
+        fixture.end_partition();
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        assert!(!fixture.list_texts(member).contains("last"));
+        fixture.network.disconnect(member, RIGHT_RELAY);
+        fixture.network.connect(author, RIGHT_RELAY);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        fixture.network.stop_node(author);
+        fixture.network.connect(member, RIGHT_RELAY);
+        fixture.wait_for_texts(member, &["last"]);
+    }
+}
+
+#[test]
+fn replaced_mirror_uploads_a_file_once_over_a_slow_link() {
+    for seed in 0..8 {
+        let mut fixture = Fixture::new(seed);
+        let author = fixture.add_member(RIGHT_RELAY);
+        fixture.choose_mirrors(FOUNDER, &[RIGHT_RELAY]);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        fixture.attach_file(author, Visibility::Group, 1_000_000);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        fixture.network.stop_node(author);
+        // The file takes 16 s, and a mirror deletes a group 20 s after its handover.
+        let conditions = PathConditions {
+            delay: Duration::from_millis(20),
+            jitter: Duration::ZERO,
+            bytes_per_second: 62_500,
+        };
+        (fixture.network).set_conditions(LEFT_RELAY, RIGHT_RELAY, conditions);
+        fixture.choose_mirrors(FOUNDER, &[LEFT_RELAY]);
+        let count_sent_bytes = |fixture: &Fixture| {
+            fixture
+                .network
+                .get_engine(RIGHT_RELAY)
+                .get_traffic()
+                .bytes_sent
+        };
+        let initial_bytes = count_sent_bytes(&fixture);
+        fixture.wait_for_value(false, |fixture| fixture.get_view(RIGHT_RELAY).is_some());
+        let sent_bytes = count_sent_bytes(&fixture) - initial_bytes;
+        assert!(sent_bytes < 1_600_000, "seed {seed}: {sent_bytes} bytes");
     }
 }

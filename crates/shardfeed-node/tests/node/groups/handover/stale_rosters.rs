@@ -116,7 +116,6 @@ fn last_member_purges_once_its_absent_device_is_retired() {
 }
 
 #[test]
-#[should_panic(expected = "the invitee lacks the message")]
 fn last_member_of_a_mirrored_group_keeps_its_messages_for_the_invitee_of_a_stale_device() {
     let mut fixture = Fixture::new(6);
     fixture.link_device(FOUNDER, LEFT_RELAY);
@@ -134,4 +133,37 @@ fn last_member_of_a_mirrored_group_keeps_its_messages_for_the_invitee_of_a_stale
         fixture.list_texts(newcomer).contains("last"),
         "the invitee lacks the message"
     );
+}
+
+#[test]
+fn last_members_devices_purge_without_being_online_together() {
+    for is_inviting in [false, true] {
+        let mut fixture = Fixture::new(7);
+        let [tablet, laptop] = [LEFT_RELAY; 2].map(|relay| fixture.link_device(FOUNDER, relay));
+        fixture.add_left_mirror();
+        fixture.disconnect_nodes(&[laptop]);
+        fixture.send_message(tablet, "last");
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        fixture.call(FOUNDER, App::leave_group);
+        fixture.disconnect_nodes(&[FOUNDER, tablet]);
+        let newcomer = fixture.network.add_device();
+        if is_inviting {
+            fixture.network.connect(newcomer, laptop);
+            let invite_code = fixture.call_with_user(laptop, App::invite_member, newcomer);
+            fixture.call(newcomer, |app, _| app.join_group_by_code(&invite_code));
+            fixture.wait_for_state(newcomer, GroupState::Member);
+            fixture.network.disconnect(newcomer, laptop);
+        }
+        for node in [laptop, FOUNDER, tablet] {
+            fixture.reconnect_nodes(&[node]);
+            fixture.disconnect_nodes(&[node]);
+        }
+        if is_inviting {
+            fixture.reconnect_nodes(&[newcomer, laptop, FOUNDER, tablet]);
+            fixture.wait_for_texts(newcomer, &["last"]);
+        }
+        for node in [FOUNDER, tablet, LEFT_RELAY] {
+            fixture.wait_until_purged(node);
+        }
+    }
 }
