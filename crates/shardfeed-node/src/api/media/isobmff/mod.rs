@@ -4,6 +4,7 @@
 
 mod items;
 mod movie;
+mod samples;
 #[cfg(test)]
 mod tests;
 
@@ -21,7 +22,9 @@ type BoxType = [u8; 4];
 pub(super) fn is_container(bytes: &[u8]) -> bool {
     match bytes.get(4..8) {
         Some(b"mdat") => true,
-        Some(b"ftyp" | b"moov" | b"wide" | b"free" | b"skip") => bytes[0] == 0,
+        Some(
+            b"ftyp" | b"moov" | b"wide" | b"free" | b"skip" | b"pnot" | b"PICT" | b"uuid" | b"junk",
+        ) => bytes[0] == 0,
         _ => false,
     }
 }
@@ -29,7 +32,7 @@ pub(super) fn is_container(bytes: &[u8]) -> bool {
 pub(super) fn list_edits(source: &mut dyn Source) -> Result<Edits> {
     let (mut edits, mut offset, size) = (Edits::default(), 0, source.get_size());
     let (mut has_movie, mut image_extents, mut media_ranges) = (false, Vec::new(), Vec::new());
-    let mut has_items = false;
+    let (mut has_items, mut track_extents) = (false, None);
     while offset < size {
         let Some(mut header) = BoxHeader::parse(&source.read_prefix(offset, 16)?, offset, size)
             .filter(|header| header.content.end <= size || header.box_type == *b"mdat")
@@ -48,7 +51,9 @@ pub(super) fn list_edits(source: &mut dyn Source) -> Result<Edits> {
             b"mdat" => media_ranges.push(header.content),
             b"moov" => {
                 let content = &source.read_range(header.content.clone())?;
-                movie::clean_movie(&MediaBox { header, content }, source, &mut edits)?;
+                track_extents =
+                    movie::clean_movie(&MediaBox { header, content }, source, &mut edits)?
+                        .filter(|_| !has_movie);
                 has_movie = true;
             }
             b"meta" if !has_items => {
@@ -64,8 +69,14 @@ pub(super) fn list_edits(source: &mut dyn Source) -> Result<Edits> {
     if !has_movie && !has_items {
         return Err(CleanError::Content("neither a moov box nor an item list"));
     }
-    // Some cameras put the video of a motion photo between the images.
-    if !has_movie && !image_extents.is_empty() {
+    // Cameras put the video of a motion photo between the images, and positions between the samples.
+    if (!has_movie
+        || track_extents
+            .as_ref()
+            .is_some_and(|extents| !extents.is_empty()))
+        && (!has_items || !image_extents.is_empty())
+    {
+        image_extents.extend(track_extents.into_iter().flatten());
         erase_unreferenced(&media_ranges, image_extents, &mut edits)?;
     }
     Ok(edits)

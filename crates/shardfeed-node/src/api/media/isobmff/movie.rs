@@ -2,16 +2,17 @@
 
 use std::ops::Range;
 
-use shardfeed_core::codec::Reader;
-
 use super::super::mentions_position;
-use super::{BoxType, CleanError, EDIT_COUNT_MAX, Edits, MediaBox, Result, Source, read_integer};
+use super::samples::{has_sample_sizes, iter_sample_sizes, list_chunks};
+use super::{BoxType, CleanError, EDIT_COUNT_MAX, Edits, MediaBox, Result, Source};
 
+/// Returns the ranges of the file that the remaining tracks may use, or `None` if that is unknown.
 pub(super) fn clean_movie(
     movie: &MediaBox<'_>,
     source: &mut dyn Source,
     edits: &mut Edits,
-) -> Result {
+) -> Result<Option<Vec<Range<u64>>>> {
+    let mut kept_tracks = Vec::new();
     let is_fragmented = movie.find_descendant(&[b"mvex"]).is_some();
     // Chunks can overlap, so the subtitles that are read need a bound.
     let mut unread_bytes = source.get_size();
@@ -20,8 +21,12 @@ pub(super) fn clean_movie(
             (b"trak", Some(b"vide" | b"pict" | b"auxv")) => {
                 clean_track(&child, edits)?;
                 erase_compressor_names(&child, edits)?;
+                kept_tracks.push(child);
             }
-            (b"trak", None | Some(b"soun")) => clean_track(&child, edits)?,
+            (b"trak", None | Some(b"soun")) => {
+                clean_track(&child, edits)?;
+                kept_tracks.push(child);
+            }
             (b"trak", _) if is_fragmented => {
                 return Err(CleanError::Content(
                     "a fragmented track of text or metadata",
@@ -30,9 +35,10 @@ pub(super) fn clean_movie(
             (b"trak", Some(handler)) => {
                 let chunks = list_chunks(&child)?;
                 if matches!(handler, b"text" | b"sbtl" | b"subt" | b"subp" | b"clcp")
-                    && !contains_position(&chunks, source, &mut unread_bytes)?
+                    && !may_contain_position(&child, &chunks, source, &mut unread_bytes)?
                 {
                     clean_track(&child, edits)?;
+                    kept_tracks.push(child);
                     continue;
                 }
                 child.header.erase_box(edits)?;
@@ -43,10 +49,57 @@ pub(super) fn clean_movie(
             (b"cmov", _) => return Err(CleanError::Content("a compressed moov box")),
             (b"mvhd", _) => erase_times(&child, edits)?,
             (b"mvex" | b"pssh", _) => {}
+            (b"gps ", _) => erase_position_blocks(&child, source, edits)?,
             _ => child.header.erase_box(edits)?,
         }
     }
-    Ok(())
+    Ok(list_track_extents(&kept_tracks).filter(|_| !is_fragmented))
+}
+
+/// A chunk whose length is uncertain extends to the next one.
+fn list_track_extents(tracks: &[MediaBox<'_>]) -> Option<Vec<Range<u64>>> {
+    let mut chunks = Vec::new();
+    for track in tracks {
+        // Encryption keeps its parameters outside the samples.
+        let offsets = track.find_descendant(&[b"mdia", b"minf", b"stbl", b"saio"]);
+        if offsets.is_some() || chunks.len() > EDIT_COUNT_MAX {
+            return None;
+        }
+        let is_exact = has_sample_sizes(track).ok()?;
+        chunks.extend((list_chunks(track).ok()?.into_iter()).map(|chunk| (chunk, is_exact)));
+    }
+    chunks.sort_by_key(|(chunk, _)| chunk.start);
+    let extents = chunks.iter().map(|(chunk, is_exact)| {
+        if *is_exact {
+            return chunk.clone();
+        }
+        let index = chunks.partition_point(|(other, _)| other.start <= chunk.start);
+        let next_start = chunks.get(index).map_or(u64::MAX, |(next, _)| next.start);
+        chunk.start..chunk.end.max(next_start)
+    });
+    Some(extents.collect())
+}
+
+/// Erases the `index` of Novatek cameras, and the blocks between the samples that it lists.
+fn erase_position_blocks(
+    index: &MediaBox<'_>,
+    source: &mut dyn Source,
+    edits: &mut Edits,
+) -> Result {
+    let rows = index
+        .content
+        .get(8..)
+        .unwrap_or_default()
+        .as_chunks::<8>()
+        .0;
+    for row in rows.iter().take(EDIT_COUNT_MAX) {
+        let row = u64::from_be_bytes(*row);
+        let (start, length) = (row >> 32, row & u64::from(u32::MAX));
+        if (source.read_prefix(start, 12)).is_ok_and(|header| header.ends_with(b"freeGPS ")) {
+            edits.overwrite_range(start..start + length, &[])?;
+        }
+    }
+    index.header.erase_box(edits)
 }
 
 fn read_handler(track: &MediaBox<'_>) -> Option<BoxType> {
@@ -105,64 +158,48 @@ fn erase_times(header: &MediaBox<'_>, edits: &mut Edits) -> Result {
     edits.overwrite_range(start..start + times.len() as u64, &[])
 }
 
-fn contains_position(
+/// Whether the subtitles of `track` name a position or are binary data.
+fn may_contain_position(
+    track: &MediaBox<'_>,
     chunks: &[Range<u64>],
     source: &mut dyn Source,
     unread_bytes: &mut u64,
 ) -> Result<bool> {
+    let formats = track.find_descendant(&[b"mdia", b"minf", b"stbl", b"stsd"]);
+    let is_plain_text = formats
+        .is_some_and(|formats| matches!(formats.content.get(12..16), Some(b"text" | b"tx3g")));
+    let mut sample_sizes = iter_sample_sizes(track)?;
     for chunk in chunks {
         *unread_bytes = (unread_bytes.checked_sub(chunk.end - chunk.start))
             .ok_or(CleanError::Content("overlapping samples"))?;
-        if mentions_position(&source.read_range(chunk.clone())?) {
+        let mut bytes = &source.read_range(chunk.clone())?[..];
+        if mentions_position(bytes) {
             return Ok(true);
+        }
+        while is_plain_text
+            && !bytes.is_empty()
+            && let Some(size) = sample_sizes.next()
+        {
+            let sample;
+            (sample, bytes) = bytes.split_at((size as usize).min(bytes.len()));
+            if !is_text_sample(sample) {
+                return Ok(true);
+            }
         }
     }
     Ok(false)
 }
 
-/// Lists the ranges of the file that hold the samples of `track`.
-fn list_chunks(track: &MediaBox<'_>) -> Result<Vec<Range<u64>>> {
-    let open_table = |box_type: &BoxType| -> Result<Reader<'_>> {
-        let table = track.find_descendant(&[b"mdia", b"minf", b"stbl", box_type]);
-        Ok(table
-            .ok_or(CleanError::Content("a track without a sample table"))?
-            .read_version()?
-            .1)
+/// Whether `sample` starts with a length and that much text. Boxes with its style may follow.
+fn is_text_sample(sample: &[u8]) -> bool {
+    let Some((length, rest)) = sample.split_first_chunk() else {
+        return true;
     };
-    let (mut offsets, offset_length) = match open_table(b"co64") {
-        Ok(offsets) => (offsets, 8),
-        Err(_) => (open_table(b"stco")?, 4),
-    };
-    let (mut sizes, mut runs) = (open_table(b"stsz")?, open_table(b"stsc")?);
-    let constant_size = read_integer(&mut sizes, 4)?;
-    // The counts of samples and runs follow from the lengths of their tables.
-    sizes.read_slice(4)?;
-    runs.read_slice(4)?;
-    let words = runs.read_remaining().as_chunks::<4>().0;
-    let mut runs = (words.as_chunks::<3>().0.iter())
-        .map(|run| run.map(|word| u64::from(u32::from_be_bytes(word))))
-        .peekable();
-    let (mut chunks, mut sample_count) = (Vec::new(), 0);
-    let chunk_count = read_integer(&mut offsets, 4)?;
-    if chunk_count > EDIT_COUNT_MAX as u64 {
-        return Err(CleanError::Content(
-            "more than 1,048,576 chunks of text or metadata",
-        ));
-    }
-    for chunk_number in 1..=chunk_count {
-        while let Some([_, count, _]) =
-            runs.next_if(|[first_chunk, ..]| *first_chunk <= chunk_number)
-        {
-            sample_count = count;
+    match rest.get(..u16::from_be_bytes(*length).into()) {
+        None => false,
+        Some([0xfe, 0xff, ..] | [0xff, 0xfe, ..]) => true,
+        Some([text @ .., 0] | text) => {
+            (text.iter()).all(|byte| !byte.is_ascii_control() || byte.is_ascii_whitespace())
         }
-        let byte_count = match constant_size {
-            0 => (0..sample_count)
-                .map(|_| Ok(read_integer(&mut sizes, 4)?))
-                .sum::<Result<u64>>()?,
-            _ => constant_size * sample_count,
-        };
-        let start = read_integer(&mut offsets, offset_length)?;
-        chunks.push(start..start.saturating_add(byte_count));
     }
-    Ok(chunks)
 }
