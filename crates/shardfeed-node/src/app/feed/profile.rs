@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use shardfeed_core::log::PayloadHeader;
-use shardfeed_core::{Hash, UserId};
+use shardfeed_core::replica::HeadChange;
+use shardfeed_core::{Hash, Topic, UserId};
 use shardfeed_store::{ContentEntry, EntryFilter, EntryPage, EntryRange, Order, Store, StoreError};
 
 use super::PROFILE_PURPOSE;
@@ -170,8 +171,35 @@ impl App {
         Ok(())
     }
 
-    /// Remembers a `name` that `user_id` signed, for when their public profile is not stored.
+    /// Replaces or deletes the known name of `user_id` if one of `heads` is that of a profile log.
+    pub(crate) fn review_known_name(
+        &mut self,
+        user_id: UserId,
+        heads: &[HeadChange],
+    ) -> Result<()> {
+        if (self
+            .store
+            .get_value::<String>(KNOWN_NAME_NAMESPACE, &user_id.0)?)
+        .is_none()
+        {
+            return Ok(());
+        }
+        for change in heads.iter().filter(|change| change.head.sequence > 0) {
+            let log = self
+                .store
+                .get_log(&Topic::User(user_id), &change.head.log_id)?;
+            if log.is_some_and(|log| log.scope.as_purpose() == Some(PROFILE_PURPOSE)) {
+                self.delete_known_name(user_id)?;
+                return self.save_known_name(user_id, None);
+            }
+        }
+        Ok(())
+    }
+
+    /// Remembers the name in the public profile of `user_id`, or else a `name` that they signed, for when
+    /// that profile is not stored.
     pub(crate) fn save_known_name(&mut self, user_id: UserId, name: Option<String>) -> Result<()> {
+        let name = read_public_profile(&mut self.store, user_id)?.name.or(name);
         if let Some(name) = Profile::new(user_id, name.as_deref(), None).name {
             self.store
                 .put_value(KNOWN_NAME_NAMESPACE, &user_id.0, &name)?;

@@ -20,6 +20,7 @@ impl App {
     /// Makes `user_id` a contact if that user reacted to a post of this user. It must precede the
     /// deletion of the logs that are no longer followed.
     pub(crate) fn restore_contact(&mut self, user_id: UserId) -> Result<()> {
+        self.social.threads.reset_reviews();
         if !self.store.is_blocked(&user_id)? && self.has_reacted(user_id)? {
             self.store.delete_value(BLOCKED_NAMESPACE, &user_id.0)?;
             self.add_contact(user_id)?;

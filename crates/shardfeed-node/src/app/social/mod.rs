@@ -110,6 +110,7 @@ impl App {
                 }
                 Topic::User(user_id) => {
                     self.seal_follow_notice(user_id)?;
+                    self.review_known_name(user_id, &change.heads)?;
                     is_affected |=
                         self.social
                             .contacts

@@ -1,6 +1,6 @@
 //! Whole threads. The hints in the inbox of a thread's first author name everyone who replied.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::Serialize;
@@ -35,14 +35,20 @@ pub struct PostThread {
 #[derive(Default)]
 pub(super) struct OpenThreads {
     deadlines: BTreeMap<(UserId, ThreadTag), Instant>,
+    /// Those whose authors were made contacts, unless they were followed or blocked.
+    reviewed: BTreeSet<(UserId, ThreadTag)>,
 }
 
 impl OpenThreads {
-    /// Opens the thread or extends its time, and returns whether it was closed.
+    /// Opens the thread or extends its time, and returns whether its authors have to be made contacts.
     fn open(&mut self, author: UserId, thread: ThreadTag, now: Instant) -> bool {
-        self.deadlines
-            .insert((author, thread), now + OPEN_DURATION)
-            .is_none()
+        self.deadlines.insert((author, thread), now + OPEN_DURATION);
+        self.reviewed.insert((author, thread))
+    }
+
+    /// Makes the next request of each thread review its authors, because one may have been unfollowed or unblocked.
+    pub(super) fn reset_reviews(&mut self) {
+        self.reviewed.clear();
     }
 
     pub(super) fn contains_author(&self, author: &UserId) -> bool {
@@ -66,6 +72,7 @@ impl OpenThreads {
         let open_count = deadlines.partition_point(|(_, deadline)| *deadline > now);
         let closed = deadlines.split_off(open_count.min(MAX_OPEN_THREADS));
         self.deadlines.extend(deadlines);
+        self.reviewed.retain(|key| self.deadlines.contains_key(key));
         closed.into_iter().map(|((author, _), _)| author).collect()
     }
 }
