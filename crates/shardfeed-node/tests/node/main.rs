@@ -10,6 +10,7 @@ mod limits;
 #[cfg(target_os = "linux")]
 mod namespaces;
 mod receipts;
+mod refusal_topologies;
 mod refusals;
 mod relay_moves;
 mod social;

@@ -111,8 +111,11 @@ impl Router {
         }
     }
 
-    pub(super) fn has_chosen_relay_link(&self) -> bool {
-        (self.neighbours.values()).any(|neighbour| neighbour.is_trusted())
+    /// Whether a link leads to a chosen relay that does not refuse `topic`, and so exchanges it with other relays.
+    pub(super) fn is_stored_by_chosen_relay(&self, topic: Topic) -> bool {
+        (self.neighbours.iter()).any(|(link, neighbour)| {
+            neighbour.is_trusted() && !self.refusals.is_refused_by(*link, topic)
+        })
     }
 
     /// Declares or withdraws the pseudonyms if `link`, which is being added or removed, leads to a chosen relay.

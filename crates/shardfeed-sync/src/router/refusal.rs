@@ -3,7 +3,7 @@
 //! Such a node forwards the topic as a phone without a subscription does. Its children declare their
 //! channels to it, and it declares them to its parent. A relay also asks the relays below it to join them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use shardfeed_core::{Selection, Subscription, Topic};
 
@@ -24,9 +24,13 @@ pub(super) struct Refusals {
     by_neighbour: BTreeSet<(LinkId, Topic)>,
     /// The channels that this relay has asked other relays to join.
     sent_requests: BTreeSet<Subscription>,
+    /// How many of those have each pseudonym. A topic and its pseudonym are one request in a tunnel.
+    pseudonym_counts: BTreeMap<Subscription, u8>,
     received_requests: BTreeSet<(Subscription, LinkId)>,
     /// The links that lead to another relay, directly or by a tunnel.
     relay_links: BTreeSet<LinkId>,
+    /// Those that have carried the tunnels of several relays.
+    multi_relay_links: BTreeSet<LinkId>,
 }
 
 impl Refusals {
@@ -70,9 +74,24 @@ impl Refusals {
         .map(|(subscription, _)| subscription.selection.clone())
     }
 
+    /// Counts a request that has started or ended. Returns whether it is the only one with its pseudonym.
+    fn count_pseudonym(&mut self, subscription: &Subscription, is_active: bool) -> bool {
+        let pseudonymous = Subscription {
+            topic: compute_pseudonym(subscription.topic),
+            selection: subscription.selection.clone(),
+        };
+        let previous_count = self.pseudonym_counts.remove(&pseudonymous).unwrap_or(0);
+        let count = match is_active {
+            true => previous_count + 1,
+            false => previous_count - 1,
+        };
+        (self.pseudonym_counts).extend((count > 0).then_some((pseudonymous, count)));
+        previous_count == 0 || count == 0
+    }
+
     /// Whether this relay may be the only path between two others.
     fn joins_relays(&self) -> bool {
-        self.relay_links.len() > 1
+        self.relay_links.len() > 1 || !self.multi_relay_links.is_empty()
     }
 }
 
@@ -200,31 +219,38 @@ impl Router {
     }
 
     /// Asks the neighbouring relays to join a refused channel for as long as a device or another relay
-    /// may need it.
+    /// may need it. A pseudonym that this relay does not serve counts as refused: a relay below it may know
+    /// the user.
     pub(super) fn update_join_request(&mut self, subscription: &Subscription) {
+        let find_id = || (self.channels).find_id(&ChannelName::Public(subscription.clone().into()));
+        let is_refused = || match is_pseudonym(&subscription.topic) {
+            true => find_id().is_none_or(|id| self.channels[id].local.is_none()),
+            false => self.refusals.is_refused_locally(&subscription.topic),
+        };
         let is_needed = || {
-            let id = self
-                .channels
-                .find_id(&ChannelName::Public(Box::new(subscription.clone())));
+            let id = find_id();
             let mut ports = id
                 .into_iter()
                 .flat_map(|id| self.channels[id].state.iter_links());
             let joins_relays = self.refusals.joins_relays();
-            joins_relays && subscription.selection == Selection::Complete
+            joins_relays
+                && subscription.selection == Selection::Complete
+                && !is_pseudonym(&subscription.topic)
                 || self.is_requested_by_parent(subscription)
                 || ports.any(|(link, _)| joins_relays || !self.neighbours[&link].is_relay())
         };
-        let is_active = self.config.is_relay
-            && self.refusals.is_refused_locally(&subscription.topic)
-            && is_needed();
+        let is_active = self.config.is_relay && is_refused() && is_needed();
         let has_changed = if is_active {
             self.refusals.sent_requests.insert(subscription.clone())
         } else {
             self.refusals.sent_requests.remove(subscription)
         };
         if has_changed {
+            let has_pseudonym_changed = self.refusals.count_pseudonym(subscription, is_active);
             for link in self.refusals.relay_links.clone() {
-                self.send_join_request(link, subscription, is_active);
+                if has_pseudonym_changed || self.neighbours[&link].is_relay() {
+                    self.send_join_request(link, subscription, is_active);
+                }
             }
         }
     }
@@ -242,16 +268,23 @@ impl Router {
         self.outbox.send_control(link, &frame);
     }
 
-    fn set_relay_link(&mut self, link: LinkId, is_up: bool) {
+    /// Records that `link` leads to at least `relay_count` relays, or with 0 that it has closed.
+    fn set_relay_count(&mut self, link: LinkId, relay_count: usize) {
         let refusals = &mut self.refusals;
         let joined_relays = refusals.joins_relays();
-        match is_up {
-            true => refusals.relay_links.insert(link),
-            false => refusals.relay_links.remove(&link),
-        };
+        if relay_count == 0 {
+            refusals.relay_links.remove(&link);
+            refusals.multi_relay_links.remove(&link);
+        } else {
+            refusals.relay_links.insert(link);
+            (refusals.multi_relay_links).extend((relay_count > 1).then_some(link));
+        }
         if refusals.joins_relays() != joined_relays {
+            let declared =
+                (self.channels.iter()).filter_map(|(_, entry)| entry.name.as_subscription());
+            let pseudonymous = declared.filter(|subscription| is_pseudonym(&subscription.topic));
             self.unmatched
-                .extend(refusals.sent_requests.iter().cloned());
+                .extend(refusals.sent_requests.iter().chain(pseudonymous).cloned());
             for topic in &refusals.local {
                 let channels = self.channels.iter_topic(*topic);
                 self.unmatched
@@ -263,13 +296,14 @@ impl Router {
 
     pub(super) fn add_link_refusals(&mut self, link: LinkId) {
         if self.config.is_relay && self.neighbours[&link].is_relay() {
-            self.add_relay_link(link);
+            self.add_relay_link(link, 1);
         }
     }
 
-    /// Records that `link` leads to a relay that has none of this node's requests, and sends them.
-    pub(super) fn add_relay_link(&mut self, link: LinkId) {
-        self.set_relay_link(link, true);
+    /// Records that `link` leads to `relay_count` relays, of which one has none of this node's requests, and
+    /// sends them.
+    pub(super) fn add_relay_link(&mut self, link: LinkId, relay_count: usize) {
+        self.set_relay_count(link, relay_count);
         for subscription in self.refusals.sent_requests.clone() {
             self.send_join_request(link, &subscription, true);
         }
@@ -277,12 +311,12 @@ impl Router {
 
     /// Records that this relay opens a tunnel over `link`. The relay at its end sends its requests anew.
     pub(super) fn reset_tunnel_requests(&mut self, link: LinkId) {
-        self.set_relay_link(link, true);
+        self.set_relay_count(link, 1);
         self.remove_requests(link);
     }
 
     pub(super) fn remove_link_refusals(&mut self, link: LinkId) {
-        self.set_relay_link(link, false);
+        self.set_relay_count(link, 0);
         self.refusals
             .by_neighbour
             .retain(|(neighbour, _)| *neighbour != link);

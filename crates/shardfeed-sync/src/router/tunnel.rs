@@ -81,10 +81,11 @@ impl Router {
 
     /// Returns the next side of a tunnel that arrives on `link`.
     pub(super) fn extend_tunnel(&mut self, link: LinkId, request: OpenRequest) -> Option<Side> {
-        if self.circuits.get_link(link).tunnel_count >= MAX_TUNNELS_PER_LINK {
+        let tunnel_count = self.circuits.get_link(link).tunnel_count;
+        if tunnel_count >= MAX_TUNNELS_PER_LINK {
             return None;
         }
-        self.add_relay_link(link);
+        self.add_relay_link(link, tunnel_count + 1);
         if self.config.is_relay {
             return self.create_local_side(Purpose::Tunnel, false);
         }

@@ -225,8 +225,9 @@ impl Router {
                     && !self.refusals.is_refused_by(link, subscription.topic)
             };
             // A relay can test a pseudonym against the users whom it knows.
-            let is_withheld =
-                parent.is_unchosen_relay && !has_children && self.has_chosen_relay_link();
+            let is_withheld = parent.is_unchosen_relay
+                && !has_children
+                && self.is_stored_by_chosen_relay(subscription.topic);
             if is_synced_directly || is_withheld || !is_forwardable(subscription) {
                 return None;
             }
