@@ -346,6 +346,7 @@ fn a_relay_that_the_user_did_not_add_learns_neither_the_owner_nor_the_follows() 
             .call(phone, |app| app.follow_user(user_id, None))
             .unwrap();
         assert!(valley.is_post_delivered(phone, seconds(5)));
+        publish_posts(&mut valley.network, phone, 1, 100);
         valley.network.stop_node(valley.relays[0]);
 
         let initial_count = valley.count_posts(stranger);
@@ -363,6 +364,17 @@ fn a_relay_that_the_user_did_not_add_learns_neither_the_owner_nor_the_follows() 
         valley.network.run_for(seconds(60));
         assert!(valley.network.get_engine(stranger).list_peers()[0].connected);
         assert_eq!(valley.count_posts(stranger), initial_count);
+
+        // The positive control: the same check shows both users once the phone has added that relay.
+        if !is_discovered {
+            valley.network.disconnect(stranger, phone);
+        }
+        valley.network.connect(phone, stranger);
+        valley.network.run_for(seconds(60));
+        assert!(valley.count_posts(stranger) > initial_count);
+        for user in [phone, valley.author] {
+            assert_ne!(count_author_bytes(&mut valley.network, stranger, user), 0);
+        }
     }
 }
 
@@ -539,6 +551,19 @@ fn a_relay_that_was_not_added_learns_no_followed_user_whom_it_does_not_know() {
                 Vec::from_iter(messages.iter().filter(|(.., message)| has_user_id(message)));
             assert!(revealing.is_empty(), "{device:?}: {revealing:?}");
             assert_eq!(count_author_bytes(network, other_relay, device), 0);
+        }
+
+        // The positive control: the search finds both ids in what the follower sends once it adds the relay.
+        network.disconnect(other_relay, follower);
+        network.connect(follower, other_relay);
+        network.run_for(seconds(60));
+        for device in unknown_devices {
+            let (user_id, messages) = (get_user_id(network, device), sent_messages.lock().unwrap());
+            let is_revealed = (messages.iter()).any(|(sender, _, message)| {
+                *sender == follower && message.windows(32).any(|bytes| bytes == user_id.0)
+            });
+            assert!(is_revealed, "{device:?}");
+            assert_ne!(count_author_bytes(network, other_relay, device), 0);
         }
     }
 }
