@@ -1,6 +1,6 @@
 # An offline keeper causes a broadcast at each reconnection of the author
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** an independent check of the second batch of fixes to storage and mirrors at efa325f, by a model that wrote none of the code.
 
@@ -9,6 +9,9 @@
 **Cause:** Engine::start_comparison in crates/shardfeed-node/src/engine/files/comparisons.rs (71294e8) broadcasts ReaderInventory
 after the 1st, 2nd, 4th... failure, and handle_new_paths resets that count on each new link.
 
-**Fix:** none was tried. 71294e8 causes it, and stays because it clears a false `stored_elsewhere`.
+**Fix:** Broadcasts have their own schedule per reader, which new links do not change: 30 s after its route has closed, then at doubling intervals of up to
+32 minutes. The script measures 10 bytes per reconnection, which is each author's first broadcast.
 
-**Test:** `tests/reproductions/open/offline_reader_causes_broadcast_per_reconnection.py`, which is expected to fail.
+Cost: a reconnection of the author no longer hastens the search for a reader that was restored to before its follow and is behind a forwarder.
+
+**Test:** `tests/reproductions/fixed/offline_reader_causes_broadcast_per_reconnection.py`.

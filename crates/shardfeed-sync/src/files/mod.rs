@@ -25,6 +25,11 @@ pub const MAX_WINDOW: usize = 32;
 const QUERY_LIFETIME: Duration = Duration::from_secs(10);
 /// A route without a request for this long is removed.
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(150);
+/// The same after [`FileRouter::retain_route`].
+const RETENTION_TIMEOUT: Duration = Duration::from_secs(3600);
+/// The body of the request that retains a route. It is no valid body otherwise, so an earlier release
+/// forwards it, and closes the route if it is the holder.
+const RETENTION_BODY: &[u8] = &[0xff];
 const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_HOP_COUNT: u8 = 32;
 const MAX_ROUTES: usize = 16_384;
@@ -84,6 +89,8 @@ struct Route {
 struct Neighbour {
     query_tokens: TokenBucket,
     free_route_count: usize,
+    /// No route is retained while fewer than this many are free.
+    reserved_route_count: usize,
 }
 
 /// The file routes that start at, end at or pass through one node.
@@ -109,6 +116,7 @@ impl FileRouter {
             Neighbour {
                 query_tokens,
                 free_route_count,
+                reserved_route_count: free_route_count / 2,
             },
         );
     }
@@ -203,6 +211,12 @@ impl FileRouter {
         self.handle_request(now, id, Hop::Local, body);
     }
 
+    /// Keeps a route that this node started open without requests. [`RouteEvent::Closed`] then reports a
+    /// restart of the holder, which closes its links, and any other change of the path.
+    pub fn retain_route(&mut self, now: Instant, id: RouteId) {
+        self.handle_request(now, id, Hop::Local, RETENTION_BODY);
+    }
+
     /// Sends a response on a route that this node accepted or intercepts.
     pub fn send_response(&mut self, id: RouteId, body: &[u8]) {
         match self.routes.get(&id) {
@@ -229,8 +243,9 @@ impl FileRouter {
     /// Closes expired routes.
     pub fn handle_timeout(&mut self, now: Instant) {
         if now >= self.sweep_at {
-            self.sweep_at = now + SWEEP_INTERVAL;
             self.close_matching_routes(|route| route.expires_at <= now);
+            let first_expiry = self.routes.values().map(|route| route.expires_at).min();
+            self.sweep_at = first_expiry.unwrap_or(now).max(now + SWEEP_INTERVAL);
         }
     }
 
@@ -268,6 +283,7 @@ impl FileRouter {
                     QUERY_LIFETIME
                 },
         };
+        self.sweep_at = self.sweep_at.min(route.expires_at);
         self.routes.insert(id, route);
     }
 
@@ -288,6 +304,11 @@ impl FileRouter {
     }
 
     fn handle_request(&mut self, now: Instant, id: RouteId, source: Hop, body: &[u8]) {
+        let is_retention = body == RETENTION_BODY;
+        let timeout = match is_retention && self.can_retain_route(source) {
+            true => RETENTION_TIMEOUT,
+            false => IDLE_TIMEOUT,
+        };
         let Some(route) = self
             .routes
             .get_mut(&id)
@@ -295,14 +316,27 @@ impl FileRouter {
         else {
             return;
         };
-        route.pending_request_count += 1;
-        route.expires_at = now + IDLE_TIMEOUT;
+        route.pending_request_count += usize::from(!is_retention);
+        route.expires_at = now + timeout;
+        self.sweep_at = self.sweep_at.min(route.expires_at);
         match route.holder {
+            Some(Hop::Local) if is_retention => {}
             Some(holder) if route.pending_request_count <= MAX_WINDOW => {
                 self.send_message(id, holder, Kind::Request, body)
             }
             _ => self.close_route(id),
         }
+    }
+
+    /// Retained routes take at most half of each limit, so that they do not block transfers.
+    fn can_retain_route(&self, requester: Hop) -> bool {
+        self.routes.len() <= MAX_ROUTES / 2
+            && match requester {
+                Hop::Local => true,
+                Hop::Link(link) => (self.neighbours.get(&link)).is_some_and(|neighbour| {
+                    neighbour.free_route_count >= neighbour.reserved_route_count
+                }),
+            }
     }
 
     fn handle_response(&mut self, id: RouteId, source: Hop, body: &[u8]) {

@@ -170,3 +170,23 @@ fn a_query_beyond_the_hop_limit_is_dropped() {
     });
     assert_eq!(route_counts, [1, 0]);
 }
+
+#[test]
+fn retained_routes_outlast_the_idle_timeout_and_take_half_of_a_link_limit() {
+    let mut router = FileRouter::default();
+    router.handle_link_up(REQUESTER, false);
+    for index in 0..MAX_ROUTES_PER_LINK as u128 {
+        let id = RouteId(index.to_le_bytes());
+        let query = encode_message(id, create_query(0), &[]);
+        router.handle_message(NOW, REQUESTER, &query).unwrap();
+        router.accept_query(NOW, id);
+        let retention = encode_message(id, Kind::Request, RETENTION_BODY);
+        router.handle_message(NOW, REQUESTER, &retention).unwrap();
+    }
+    router.handle_timeout(NOW + IDLE_TIMEOUT);
+    take_messages(&mut router);
+    assert_eq!(router.routes.len(), MAX_ROUTES_PER_LINK / 2);
+    assert_eq!(router.poll_timeout(), Some(NOW + RETENTION_TIMEOUT));
+    router.handle_timeout(NOW + RETENTION_TIMEOUT);
+    assert_eq!(router.routes.len(), 0);
+}

@@ -1,8 +1,9 @@
 //! Requests the inventories of other nodes.
 //!
 //! A device checks on each connection that its relay still keeps the files that it confirmed. A mirror
-//! fetches the files that only the group's other mirrors keep. A device asks a follower or a member again and
-//! again while no relay or mirror keeps a file.
+//! fetches the files that only the group's other mirrors keep. While no relay or mirror keeps a file, a
+//! device compares with the follower or member that does, and retains that route. A rollback needs a
+//! restart, which closes the route, so it compares again only after that.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -40,8 +41,9 @@ const QUEUED_FETCH_COUNT_MAX: usize = 16_384;
 /// all others, so there each comparison counts once per member.
 const READER_INTERVAL_MIN: Duration = Duration::from_secs(30);
 const READER_INTERVAL_PER_TARGET: Duration = Duration::from_secs(5);
-/// A silent reader is sought by broadcast at doubling intervals of up to this many comparisons.
-const BROADCAST_PERIOD: u32 = 64;
+/// A reader that does not answer is sought by broadcast after [`READER_INTERVAL_MIN`], and then at
+/// doubling intervals of up to this.
+const BROADCAST_INTERVAL_MAX: Duration = Duration::from_secs(1920);
 
 /// A user's topic and a relay or reader, or a group and a mirror or member.
 type Target = (Topic, TargetId);
@@ -83,11 +85,41 @@ struct Attempt {
     is_incomplete: bool,
 }
 
+/// When a reader may next be sought by broadcast. New links do not change it, because every node of the
+/// network receives a broadcast.
+struct BroadcastSchedule {
+    due_at: Instant,
+    interval: Duration,
+}
+
+impl BroadcastSchedule {
+    fn new(now: Instant) -> Self {
+        Self {
+            due_at: now + READER_INTERVAL_MIN,
+            interval: READER_INTERVAL_MIN,
+        }
+    }
+
+    /// Returns whether a broadcast is due, and if so schedules the next one.
+    fn admit_broadcast(&mut self, now: Instant) -> bool {
+        let is_due = self.due_at <= now;
+        if is_due {
+            self.due_at = now + self.interval;
+            self.interval = BROADCAST_INTERVAL_MAX.min(self.interval * 2);
+        }
+        is_due
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Comparisons {
     waiting: BTreeMap<Target, (Instant, Comparison)>,
     schedule: BTreeSet<(Instant, Target)>,
     attempts: BTreeMap<RouteId, Attempt>,
+    /// The open routes of completed comparisons with readers and members.
+    retained_routes: BTreeMap<RouteId, (Target, Comparison)>,
+    /// Has the readers that have not answered since their route closed.
+    broadcasts: BTreeMap<ReaderTag, BroadcastSchedule>,
     next_start_at: Instant,
     has_new_link: bool,
     had_relay_route: bool,
@@ -109,7 +141,18 @@ fn get_keeper((_, id): Target) -> Keeper {
 
 impl Comparisons {
     pub(super) fn owns_route(&self, route: RouteId) -> bool {
-        self.attempts.contains_key(&route)
+        self.attempts.contains_key(&route) || self.retained_routes.contains_key(&route)
+    }
+
+    fn has_retained_route(&self, target: Target) -> bool {
+        (self.retained_routes.values()).any(|(other, _)| *other == target)
+    }
+
+    /// Compares with a reader or member that has confirmed a file, in order to retain a route to it.
+    fn schedule_first_comparison(&mut self, now: Instant, target: Target) {
+        if !self.has_retained_route(target) {
+            self.schedule_comparison(target, now + RETRY_DELAY_MIN, Comparison::default());
+        }
     }
 
     pub(super) fn handle_link_up(&mut self, peer: &PeerInfo) {
@@ -249,7 +292,16 @@ impl Engine {
         route: RouteId,
         event: RouteEvent,
     ) -> Result<()> {
-        let Some(mut attempt) = self.files.comparisons.attempts.remove(&route) else {
+        let comparisons = &mut self.files.comparisons;
+        if let Some((target, comparison)) = comparisons.retained_routes.remove(&route) {
+            self.files.routes.router.close_route(route);
+            if let TargetId::Reader(tag) = target.1 {
+                (comparisons.broadcasts).insert(tag, BroadcastSchedule::new(self.app.now));
+            }
+            comparisons.schedule_poll(self.app.now, target, comparison);
+            return Ok(());
+        }
+        let Some(mut attempt) = comparisons.attempts.remove(&route) else {
             return Ok(());
         };
         let (now, result) = (self.app.now, self.advance_attempt(&mut attempt, event));
@@ -259,13 +311,21 @@ impl Engine {
             self.files.comparisons.attempts.insert(route, attempt);
             return Ok(());
         }
-        self.files.routes.router.close_route(route);
+        let comparisons = &mut self.files.comparisons;
         if attempt.is_incomplete || result.is_err() {
-            (self.files.comparisons).schedule_retry(now, attempt.target, attempt.comparison);
-        } else if let TargetId::Reader(_) | TargetId::Member(_) = attempt.target.1 {
+            comparisons.schedule_retry(now, attempt.target, attempt.comparison);
+        } else if let TargetId::Reader(_) | TargetId::Member(_) = attempt.target.1
+            && !comparisons.has_retained_route(attempt.target)
+        {
+            if let TargetId::Reader(tag) = attempt.target.1 {
+                comparisons.broadcasts.remove(&tag);
+            }
             attempt.comparison.attempt_count = 0;
-            (self.files.comparisons).schedule_poll(now, attempt.target, attempt.comparison);
+            (comparisons.retained_routes).insert(route, (attempt.target, attempt.comparison));
+            self.files.routes.router.retain_route(now, route);
+            return Ok(());
         }
+        self.files.routes.router.close_route(route);
         result.map(drop)
     }
 
@@ -327,24 +387,33 @@ impl Engine {
         if !std::mem::replace(&mut comparisons.has_listed_members, true) {
             for reference in self.app.list_topic_references(true, None)? {
                 for &keeper in &reference.keepers {
-                    self.schedule_member_comparison(reference.entry.topic, keeper);
+                    if let Some(target @ (Topic::Group(group_id), _)) =
+                        self.find_member_target(reference.entry.topic, keeper)
+                    {
+                        let comparison = self.create_member_comparison(group_id);
+                        (self.files.comparisons).schedule_poll(self.app.now, target, comparison);
+                    }
                 }
             }
         }
         Ok(())
     }
 
-    /// Starts the periodic comparisons with `keeper` if it is another member's device. The user's own
-    /// devices fetch a missing file by themselves.
+    /// Returns the target for `keeper` if it is another member's device. The user's own devices fetch a
+    /// missing file by themselves.
+    fn find_member_target(&self, topic: Topic, keeper: Keeper) -> Option<Target> {
+        match keeper {
+            Keeper::Member(author) if author.membership.user_id != self.app.get_user_id() => {
+                Some((topic, TargetId::Member(author)))
+            }
+            _ => None,
+        }
+    }
+
+    /// Starts the comparisons with `keeper`, which has confirmed a file, if it is another member's device.
     pub(super) fn schedule_member_comparison(&mut self, topic: Topic, keeper: Keeper) {
-        if let (Topic::Group(group_id), Keeper::Member(author)) = (topic, keeper)
-            && author.membership.user_id != self.app.get_user_id()
-        {
-            let (target, comparison) = (
-                (topic, TargetId::Member(author)),
-                self.create_member_comparison(group_id),
-            );
-            (self.files.comparisons).schedule_poll(self.app.now, target, comparison);
+        if let Some(target) = self.find_member_target(topic, keeper) {
+            (self.files.comparisons).schedule_first_comparison(self.app.now, target);
         }
     }
 
@@ -361,10 +430,10 @@ impl Engine {
         Ok(references)
     }
 
-    /// Starts the periodic comparisons with the reader that has confirmed a file under `tag`.
+    /// Starts the comparisons with the reader that has confirmed a file under `tag`.
     pub(super) fn schedule_reader_comparison(&mut self, tag: ReaderTag) {
         let target = (Topic::User(self.app.get_user_id()), TargetId::Reader(tag));
-        (self.files.comparisons).schedule_poll(self.app.now, target, Comparison::default());
+        (self.files.comparisons).schedule_first_comparison(self.app.now, target);
     }
 
     fn schedule_mirror_comparisons(&mut self, topic: Topic, due_at: Instant, is_mutual: bool) {
@@ -382,6 +451,9 @@ impl Engine {
     }
 
     fn start_comparison(&mut self, target: Target, mut comparison: Comparison) -> Result<()> {
+        if self.files.comparisons.has_retained_route(target) {
+            return Ok(());
+        }
         let (now, (topic, id), mut excluded_links) = (self.app.now, target, Vec::new());
         let mut query = Query::Inventory(get_keeper(target));
         let mut scope = Scope::Author(self.app.get_user_id());
@@ -391,6 +463,7 @@ impl Engine {
                 .iter()
                 .any(|reference| reference.keepers == [Keeper::Device])
             {
+                self.files.comparisons.broadcasts.remove(&tag);
                 // Nothing is sent, but a relay may drop its copy later.
                 if !references.is_empty() {
                     self.files
@@ -401,9 +474,11 @@ impl Engine {
             }
             query = Query::ReaderInventory(tag);
             // A reader that was restored to before its follow is in no author's scope.
-            let failure_count = comparison.attempt_count;
-            if failure_count.is_power_of_two()
-                || failure_count > 0 && failure_count.is_multiple_of(BROADCAST_PERIOD)
+            let schedule = (self.files.comparisons.broadcasts.entry(tag))
+                .or_insert(BroadcastSchedule::new(now));
+            if comparison.attempt_count > 0
+                && !self.connections.list_links().is_empty()
+                && schedule.admit_broadcast(now)
             {
                 scope = Scope::Broadcast;
             }

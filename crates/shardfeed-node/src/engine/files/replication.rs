@@ -417,6 +417,13 @@ impl Engine {
         let Some(&target) = targets.get(failure_count as usize % targets.len().max(1)) else {
             return Ok(None);
         };
+        // The task stays, so that it finds a relay which becomes reachable later.
+        if target == KeepTarget::Relay
+            && !self.router.has_relay_route()
+            && self.files.routes.iter_trusted_relays().next().is_none()
+        {
+            return Err(Error::Conflict("no relay is reachable".into()));
+        }
         let (audience, blob_id) = match (
             target,
             group_id.zip(self.app.derive_blob_seal(&item, blob_id)),

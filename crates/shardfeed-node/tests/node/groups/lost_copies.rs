@@ -212,3 +212,64 @@ fn group_file_returns_to_a_member_whose_phone_was_rolled_back() {
         }
     }
 }
+
+#[test]
+fn file_returns_to_a_member_that_was_rolled_back_while_unreachable() {
+    for fault in ["partition", "offline author", "offline keeper"] {
+        let mut fixture = Fixture::new(6);
+        let keeper = fixture.add_member(RIGHT_RELAY);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        let snapshot = fixture.network.get_store(keeper).copy_to_memory().unwrap();
+        let file = fixture.attach_file(FOUNDER, Visibility::Group, PHOTO_BYTES);
+        fixture.wait_until_stored(FOUNDER, &file);
+        fixture.network.run_for(DELIVERY_TIMEOUT * 70);
+        let (first, second) = match fault {
+            "partition" => (LEFT_RELAY, RIGHT_RELAY),
+            "offline author" => (FOUNDER, LEFT_RELAY),
+            _ => (keeper, RIGHT_RELAY),
+        };
+        for is_blocked in [true, false] {
+            fixture.network.set_blocked(first, second, is_blocked);
+            fixture.network.set_blocked(second, first, is_blocked);
+            if is_blocked {
+                fixture.network.stop_node(keeper);
+                let store = snapshot.copy_to_memory().unwrap();
+                fixture.network.start_node(keeper, store).unwrap();
+                fixture.network.run_for(DELIVERY_TIMEOUT * 20);
+            }
+        }
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        let byte_count = fixture.get_file_bytes(keeper);
+        assert!(byte_count >= PHOTO_BYTES as u64, "{fault}");
+    }
+}
+
+#[test]
+fn a_kept_file_adds_under_2_kb_per_idle_hour() {
+    let measure_idle_bytes = |fixture: &mut Fixture| {
+        let count_bytes = |fixture: &Fixture| {
+            let traffic = fixture.network.get_engine(FOUNDER).get_traffic();
+            traffic.bytes_received + traffic.bytes_sent
+        };
+        fixture.network.run_for(DELIVERY_TIMEOUT * 10);
+        let initial_bytes = count_bytes(fixture);
+        fixture.network.run_for(DELIVERY_TIMEOUT * 120);
+        (count_bytes(fixture) - initial_bytes) / 2
+    };
+    for visibility in [Visibility::Group, Visibility::Public] {
+        let mut fixture = Fixture::new(6);
+        fixture.network.disconnect(FOUNDER, LEFT_RELAY);
+        let forwarder = fixture.network.add_device();
+        fixture.network.connect(forwarder, FOUNDER);
+        let (keeper, author) = (fixture.add_member(forwarder), fixture.get_user_id(FOUNDER));
+        fixture.call(keeper, |app, _| app.follow_user(author, None));
+        let baseline_bytes = measure_idle_bytes(&mut fixture);
+        let file = fixture.attach_file(FOUNDER, visibility, PHOTO_BYTES);
+        fixture.wait_until_stored(FOUNDER, &file);
+        let byte_count = measure_idle_bytes(&mut fixture);
+        assert!(
+            byte_count < baseline_bytes + 2_000,
+            "{byte_count} bytes per hour, and {baseline_bytes} without the file"
+        );
+    }
+}
