@@ -15,8 +15,6 @@ last acknowledgement. A new fault in the counts would therefore delay a group be
 A new randomized test has three relays and seven phones, with four groups and four public topics, while phones move and links flap or stall. It models a relay's
 link sessions as an exchange of sets. All topics converged within 60 s, three times per seed, in 6,000 of 6,000 seeds. The earlier test of moves between busy relays passed 3,000 seeds.
 
-Seed 345 of `random_topologies_converge_after_churn_and_release_all_state`, which is beyond its default 100, finds a loop of parents 10 s after the last change. A node keeps its
-old parent for 2 s before it attaches to a phone, and the tree was still moving. The loop lasted about 2 s, and the tree was stable after 18 s. That was left: without
-the check of the roots, seeds 0 to 3,999 pass, so their replicas converge within 30 s.
+The failure of the router's churn test at seed 345 is [unrelated](churn_test_samples_a_moving_tree.md).
 
 **Test:** `router::tests::flapping::phones_that_move_over_flapping_links_get_every_group_and_public_topic` and `router::tests::failover`. `SHARDFEED_ROUTER_SEEDS` sets their number of seeds.

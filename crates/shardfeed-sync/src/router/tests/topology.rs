@@ -9,15 +9,17 @@ use super::seconds;
 
 const GROUP_COUNT: u32 = 4;
 
-fn find_root(network: &Network, node: NodeIndex) -> NodeIndex {
+/// Returns `None` if the parents form a loop.
+fn find_root(network: &Network, node: NodeIndex) -> Option<NodeIndex> {
     let path: Vec<_> = std::iter::successors(Some(node), |node| network.get_parent(*node))
         .take(network.nodes.len() + 1)
         .collect();
-    assert!(
-        path.len() <= network.nodes.len(),
-        "parents form a loop: {path:?}"
-    );
-    path[path.len() - 1]
+    (path.len() <= network.nodes.len()).then(|| path[path.len() - 1])
+}
+
+fn has_single_tree(network: &Network) -> bool {
+    let root = find_root(network, 0);
+    root.is_some() && (1..network.nodes.len()).all(|node| find_root(network, node) == root)
 }
 
 fn apply_random_change(network: &mut Network, rng: &mut SeededRng) {
@@ -43,7 +45,8 @@ fn apply_random_change(network: &mut Network, rng: &mut SeededRng) {
 
 #[test]
 fn random_topologies_converge_after_churn_and_release_all_state() {
-    for seed in 0..super::get_seed_count() {
+    // With seed 345 the damping of two links ends after 9 and 10 s, and with 3265 that of one after 25 s.
+    for seed in (0..super::get_seed_count()).chain([345, 3265]) {
         let (mut network, mut rng) = (Network::new(seed), SeededRng::seed_from_u64(seed));
         for _ in 0..rng.random_range(0..5) {
             let relay = network.add_relay(&[]);
@@ -61,17 +64,24 @@ fn random_topologies_converge_after_churn_and_release_all_state() {
         for node in 1..network.nodes.len() {
             network.connect_nodes(node, rng.random_range(0..node));
         }
-        network.run_for(seconds(10));
-        assert!(
-            (0..network.nodes.len())
-                .all(|node| find_root(&network, node) == find_root(&network, 0)),
-            "seed {seed}: several roots"
-        );
-        network.run_for(seconds(20));
-        assert!(
-            (0..GROUP_COUNT).all(|group| network.is_converged(group)),
-            "seed {seed}: replicas differ"
-        );
+        // The end of a link's damping, up to 60 s after it opened, moves the tree again.
+        let (started_at, mut deadline) = (network.now, network.now + seconds(10));
+        while network.now < started_at + seconds(90) {
+            network.run_for(seconds(1) / 10);
+            let elapsed = network.now - started_at;
+            if has_single_tree(&network) {
+                deadline = (network.now + seconds(5)).min(started_at + seconds(65));
+            } else {
+                assert!(
+                    network.now < deadline,
+                    "seed {seed}: several roots or a loop after {elapsed:?}"
+                );
+            }
+            assert!(
+                elapsed < seconds(30) || (0..GROUP_COUNT).all(|group| network.is_converged(group)),
+                "seed {seed}: replicas differ"
+            );
+        }
 
         network
             .links
@@ -128,7 +138,7 @@ fn phones_keep_their_relay_when_the_root_dies() {
             phones.push(network.add_member(&peers, &[]));
         }
         network.run_for(seconds(10));
-        let root = find_root(&network, 0);
+        let root = find_root(&network, 0).unwrap();
         network
             .list_links(root)
             .into_iter()
