@@ -207,3 +207,49 @@ fn a_slow_link_that_keeps_dropping_delivers_runs_longer_than_a_connection() {
         }
     }
 }
+
+#[test]
+fn a_prefetch_of_another_batch_does_not_stop_a_link_that_keeps_dropping() {
+    let mut network = Network::new(1);
+    let [first_relay, second_relay] = [(); 2].map(|()| network.add_relay());
+    let author = network.add_device();
+    for (dialler, listener, bytes_per_second) in [
+        (second_relay, first_relay, 125_000),
+        (author, first_relay, 8_000),
+        (author, second_relay, 3_000),
+    ] {
+        let conditions = PathConditions {
+            delay: Duration::from_millis(300),
+            jitter: Duration::ZERO,
+            bytes_per_second,
+        };
+        network.set_conditions(dialler, listener, conditions);
+    }
+    network.connect(second_relay, first_relay);
+    let run_connection = |network: &mut Network, relay, duration_s| {
+        network.connect(author, relay);
+        network.run_for(Duration::from_secs(duration_s));
+        network.disconnect(author, relay);
+        network.run_for(Duration::from_secs(10));
+    };
+    publish_posts(&mut network, author, 1, 60_000);
+    run_connection(&mut network, first_relay, 5);
+    let byte_count = network
+        .get_engine(second_relay)
+        .get_traffic()
+        .bytes_received;
+    assert!(byte_count > 16_000, "{byte_count} bytes were prefetched");
+    assert!(count_author_bytes(&mut network, second_relay, author) < 60_000);
+    // The batch now starts with another run.
+    let like = json!({"text": "b".repeat(60_000)});
+    let entry = NewEntry::new(Audience::Public("likes".into()), &like);
+    publish_posts(&mut network, author, 1, 100);
+    network
+        .call(author, |app| app.publish_entry(&entry))
+        .unwrap();
+    // A connection carries under 16 KiB, which is too little to replace the prefetch.
+    for _ in 0..30 {
+        run_connection(&mut network, second_relay, 5);
+    }
+    assert!(count_author_bytes(&mut network, second_relay, author) >= 120_000);
+}

@@ -123,14 +123,9 @@ impl Session {
     ) -> Result {
         let topic = shared.subscription.topic;
         let refusals = node.refusals.refresh_topic(replica, topic, None)?;
-        let batches = [
-            node.partial_batches.remove(&topic),
-            node.prefetches.find_prefix(&topic),
-        ];
-        if let Some(batch) = batches
-            .into_iter()
-            .flatten()
-            .max_by_key(PartialBatch::get_length)
+        // A longer prefetch may be of another batch, and would discard the progress of each pull.
+        if let Some(batch) =
+            (node.partial_batches.remove(&topic)).or_else(|| node.prefetches.find_prefix(&topic))
         {
             self.pulls.partial_batches.insert(topic, batch);
         }
