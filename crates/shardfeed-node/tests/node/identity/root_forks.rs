@@ -171,6 +171,15 @@ fn count_root_checks(fixture: &mut Fixture, node: NodeIndex) -> usize {
 
 #[test]
 fn two_followers_tell_a_distant_fork_from_a_stale_head() {
+    check_distant_forks(false);
+}
+
+#[test]
+fn followers_that_only_a_forwarder_connects_tell_a_distant_fork_from_a_stale_head() {
+    check_distant_forks(true);
+}
+
+fn check_distant_forks(has_forwarder: bool) {
     // The common prefix, and the entries that the later follower gets with each of its syncs.
     let cases: [(u64, &[u64]); 4] = [
         (1, &[40]),
@@ -196,11 +205,16 @@ fn two_followers_tell_a_distant_fork_from_a_stale_head() {
             sync_once(&mut fixture, later, PRIMARY);
         }
 
-        sync_once(&mut fixture, stale, later);
+        let mut peer = later;
+        if has_forwarder {
+            peer = fixture.network.add_device();
+            fixture.network.connect(later, peer);
+        }
+        sync_once(&mut fixture, stale, peer);
         fixture.assert_view(&[stale, later], &[], &[]);
-        assert_eq!(count_root_checks(&mut fixture, stale), 0);
-        sync_once(&mut fixture, forked, later);
+        sync_once(&mut fixture, forked, peer);
         fixture.assert_view(&[forked, later], &[], &[LogKind::Root]);
+        assert_eq!(count_root_checks(&mut fixture, stale), 0);
     }
 }
 

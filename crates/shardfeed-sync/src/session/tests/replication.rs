@@ -372,3 +372,23 @@ fn a_follow_that_replaces_another_invalidates_the_cached_tags() {
     network.run_seconds(1);
     network.assert_converged(&[0, 1], &topics[1..]);
 }
+
+/// A node with a full disk may drop the event, and relies on this when it reopens its links.
+#[test]
+fn a_reconnection_reports_unchanged_topics_as_synced_again() {
+    let topics = [create_user_topic(0), create_group_topic(1)];
+    let mut network = create_pair(&topics);
+    network.fill_topics(0, &topics, 2, 3);
+    for connection_index in 0..3 {
+        network.nodes[1].events.clear();
+        let link = network.open_link(1, 0);
+        network.run_seconds(100);
+        for expected in topics {
+            let event_count = network.count_events(1, |event| {
+                matches!(event, ReplicatorEvent::TopicSynced { topic, .. } if *topic == expected)
+            });
+            assert_ne!(event_count, 0, "connection {connection_index}");
+        }
+        network.close_session(link);
+    }
+}
