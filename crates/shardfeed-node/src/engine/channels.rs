@@ -75,6 +75,8 @@ pub(super) struct Channels {
     rekeyed_topics: BTreeSet<Topic>,
     /// The topics that have no channel until this node has the key of a safe epoch.
     suspended_topics: BTreeSet<Topic>,
+    /// The public topics that no session has synced since the subscription, or since this node added an envelope.
+    pub(super) unsynced_topics: BTreeSet<Topic>,
 }
 
 struct DeferredFingerprint {
@@ -278,6 +280,11 @@ impl Engine {
         let mut changed_channels = BTreeMap::new();
         let mut publications = Vec::new();
         for change in changes {
+            if let (Topic::Inbox(_), Origin::Local) = (change.topic, change.origin)
+                && self.channels.subscribed.contains_key(&change.topic)
+            {
+                self.channels.unsynced_topics.insert(change.topic);
+            }
             let channels = (self.channels.by_topic)
                 .range((change.topic, ChannelId(0))..=(change.topic, ChannelId(u64::MAX)));
             for (_, channel) in channels {
@@ -359,6 +366,7 @@ impl Engine {
             .subscribe(self.app.now, subscription.clone(), key.clone());
         let channel = self.acquire_topic_channel(subscription, key);
         self.channels.subscribed.insert(topic, channel);
+        (self.channels.unsynced_topics).extend(topic.is_public().then_some(topic));
         self.read_fingerprint(channel);
         if !topic.is_public() && self.replicator.is_refused(None, &topic) {
             self.router.set_partial(channel, true);
@@ -367,6 +375,7 @@ impl Engine {
 
     fn unsubscribe(&mut self, topic: Topic, keep_checkpoints: bool) {
         self.replicator.unsubscribe(self.app.now, &topic);
+        self.channels.unsynced_topics.remove(&topic);
         let channel = self.channels.subscribed.remove(&topic);
         self.channels.release_purposes(channel);
         self.remove_subscriber(topic, channel, keep_checkpoints);

@@ -132,6 +132,7 @@ impl Engine {
                     .filter(|channel| is_remote || !self.subscribers.is_fetching(*channel));
                 self.set_urgent(channel, false);
                 self.cancel_deferred_join(topic);
+                self.channels.unsynced_topics.remove(&topic);
                 let result = self.run_isolated(|engine| engine.app.handle_topic_synced(topic));
                 log_failure("process a synced topic", result.unwrap_or(Ok(())));
             }

@@ -31,8 +31,9 @@ impl Suspension {
 }
 
 impl Engine {
-    /// Closes all links once peers have stored this device's entries and files and nothing is queued, or
-    /// after `flush_timeout`. The node then neither dials nor accepts until [`resume`](Self::resume).
+    /// Closes all links once peers have stored this device's entries, files, invitations, notices and
+    /// departures and nothing is queued, or after `flush_timeout`. The node then neither dials nor accepts
+    /// until [`resume`](Self::resume).
     pub fn suspend(&mut self, flush_timeout: Duration) {
         let deadline = self.app.now + flush_timeout.min(MAX_FLUSH_TIMEOUT);
         match &mut self.suspension {
@@ -82,7 +83,19 @@ impl Engine {
         }
     }
 
-    fn is_flushed(&self) -> bool {
+    /// Whether a change that is no entry or file has yet to reach a peer. An uncommitted write may cause one.
+    fn has_pending_deliveries(&mut self) -> bool {
+        self.needs_commit()
+            || self.app.has_unconfirmed_notices()
+            || (self.channels.unsynced_topics.iter())
+                .any(|topic| self.app.is_needed_for_envelope(topic))
+            || self.app.has_undelivered_departure().unwrap_or(true)
+    }
+
+    fn is_flushed(&mut self) -> bool {
+        let is_unconfirmed = self.has_pending_deliveries()
+            || self.app.has_any_unconfirmed_writes()
+            || self.has_unconfirmed_files();
         let links = &self.connections.by_link;
         let has_unsent_data = |&link: &LinkId| {
             self.router.has_backlog(link)
@@ -90,7 +103,6 @@ impl Engine {
                 || (self.links.get_link(link)).is_some_and(|state| state.get_buffered_bytes() > 0)
         };
         let has_peers = !(links.is_empty() && self.peers.is_empty());
-        let is_unconfirmed = self.app.has_any_unconfirmed_writes() || self.has_unconfirmed_files();
         !(has_peers && is_unconfirmed || links.keys().any(has_unsent_data))
     }
 }

@@ -37,6 +37,7 @@ mod lost_removals;
 mod migrated_blocks;
 mod mirrors;
 mod names;
+mod pending_deliveries;
 mod record;
 mod register;
 mod registry;

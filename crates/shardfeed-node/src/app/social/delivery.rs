@@ -1,7 +1,7 @@
 //! Handing notices to a relay: the device's side and the relay's.
 
 use shardfeed_core::batch::MAX_ENVELOPE_BYTES;
-use shardfeed_core::{Hash, UserId};
+use shardfeed_core::{Hash, Topic, UserId};
 
 use super::notice::{Notice, compute_receipt};
 use super::outbox::MAX_BATCH_COUNT;
@@ -49,6 +49,26 @@ impl App {
         self.schedule_social_timer();
     }
 
+    /// Whether a notice is neither confirmed by a relay nor in the local copy of its recipient's inbox.
+    pub(crate) fn has_unconfirmed_notices(&self) -> bool {
+        self.social.outbox.awaits_receipt()
+    }
+
+    /// Whether the delivery of an invitation or a notice needs a sync of `topic`: of the recipient's root to
+    /// seal it, or of the recipient's inbox.
+    pub(crate) fn is_needed_for_envelope(&self, topic: &Topic) -> bool {
+        let outbox = &self.social.outbox;
+        match *topic {
+            Topic::User(user_id) => {
+                outbox.has_unsealed_follow(&user_id) || self.has_offer(user_id, true)
+            }
+            Topic::Inbox(user_id) => {
+                outbox.replicates_inbox(&user_id) || self.has_offer(user_id, false)
+            }
+            _ => false,
+        }
+    }
+
     pub(crate) fn has_notice_batch(&self) -> bool {
         self.social.outbox.has_batch(self.now)
     }
@@ -74,7 +94,7 @@ impl App {
             if envelope.len() <= MAX_ENVELOPE_BYTES
                 && self
                     .store
-                    .check_topic_policy(&shardfeed_core::Topic::Inbox(*recipient), recipient, true)?
+                    .check_topic_policy(&Topic::Inbox(*recipient), recipient, true)?
                     .is_none()
             {
                 let envelope_id = self.store.insert_envelope(recipient, envelope)?;

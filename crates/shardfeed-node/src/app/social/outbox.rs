@@ -69,6 +69,11 @@ impl Outbox {
         })
     }
 
+    /// Whether a notice waits for a relay's receipt, or for the start of its inbox's replication.
+    pub(super) fn awaits_receipt(&self) -> bool {
+        self.poll_timeout().is_some()
+    }
+
     /// Returns the pending notice to `recipient` that `receipt` confirms.
     pub(super) fn find_notice(&self, recipient: UserId, receipt: &Hash) -> Option<Notice> {
         let mut envelopes = self.by_recipient.get(&recipient)?.envelopes.iter();

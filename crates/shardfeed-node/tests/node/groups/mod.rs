@@ -48,5 +48,6 @@ mod slow_links;
 mod slow_relay;
 mod stale_departures;
 mod stale_revocations;
+mod suspension;
 mod turns;
 mod twin_chats;
