@@ -1,5 +1,7 @@
 //! Profiles and the names of users.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use shardfeed_core::log::PayloadHeader;
 use shardfeed_core::replica::HeadChange;
@@ -78,6 +80,10 @@ fn list_profile_entries(
         .items)
 }
 
+fn read_timestamp(item: &ContentEntry) -> u64 {
+    PayloadHeader::split_payload(&item.entry.payload).map_or(0, |(header, _)| header.timestamp_ms)
+}
+
 fn parse_profile(user_id: UserId, item: Option<&ContentEntry>) -> Profile {
     let content: serde_json::Value = item
         .and_then(|item| PayloadHeader::split_payload(&item.entry.payload).ok())
@@ -127,10 +133,7 @@ impl App {
     pub(crate) fn read_own_name(&mut self) -> Result<(Option<String>, u64)> {
         let user_id = self.get_user_id();
         let item = list_profile_entries(&mut self.store, user_id, 1)?.pop();
-        let payload = item
-            .as_ref()
-            .and_then(|item| PayloadHeader::split_payload(&item.entry.payload).ok());
-        let timestamp_ms = payload.map_or(0, |(header, _)| header.timestamp_ms);
+        let timestamp_ms = item.as_ref().map_or(0, read_timestamp);
         Ok((parse_profile(user_id, item.as_ref()).name, timestamp_ms))
     }
 
@@ -158,12 +161,19 @@ impl App {
     }
 
     /// If this device published the newest profile, deletes the earlier ones that it did not hold or
-    /// could not delete at that time.
+    /// could not delete at that time. Order times differ between devices, so each could take its own for
+    /// the newest; the signed timestamps decide.
     pub(crate) fn review_replaced_profiles(&mut self) -> Result<()> {
         let user_id = self.get_user_id();
-        if let Some(entry_id) = self.store.get_value(LAST_PROFILE_NAMESPACE, &[])?
-            && let [newest, _] = &list_profile_entries(&mut self.store, user_id, 2)?[..]
-            && newest.entry.hash == entry_id
+        let Some(entry_id) = self.store.get_value(LAST_PROFILE_NAMESPACE, &[])? else {
+            return Ok(());
+        };
+        let items = list_profile_entries(&mut self.store, user_id, REPLACED_PROFILE_COUNT_MAX + 1)?;
+        let mut log_keys = BTreeSet::new();
+        let newest = (items.iter().filter(|item| log_keys.insert(item.log.key)))
+            .max_by_key(|item| (read_timestamp(item), item.entry.hash));
+        if items.len() > 1
+            && newest.is_some_and(|newest| newest.entry.hash == entry_id)
             && self.is_device_linked()
         {
             self.delete_replaced_profiles(entry_id)?;
