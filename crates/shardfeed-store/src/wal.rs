@@ -3,7 +3,7 @@
 //! SQLite takes the first invalid frame for the end of the log, and a valid commit frame for a
 //! commit. Neither holds after damage or a failed fsync.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, BufReader, Read};
 use std::path::Path;
@@ -17,6 +17,9 @@ const FRAME_HEADER_BYTES: usize = 24;
 const MAGIC: u32 = 0x377f_0682;
 /// Each restart of the log increments its first salt. A frame within this many restarts counts as earlier.
 const SALT_AGE_MAX: u32 = 1 << 20;
+
+/// The end of a commit: the salts of the WAL, and its length in bytes.
+pub(crate) type WalMark = [u8; 16];
 
 /// What follows the frames that SQLite accepts.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -47,6 +50,7 @@ struct Frame {
 pub(crate) struct Wal {
     pub(crate) state: WalState,
     pub(crate) page_bytes: usize,
+    salts: [u32; 2],
     /// The frames with the current salts up to the last commit to keep, by their index.
     frames: Vec<(u64, Frame)>,
     /// The indexes of the later frames that have one of the current salts.
@@ -156,6 +160,7 @@ impl Wal {
             state,
             dropped_indexes,
             page_bytes,
+            salts,
             frames: (0..)
                 .zip(frames)
                 .filter(|(_, frame)| frame.salts == salts)
@@ -174,6 +179,15 @@ impl Wal {
             compute_wal_length(*index, self.page_bytes as u64) + FRAME_HEADER_BYTES as u64
         };
         self.dropped_indexes.iter().map(compute_offset).collect()
+    }
+
+    /// Lists the pages of which a version follows `mark`, or returns `None` if `mark` is from an earlier WAL.
+    pub(crate) fn list_pages_after(&self, mark: &WalMark) -> Option<BTreeSet<u32>> {
+        let [salts @ .., high_word, low_word] = decode_words::<4>(mark);
+        let length = u64::from(high_word) << 32 | u64::from(low_word);
+        let mut offsets = self.list_page_offsets();
+        offsets.retain(|_, offset| *offset > length);
+        (salts == self.salts).then(|| offsets.into_keys().collect())
     }
 
     /// Returns the length in bytes up to the last commit.
@@ -217,6 +231,19 @@ pub(crate) fn check_wal(directory: &Path) -> Result<(), StoreError> {
         .sync_all()
         .map_err(StoreError::from_io(path))?;
     sync_directory(directory)
+}
+
+/// Returns the mark of the commit that ends at `length` in the WAL in `directory`, unless that is empty.
+pub(crate) fn read_wal_mark(directory: &Path, length: u64) -> Option<WalMark> {
+    let mut header = [0; HEADER_BYTES];
+    (File::open(directory.join(WAL_FILE_NAME))
+        .ok()?
+        .read_exact(&mut header))
+    .ok()?;
+    [&header[16..24], &length.to_be_bytes()]
+        .concat()
+        .try_into()
+        .ok()
 }
 
 /// Returns the length in bytes of a WAL with `frame_count` frames.

@@ -1,6 +1,8 @@
 //! A second copy of the key-value table, which holds the keys that no peer can supply.
+//!
+//! In `store.keys` a [`WalMark`] can follow the checksum. It tells which pages are newer than the copy.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::Write;
 use std::ops::ControlFlow;
@@ -13,6 +15,7 @@ use crate::database::{compute_checksum, verify_checksum};
 use crate::directory::replace_file;
 use crate::hosted::{read_hosted_key_copy, write_hosted_key_copy};
 use crate::records::decode_checked;
+use crate::wal::{Wal, WalMark, WalState, read_wal_mark};
 use crate::{Store, StoreError};
 
 /// The namespace of the device's keys. A commit that changes it also updates the copy.
@@ -99,9 +102,17 @@ impl Store {
 
     pub(crate) fn write_key_copy(&self, directory: &Path) -> Result<(), StoreError> {
         match self.encode_key_copy()? {
-            Some(content)
-                if !fs::read(directory.join(FILE_NAME)).is_ok_and(|saved| saved == content) =>
+            Some(mut content)
+                if !fs::read(directory.join(FILE_NAME))
+                    .is_ok_and(|saved| saved.starts_with(&content)) =>
             {
+                let length = self.database.read_wal_length().ok();
+                content.extend(
+                    length
+                        .and_then(|length| read_wal_mark(directory, length))
+                        .iter()
+                        .flatten(),
+                );
                 replace_file(directory, FILE_NAME, |file| file.write_all(&content))
             }
             _ => Ok(()),
@@ -167,7 +178,7 @@ pub(super) fn salvage_values(
             || SALVAGED_VOLATILE_NAMESPACES.contains(&namespace.as_str())
     });
     if !are_complete || find_owner(&values).is_none() {
-        values = (read_key_copy(directory).unwrap_or_default().into_iter())
+        values = (read_key_copy(directory).unwrap_or_default().0.into_iter())
             .chain(values)
             .collect();
     }
@@ -193,11 +204,29 @@ pub(super) fn find_owner(values: &Values) -> Option<UserId> {
     identity.first_chunk().copied().map(UserId)
 }
 
-fn read_key_copy(directory: Option<&Path>) -> Option<Values> {
+/// If `wal` has lost frames, any page may be an outdated version. This returns the only pages whose
+/// values can be newer than the copy in `directory`, or `None` if all can.
+pub(super) fn list_pages_after_key_copy(directory: &Path, wal: &Wal) -> Option<BTreeSet<u32>> {
+    if wal.state != WalState::Damaged {
+        return None;
+    }
+    wal.list_pages_after(&read_key_copy(Some(directory))?.1?)
+}
+
+fn read_key_copy(directory: Option<&Path>) -> Option<(Values, Option<WalMark>)> {
     let content = match directory {
         Some(directory) => fs::read(directory.join(FILE_NAME)).ok()?,
         None => read_hosted_key_copy()?,
     };
+    decode_key_copy(&content)
+        .map(|values| (values, None))
+        .or_else(|| {
+            let (content, mark) = content.split_last_chunk()?;
+            Some((decode_key_copy(content)?, Some(*mark)))
+        })
+}
+
+fn decode_key_copy(content: &[u8]) -> Option<Values> {
     let (body, checksum) = content.split_last_chunk()?;
     let (version, values): (u8, _) = decode_value(body).ok()?;
     (version == FORMAT_VERSION && compute_checksum(&[body]).to_le_bytes() == *checksum)

@@ -10,7 +10,7 @@ use shardfeed_core::replica::Head;
 use shardfeed_core::tree::{Record, RootEntry, ShardDescriptor, compute_root_id};
 use shardfeed_core::{Hash, Topic, UserId};
 
-use super::key_copy::Values;
+use super::key_copy::{VOLATILE_NAMESPACE_PREFIX, Values};
 use super::pages::PageReader;
 use super::rows::Row;
 use crate::database::Database;
@@ -98,8 +98,11 @@ impl DamagedEntries {
 }
 
 impl DamagedDatabase {
-    /// Reads every page of `pages`.
-    pub(super) fn scan_pages(pages: PageReader) -> Result<Self, StoreError> {
+    /// Reads every page of `pages`. If there are `value_pages`, the values that the key copy has come only from them.
+    pub(super) fn scan_pages(
+        pages: PageReader,
+        value_pages: Option<BTreeSet<u32>>,
+    ) -> Result<Self, StoreError> {
         let connection = Connection::open_in_memory()?;
         connection.execute_batch(SCHEMA)?;
         connection
@@ -121,7 +124,12 @@ impl DamagedDatabase {
                 .list_cells(page_number)
                 .filter_map(|(_, cell)| Row::from_cell(cell))
             {
-                damaged.index_row(page_number, row);
+                let is_outdated = matches!(&row, Row::Value { namespace, .. } if !namespace.starts_with(VOLATILE_NAMESPACE_PREFIX))
+                    && (value_pages.as_ref())
+                        .is_some_and(|numbers| !numbers.contains(&page_number));
+                if !is_outdated {
+                    damaged.index_row(page_number, row);
+                }
             }
         }
         Ok(damaged)
