@@ -21,8 +21,5 @@ deletions from the directory are ignored meanwhile, and repeated by their sender
 could then give no keys, and a node with a little room would not apply a removal. The first failed commit, and that of a timer or an API
 call, still closes all links.
 
-**Test:** `tests/reproductions/fixed/full_disk_invitation_resets_all_links.py`. The simulated disk fails a statement instead of the
-commit, so `groups::paths::membership_changes_close_no_link_of_a_node_whose_disk_is_full` passes without the fix; it covers the recovery.
-
-`a_node_on_a_full_disk_starts_serves_and_recovers` waited for the log line of a failed commit, which this fix removes. It now waits for the refusal that
-the member sees, and checks for 5 s that the message has no receipt.
+**Test:** `tests/reproductions/fixed/full_disk_invitation_resets_all_links.py`. `membership_changes_close_no_link_of_a_node_whose_commits_fail` in
+`crates/shardfeed-node/tests/node/groups/paths.rs` fails the commit as a real disk does, and fails without the fix. Its neighbour `membership_changes_close_no_link_of_a_node_whose_disk_is_full` fails statements instead, and covers the recovery.

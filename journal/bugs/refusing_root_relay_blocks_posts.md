@@ -14,4 +14,4 @@ name, and the root saw both names on one link, where it cannot join them.
 path whom the root's devices follow. If a child then declares both names and withdraws one, its port continues under the other. Cost: 66 bytes per public channel on a phone.
 Both of the finder's scripts pass, with 34 networks.
 
-**Test:** `groups::paths::posts_reach_a_relay_that_shares_a_phone_with_a_refusing_one`. The withdrawal of one of two names has no test.
+**Test:** `groups::paths::posts_reach_a_relay_that_shares_a_phone_with_a_refusing_one`. `port_continues_until_both_names_are_withdrawn` in `crates/shardfeed-sync/src/router/tests/pseudonyms.rs` covers the withdrawal of one of two names.

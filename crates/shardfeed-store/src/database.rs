@@ -21,6 +21,9 @@ pub(crate) struct Database {
     failure: RefCell<Option<StoreError>>,
     /// The data directory of a database in a file.
     directory: Option<PathBuf>,
+    /// Whether each commit of a transaction fails with [`StoreError::DiskFull`].
+    #[cfg(feature = "testing")]
+    pub(crate) is_wal_full: bool,
 }
 
 impl Database {
@@ -31,6 +34,8 @@ impl Database {
             read_row_count: Cell::new(0),
             failure: RefCell::new(None),
             directory,
+            #[cfg(feature = "testing")]
+            is_wal_full: false,
         }
     }
 
@@ -85,6 +90,11 @@ impl Database {
     pub(crate) fn commit(&self) -> Result<(), StoreError> {
         self.check_failure()?;
         if self.is_in_transaction() {
+            #[cfg(feature = "testing")]
+            if self.is_wal_full {
+                self.record_failure(&StoreError::DiskFull);
+                return Err(StoreError::DiskFull);
+            }
             let result = (self.connection.prepare_cached("COMMIT"))
                 .and_then(|mut statement| statement.execute([]));
             if let Err(error) = result {

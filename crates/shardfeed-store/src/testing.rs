@@ -110,6 +110,12 @@ impl Store {
         self.set_cache_size(64 << 20)
     }
 
+    /// Makes each commit of a write fail with [`StoreError::DiskFull`] after its statements have
+    /// succeeded, as on a disk without room for the WAL.
+    pub fn set_wal_full(&mut self, is_full: bool) {
+        self.database.is_wal_full = is_full;
+    }
+
     /// Makes writes that grow the database past `size_bytes` fail with [`StoreError::DiskFull`].
     /// `Some(0)` simulates a disk that is full now.
     pub fn set_size_limit(&mut self, size_bytes: Option<u64>) -> Result<(), StoreError> {

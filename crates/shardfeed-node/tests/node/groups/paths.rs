@@ -411,6 +411,17 @@ fn entries_pass_a_subscriber_whose_disk_is_full() {
 
 #[test]
 fn membership_changes_close_no_link_of_a_node_whose_disk_is_full() {
+    assert_membership_changes_close_no_link(|store, is_full| {
+        store.set_size_limit(is_full.then_some(0)).unwrap();
+    });
+}
+
+#[test]
+fn membership_changes_close_no_link_of_a_node_whose_commits_fail() {
+    assert_membership_changes_close_no_link(shardfeed_store::Store::set_wal_full);
+}
+
+fn assert_membership_changes_close_no_link(set_disk_full: fn(&mut shardfeed_store::Store, bool)) {
     for (is_mirror, is_exclusion) in [(true, true), (true, false), (false, true), (false, false)] {
         let mut network = Network::new(1);
         let [admin, reader, other] = [(); 3].map(|()| network.add_device());
@@ -426,8 +437,7 @@ fn membership_changes_close_no_link_of_a_node_whose_disk_is_full() {
             true => create_group(network, &[admin, reader, other], &[full]),
             false => create_group(network, &[admin, reader, other, full], &[]),
         };
-        let store = fixture.network.get_store(full);
-        store.set_size_limit(Some(0)).unwrap();
+        set_disk_full(fixture.network.get_store(full), true);
         fixture.send_message(admin, &"a".repeat(100_000));
         fixture.wait_for_value(1, |fixture| fixture.count_ciphertexts(reader));
         // These operations fill the free space of the store's pages.
@@ -449,8 +459,7 @@ fn membership_changes_close_no_link_of_a_node_whose_disk_is_full() {
         );
         assert_ne!(fixture.list_user_ids(full), fixture.list_user_ids(admin));
 
-        let store = fixture.network.get_store(full);
-        store.set_size_limit(None).unwrap();
+        set_disk_full(fixture.network.get_store(full), false);
         fixture.wait_for_value(2, |fixture| fixture.count_ciphertexts(full));
         fixture.wait_for_value(true, |fixture| {
             fixture.list_user_ids(full) == fixture.list_user_ids(admin)

@@ -10,6 +10,7 @@ mod limits;
 mod misbehaviour;
 mod network;
 mod node;
+mod pseudonyms;
 mod repairs;
 mod stalling_members;
 mod topology;
