@@ -97,17 +97,17 @@ impl App {
     fn review_returned_entries(&mut self, change: &TopicChange) -> Result<()> {
         let is_forwarded = matches!(change.origin, Origin::Multicast(_) | Origin::BACKLOG);
         if self.identity.is_rolled_back && is_forwarded && matches!(change.topic, Topic::Group(_)) {
-            let own_logs = self
-                .store
-                .list_author_logs(&change.topic, &self.get_user_id())?;
-            let is_own = |head: &HeadChange| {
-                own_logs
-                    .iter()
-                    .any(|log| log.head.log_id == head.head.log_id)
-            };
-            if change.heads.iter().any(is_own) {
-                self.clear_unconfirmed(change.topic)?;
-                self.record_local_write(change.topic, 0)?;
+            for head in &change.heads {
+                if let Some(log) = self.store.get_log(&change.topic, &head.head.log_id)?
+                    && log.author == self.get_user_id()
+                    && matches!(log.kind, LogKind::Group | LogKind::Membership)
+                    && self.store.describe_leaf(&log)?.shard.device_id == self.get_device_id()
+                {
+                    self.clear_unconfirmed(change.topic)?;
+                    self.record_local_write(change.topic, 0)?;
+                    self.renew_receipt(change.topic);
+                    break;
+                }
             }
         }
         Ok(())

@@ -205,3 +205,34 @@ fn restored_primary_links_devices_if_no_reachable_peer_holds_its_root() {
     (0..3).for_each(|_| fixture.run_sync());
     fixture.link_keys(PRIMARY, 1).unwrap();
 }
+
+#[test]
+fn restored_device_keeps_its_receipts_when_another_device_writes() {
+    use shardfeed_node::app::feed::{PageRequest, TimelineQuery};
+
+    for is_writer_a_copy in [false, true] {
+        let mut fixture = Fixture::new(20);
+        let group_id = fixture.create_group(PRIMARY, &[FOLLOWER]);
+        fixture.send_message(PRIMARY, group_id, "first");
+        let laptop = fixture.pair_device();
+        let backup = fixture.create_backup(PRIMARY);
+        let restored = [PRIMARY, laptop][usize::from(is_writer_a_copy)];
+        let writer = [laptop, PRIMARY][usize::from(is_writer_a_copy)];
+        fixture.replace_store(restored, backup);
+        fixture.run_sync();
+        for message_count in 2..8 {
+            fixture.send_message(writer, group_id, "next");
+            let timeout_s = if is_writer_a_copy { 30 } else { 1 };
+            (fixture.network).run_for(std::time::Duration::from_secs(timeout_s));
+            let query = TimelineQuery {
+                group_id: Some(group_id),
+                ..TimelineQuery::default()
+            };
+            let timeline = fixture.call(restored, |app| {
+                app.list_timeline(&query, &PageRequest::default())
+            });
+            let marked = timeline.entries.iter().filter(|item| item.stored_elsewhere);
+            assert_eq!(marked.count(), message_count);
+        }
+    }
+}
