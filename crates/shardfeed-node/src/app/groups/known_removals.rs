@@ -3,6 +3,7 @@
 //! Each review saves the group's removals apart from the membership logs. After a rebuild, those
 //! without an operation are *missing*. Until the operation returns, their party gets nothing and no
 //! earlier epoch is used. The user's own exclusions may exist nowhere else, so they are repeated.
+//! So may a departure that a mirror took, which therefore goes on in the members' epoch.
 
 use std::collections::BTreeSet;
 
@@ -46,6 +47,10 @@ impl Removal {
             }
             _ => None,
         }
+    }
+
+    fn is_departure(self) -> bool {
+        matches!(self, Self::Member { membership, remover_id } if membership.user_id == remover_id)
     }
 
     fn is_missing(self, ledger: &Ledger) -> bool {
@@ -129,17 +134,29 @@ impl App {
             removals.retain(|removal| removal.is_missing(&ledger));
             if !removals.is_empty() {
                 tracing::warn!(%group_id, "the rebuild lost removals; their parties stay refused");
-                let keys = self.get_record(group_id)?.keys.iter();
-                let missing = MissingRemovals {
-                    removals: removals.clone(),
-                    unsafe_epochs: keys.map(|(epoch_id, _)| *epoch_id).collect(),
-                };
+                let mut missing = self.read_missing_removals(group_id)?;
+                let record = self.get_record(group_id)?;
+                // A mirror cannot start an epoch. Unless a member has started one since a departure,
+                // only its leaver may know of it, and that has closed its channels.
+                let is_epoch_pending =
+                    record.role == Role::Mirror && record.current_epoch.is_none();
+                if (removals.difference(&missing.removals))
+                    .any(|removal| !(is_epoch_pending && removal.is_departure()))
+                {
+                    missing.unsafe_epochs =
+                        record.keys.iter().map(|(epoch_id, _)| *epoch_id).collect();
+                }
+                missing.removals = removals.clone();
                 self.store
                     .put_value(MISSING_NAMESPACE, &group_id.0, &missing)?;
             }
             self.review_group(group_id)?;
             for removal in removals {
                 self.repeat_own_exclusion(group_id, removal)?;
+                // The lost operation may have been this node's own copy from the user's root.
+                if let Removal::Device(user_id, device_id) = removal {
+                    self.check_revocations(group_id, user_id, &[device_id])?;
+                }
             }
         }
         Ok(())
