@@ -8,6 +8,6 @@
 
 **Cause:** a regression of 1826bf9, which allowed the restart while another device was live.
 
-**Fix:** that change is undone, which reopens a part of [revoked_phone_strands_direct_chat](revoked_phone_strands_direct_chat.md).
+**Fix:** that change is undone, except for [direct chats](revoked_phone_strands_direct_chat.md).
 
 **Test:** `tests/reproductions/fixed/restart_beside_third_device_expels_member.py`.

@@ -125,15 +125,19 @@ impl App {
     }
 
     /// Whether this device left only because of another device's departure that a revocation has cut,
-    /// or that `is_lost`.
+    /// or that `is_lost`. Only an acceptance ends a decline.
     fn is_departure_void(&self, group_id: GroupId, ledger: &Ledger, is_lost: bool) -> Result<bool> {
         let (record, roster) = (self.get_record(group_id)?, &ledger.roster);
         Ok(record.state == GroupState::Left
             && !roster.is_removed(&record.membership)
             && record.remover.is_some_and(|leaver| {
+                // A roster that lacks the addition hides every log of the user, and shows no cut-off.
                 is_lost
-                    || roster.get_visibility(&leaver, &Default::default()) != Visibility::Visible
+                    || roster.get_role(&leaver.membership).is_some()
+                        && roster.get_visibility(&leaver, &Default::default())
+                            != Visibility::Visible
             })
+            && !self.is_declined(group_id)?
             && !self.is_departure_shared(group_id, record.membership)?)
     }
 

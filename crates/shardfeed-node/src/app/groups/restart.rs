@@ -70,6 +70,25 @@ impl App {
         Ok(())
     }
 
+    /// Whether this device is the primary, and the keyring of one that is no longer live marks the
+    /// direct conversation as unshared. Its roster has no addition of a member that a restart could
+    /// void, so it need not wait for the other live devices as a group does.
+    fn is_chat_of_removed_device(&self, group_id: GroupId) -> Result<bool> {
+        let device_ids = self.list_inactive_device_ids();
+        if device_ids.is_empty()
+            || !self.is_primary()
+            || self.get_record(group_id)?.get_partner().is_none()
+        {
+            return Ok(false);
+        }
+        let mut entries = self.read_keyring_settings(false)?;
+        entries.extend(self.read_keyring_settings(true)?);
+        Ok((entries.iter())
+            .filter(|entry| device_ids.contains(&entry.source.device_id))
+            .flat_map(|entry| &entry.settings.0)
+            .any(|register| matches!(register.setting, Setting::UnsharedGroup(id, true) if id == group_id)))
+    }
+
     fn is_group_lost(&self, group_id: GroupId) -> Result<bool> {
         Ok(self
             .store
@@ -82,6 +101,13 @@ impl App {
     pub(super) fn is_group_restarted(&self, group_id: GroupId) -> Result<bool> {
         let value = self.store.get_value::<()>(RESTARTED_NAMESPACE, &group_id.0);
         Ok(value?.is_some())
+    }
+
+    /// Records that this device continues the group without what a lost device may have added.
+    pub(super) fn mark_group_restarted(&mut self, group_id: GroupId) -> Result<()> {
+        Ok(self
+            .store
+            .put_value(RESTARTED_NAMESPACE, &group_id.0, &())?)
     }
 
     /// Sets the time of [`Self::restart_group`], if no other user can admit this device.
@@ -120,8 +146,7 @@ impl App {
             }
         }
         tracing::info!(%group_id, "restarting a group that no other device holds");
-        self.store
-            .put_value(RESTARTED_NAMESPACE, &group_id.0, &())?;
+        self.mark_group_restarted(group_id)?;
         self.update_record(group_id, |record| {
             record.state = GroupState::Member;
             record.uncopied_revocations.extend(removals);
@@ -208,6 +233,7 @@ impl App {
             && self.is_marked_unshared(group_id)?
             && (self.is_successor_primary()
                 || !self.has_other_live_device()
-                || self.is_group_lost(group_id)?))
+                || self.is_group_lost(group_id)?
+                || self.is_chat_of_removed_device(group_id)?))
     }
 }

@@ -130,7 +130,6 @@ fn recover_after_exclusion(fixture: &mut Fixture, excluded: NodeIndex) -> NodeIn
 }
 
 #[test]
-#[should_panic(expected = "the recovered device has not joined")]
 fn recovered_admin_joins_through_the_only_other_holder_that_it_excluded() {
     let mut fixture = Fixture::new(6);
     let excluded = fixture.add_member(LEFT_RELAY);
@@ -191,4 +190,72 @@ fn recovered_admin_joins_although_its_lost_device_is_not_removed() {
         GroupState::Member,
         "the recovered device has not joined"
     );
+}
+
+#[test]
+fn recovered_admin_repeats_its_exclusion_of_the_only_other_holder() {
+    for is_revoked_first in [false, true] {
+        let mut fixture = Fixture::new(6);
+        let excluded = fixture.add_member(LEFT_RELAY);
+        fixture.send_message(FOUNDER, "history");
+        fixture.disconnect_nodes(&[excluded]);
+        let recovered = recover_after_exclusion(&mut fixture, excluded);
+        fixture.send_message(excluded, "late");
+        if !is_revoked_first {
+            fixture.reconnect_nodes(&[excluded]);
+        }
+        revoke_device(&mut fixture, recovered, FOUNDER);
+        fixture.reconnect_nodes(&[excluded][usize::from(!is_revoked_first)..]);
+        fixture.wait_for_state(recovered, GroupState::Member);
+        fixture.send_message(recovered, "members only");
+        fixture.wait_for_state(excluded, GroupState::Excluded);
+        fixture.assert_agreement(&[recovered]);
+        fixture.wait_for_texts(recovered, &["history", "members only"]);
+        fixture.wait_for_texts(excluded, &["history", "late"]);
+    }
+}
+
+#[test]
+fn recovered_admin_keeps_a_member_that_it_added_after_the_exclusion() {
+    for is_addition_relayed in [true, false] {
+        let mut fixture = Fixture::new(10);
+        let excluded = fixture.add_member(LEFT_RELAY);
+        fixture.disconnect_nodes(&[excluded]);
+        fixture.call_with_user(FOUNDER, App::exclude_member, excluded);
+        let phrase = fixture.call(FOUNDER, |app, _| app.get_recovery_phrase());
+        fixture.disconnect_nodes(&[FOUNDER][usize::from(is_addition_relayed)..]);
+        let member = fixture.add_invitee(FOUNDER, FOUNDER);
+        fixture.send_message(member, "member");
+        fixture.disconnect_nodes(&[FOUNDER][usize::from(!is_addition_relayed)..]);
+        fixture.network.disconnect(member, FOUNDER);
+        let recovered = fixture.add_device(LEFT_RELAY, IdentitySource::Recover(phrase));
+        fixture.wait_for_state(recovered, GroupState::Joining);
+        revoke_device(&mut fixture, recovered, FOUNDER);
+        fixture.reconnect_nodes(&[excluded]);
+        fixture.reconnect_nodes(&[member]);
+        fixture.assert_agreement(&[recovered, member]);
+        fixture.wait_for_texts(recovered, &["member"]);
+    }
+}
+
+#[test]
+fn decline_that_first_reaches_an_excluded_member_stays_in_force() {
+    for has_laptop in [false, true] {
+        let mut fixture = Fixture::new(11);
+        let excluded = fixture.add_member(LEFT_RELAY);
+        let invitee = fixture.add_device(LEFT_RELAY, IdentitySource::NewUser);
+        fixture.call_with_user(FOUNDER, App::invite_member, invitee);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        let laptop = has_laptop.then(|| fixture.link_device(invitee, LEFT_RELAY));
+        fixture.call_with_user(FOUNDER, App::exclude_member, excluded);
+        fixture.wait_for_state(excluded, GroupState::Excluded);
+        fixture.network.disconnect(FOUNDER, LEFT_RELAY);
+        fixture.call(invitee, App::decline_invitation);
+        fixture.network.run_for(DELIVERY_TIMEOUT * 3);
+        fixture.reconnect_nodes(&[FOUNDER]);
+        for node in [invitee].into_iter().chain(laptop) {
+            assert_eq!(fixture.get_view(node).unwrap().state, GroupState::Left);
+        }
+        fixture.assert_agreement(&[FOUNDER]);
+    }
 }

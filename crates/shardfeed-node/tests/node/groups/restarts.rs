@@ -112,9 +112,7 @@ fn restart_waits_until_an_offline_second_device_is_removed() {
     fixture.wait_for_texts(recovered, &["after"]);
 }
 
-/// An open bug: `journal/bugs/revoked_phone_strands_direct_chat.md`.
 #[test]
-#[should_panic(expected = "the chat does not restart")]
 fn chat_of_a_revoked_device_restarts_beside_a_third_live_device() {
     for flags in 0..8 {
         let [is_primary_stale, has_laptop_joined, has_mirror] =
@@ -149,5 +147,33 @@ fn chat_of_a_revoked_device_restarts_beside_a_third_live_device() {
                     && (texts.contains("first") || !has_laptop_joined)
             });
         }
+    }
+}
+
+#[test]
+fn restarted_chat_merges_with_an_answer_that_only_a_third_device_holds() {
+    let mut fixture = Fixture::new(23);
+    let [phone, laptop] = [(); 2].map(|()| fixture.link_device(FOUNDER, LEFT_RELAY));
+    let partner = fixture.network.add_device();
+    fixture.disconnect_nodes(&[FOUNDER]);
+    fixture.open_chat(phone, partner);
+    fixture.send_message(phone, "first");
+    fixture.disconnect_nodes(&[phone, laptop]);
+    fixture.network.connect(laptop, phone);
+    fixture.network.connect(partner, phone);
+    fixture.accept_invitation(partner);
+    fixture.send_message(partner, "answer");
+    fixture.wait_for_texts(laptop, &["first", "answer"]);
+    for node in [laptop, partner] {
+        fixture.network.disconnect(node, phone);
+    }
+    revoke_device(&mut fixture, FOUNDER, phone);
+    fixture.reconnect_nodes(&[FOUNDER]);
+    fixture.send_message(FOUNDER, "second");
+    fixture.reconnect_nodes(&[partner, laptop]);
+    fixture.assert_agreement(&[FOUNDER, laptop, partner]);
+    fixture.send_message(partner, "third");
+    for node in [FOUNDER, laptop, partner] {
+        fixture.wait_for_texts(node, &["first", "answer", "second", "third"]);
     }
 }
