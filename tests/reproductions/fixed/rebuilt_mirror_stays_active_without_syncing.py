@@ -23,13 +23,19 @@ admin, reader, leaver = Node("admin", relay), Node("reader", relay), Node("leave
 group_id = create_group(admin, reader, leaver)
 set_mirror(admin, group_id, relay)
 for node in (admin, reader, leaver):
-    wait_until(lambda node=node: node.get_mirror_state(group_id) == "active", "the mirror is active")
+    wait_until(
+        lambda node=node: node.get_mirror_state(group_id) == "active", "the mirror is active"
+    )
 admin.stop()
 reader.stop()
 leaver.publish("from the leaver", group_id=group_id)
-wait_until(lambda: leaver.count_stored_elsewhere(group_id=group_id) == 1, "the mirror has the message")
+wait_until(
+    lambda: leaver.count_stored_elsewhere(group_id=group_id) == 1, "the mirror has the message"
+)
 leaver.call("POST", f"/v1/groups/{group_id}/leave")
-wait_until(lambda: not leaver.call("GET", f"/v1/groups/{group_id}")["waiting_for"], "the handover ends")
+wait_until(
+    lambda: not leaver.call("GET", f"/v1/groups/{group_id}")["waiting_for"], "the handover ends"
+)
 leaver.stop()
 relay.stop()
 
