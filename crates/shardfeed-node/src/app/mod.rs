@@ -113,6 +113,9 @@ impl App {
     fn start_modules(&mut self) -> Result<()> {
         let is_rebuilt = self.store.has_rebuild_mark()?;
         self.record_arrival_reset(is_rebuilt)?;
+        if is_rebuilt {
+            self.record_salvaged_publications()?;
+        }
         self.sign_salvaged_entries()?;
         self.start_identity()?;
         self.start_social()?;

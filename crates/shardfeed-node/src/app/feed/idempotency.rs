@@ -11,6 +11,8 @@ use super::{NewEntry, PublishedEntry};
 use crate::{App, Result};
 
 const NAMESPACE: &str = "volatile/idempotent publications";
+/// Its only value lists the entry ids of the publications from before the last rebuild.
+const SALVAGED_NAMESPACE: &str = "volatile/salvaged publications";
 /// How many of the newest publications with a key are remembered.
 const MAX_PUBLICATION_COUNT: usize = 128;
 
@@ -50,8 +52,24 @@ impl App {
         Ok(published)
     }
 
+    /// Records which publications the rebuild before this start may have dropped.
+    pub(in crate::app) fn record_salvaged_publications(&mut self) -> Result<()> {
+        let publications: Publications = self.store.get_value(NAMESPACE, &[])?.unwrap_or_default();
+        let entry_ids = Vec::from_iter(
+            publications
+                .0
+                .iter()
+                .map(|(_, published)| published.entry_id),
+        );
+        Ok(self.store.put_value(SALVAGED_NAMESPACE, &[], &entry_ids)?)
+    }
+
     /// Whether the rebuild of a damaged store dropped `published`, and no peer has returned it.
     fn is_publication_lost(&self, entry: &NewEntry, published: &PublishedEntry) -> Result<bool> {
+        let salvaged_ids: Option<Vec<Hash>> = self.store.get_value(SALVAGED_NAMESPACE, &[])?;
+        if !salvaged_ids.is_some_and(|entry_ids| entry_ids.contains(&published.entry_id)) {
+            return Ok(false);
+        }
         let topic = entry
             .group_id
             .map_or(Topic::User(self.get_user_id()), Topic::Group);

@@ -160,18 +160,17 @@ impl Notifications {
         self.save_record(store, sequence, record).map(|()| is_new)
     }
 
+    /// Returns the record that `record` repeats, with its sequence.
+    fn find_repeated(&self, record: &Record) -> Option<(&u64, &Record)> {
+        let get_identity = |record: &Record| (record.user_id, record.kind, record.get_entry_id());
+        (self.records.iter()).find(|(_, other)| get_identity(other) == get_identity(record))
+    }
+
     /// Like [`Self::insert`], in memory only.
     fn merge_record(&mut self, mut record: Record) -> Insertion {
-        let mut same_user = Vec::from_iter(&self.records);
-        same_user.retain(|(_, other)| other.user_id == record.user_id);
-        let get_identity = |record: &Record| (record.kind, record.get_entry_id());
-        if let Some((sequence, first)) = same_user
-            .iter()
-            .find(|(_, other)| get_identity(other) == get_identity(&record))
-        {
+        if let Some((&sequence, first)) = self.find_repeated(&record) {
             (record.is_unread, record.timestamp) =
                 (record.is_unread, record.timestamp).min((first.is_unread, first.timestamp));
-            let sequence = **sequence;
             self.records.insert(sequence, record);
             return Insertion {
                 sequence,
@@ -179,6 +178,8 @@ impl Notifications {
                 is_new: false,
             };
         }
+        let mut same_user = Vec::from_iter(&self.records);
+        same_user.retain(|(_, other)| other.user_id == record.user_id);
         let evicted = if same_user.len() >= MAX_NOTIFICATIONS_PER_USER {
             same_user.first().map(|(sequence, _)| **sequence)
         } else {
@@ -356,7 +357,11 @@ impl App {
         else {
             return self.import_evicted_notifications(bytes);
         };
-        for (record, name) in records {
+        for (mut record, name) in records {
+            // The other device may name a like that was since withdrawn and repeated.
+            if let Some(held) = self.social.notifications.find_repeated(&record) {
+                record.entry_ids = held.1.entry_ids;
+            }
             // The hint that would fetch the reply or like may have left the inbox.
             if record.entry_ids.is_some() && !self.social.contacts.contains(&record.user_id) {
                 self.add_contact(record.user_id)?;
