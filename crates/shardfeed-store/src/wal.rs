@@ -139,7 +139,7 @@ impl Wal {
         let state = match lost_commit_count {
             0 if has_damaged_end => WalState::InvalidLastCommit,
             0 => WalState::Intact,
-            1 => WalState::InvalidLastCommit,
+            1 if !has_repeated_page(&frames, valid_count, salts) => WalState::InvalidLastCommit,
             _ => WalState::Damaged,
         };
         let mut dropped_indexes = Vec::from_iter(
@@ -203,6 +203,19 @@ impl Wal {
         });
         offsets.collect()
     }
+}
+
+/// Whether a page has two frames between the last commit among the first `valid_count` of `frames` and the
+/// next commit frame. A transaction overwrites its own frames, so the damage hides the end of another one.
+fn has_repeated_page(frames: &[Frame], valid_count: usize, salts: [u32; 2]) -> bool {
+    let start_index = (frames[..valid_count].iter())
+        .rposition(|frame| frame.page_count > 0)
+        .map_or(0, |index| index + 1);
+    let mut page_numbers = BTreeSet::new();
+    (frames[start_index..].iter())
+        .filter(|frame| frame.salts == salts && frame.page_number > 0)
+        .take_while(|frame| frame.page_count == 0)
+        .any(|frame| !page_numbers.insert(frame.page_number))
 }
 
 /// Checks the WAL that a killed process left in `directory`, before SQLite reads it.
@@ -325,6 +338,17 @@ mod tests {
             output.extend([&header[..], &encode_words(&checksum), &page].concat());
         }
         output
+    }
+
+    #[test]
+    fn zeroed_commit_frame_before_an_intact_commit_is_damage() {
+        for (page_number, expected) in [(2, WalState::Damaged), (4, WalState::InvalidLastCommit)] {
+            let mut bytes = encode_wal(&[(2, 0, 2), (3, 5, 3), (page_number, 0, 4), (5, 5, 5)]);
+            let offset = compute_wal_length(1, PAGE_BYTES as u64) as usize;
+            bytes[offset..offset + FRAME_HEADER_BYTES].fill(0);
+            let wal = Wal::from_reader(&bytes[..], || PAGE_BYTES).unwrap();
+            assert_eq!(wal.state, expected);
+        }
     }
 
     #[test]
