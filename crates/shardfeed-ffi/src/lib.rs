@@ -9,6 +9,7 @@ mod feed;
 mod groups;
 mod mirrors;
 mod node;
+mod output_file;
 mod scalars;
 mod social;
 mod storage;

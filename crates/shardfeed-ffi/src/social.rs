@@ -6,9 +6,8 @@ use shardfeed_node::app::feed::{PageRequest, Profile, TimelineEntry};
 use shardfeed_node::app::social::{
     Notification, NotificationKind, NotificationList, PeopleList, Person, PostThread,
 };
-use tokio::{fs::File, io::AsyncWriteExt};
 
-use crate::{error::Result, node::Node};
+use crate::{error::Result, node::Node, output_file::OutputFile};
 
 #[uniffi::remote(Enum)]
 enum NotificationKind {
@@ -93,12 +92,10 @@ impl Node {
             source,
         };
         let mut export = self.0.start_export(utc_offset_minutes).await?;
-        let mut file = File::create_new(&path).await.map_err(convert_error)?;
+        let mut file = OutputFile::create(&path).map_err(convert_error)?;
         while let Some(chunk) = export.read_chunk().await? {
-            file.write_all(&chunk).await.map_err(convert_error)?;
+            file.write_chunk(&chunk).await.map_err(convert_error)?;
         }
-        file.flush().await.map_err(convert_error)?;
-        file.sync_all().await.map_err(convert_error)?;
-        Ok(shardfeed_node::sync_parent_directory(path.as_ref()).map_err(convert_error)?)
+        Ok(file.commit().await.map_err(convert_error)?)
     }
 }

@@ -5,9 +5,9 @@ use shardfeed_node::Error;
 use shardfeed_node::app::feed::{StorageLimits, StorageStatus};
 use shardfeed_node::bundle::{BundleOptions, BundleSummary, HEADER_BYTES, parse_header};
 use tokio::fs::File;
-use tokio::io::{AsyncWriteExt, BufReader};
+use tokio::io::BufReader;
 
-use crate::{error::Result, node::Node, scalars::Count};
+use crate::{error::Result, node::Node, output_file::OutputFile, scalars::Count};
 
 #[uniffi::remote(Record)]
 struct StorageLimits {
@@ -77,16 +77,12 @@ impl Node {
         };
         let mut export = self.0.export_bundle(options).await?;
         let mut header = Vec::new();
-        let mut file = File::create_new(&output_path).await.map_err(describe)?;
+        let mut file = OutputFile::create(&output_path).map_err(describe)?;
         while let Some(chunk) = export.read_chunk().await? {
             header.extend(chunk.iter().take(HEADER_BYTES - header.len()));
-            file.write_all(&chunk).await.map_err(describe)?;
+            file.write_chunk(&chunk).await.map_err(describe)?;
         }
-        file.flush()
-            .await
-            .and(file.sync_all().await)
-            .and_then(|()| shardfeed_node::sync_parent_directory(output_path.as_ref()))
-            .map_err(describe)?;
+        file.commit().await.map_err(describe)?;
         Ok(parse_header(&header)?)
     }
 

@@ -26,6 +26,8 @@ const AUTHOR_SHARD: u32 = GROUP_SHARD + 1;
 const QUERY_TERM_COUNT_MAX: usize = 16;
 /// Holds the last arrival position whose terms may follow the rules of store versions 2 and 3.
 const OUTDATED_NAMESPACE: &str = "outdated terms/v1";
+/// Has a value once the terms that composed single Korean letters are marked as outdated too.
+const RULES_NAMESPACE: &str = "volatile/term rules";
 
 /// What the index needs of an entry's content. The caller extracts it, because only it can
 /// decrypt group messages.
@@ -155,9 +157,13 @@ impl Store {
         self.set_outdated_position(self.counters.search_position)
     }
 
-    /// Returns up to `limit` of the entries that were indexed before the migration to version 4,
+    /// Returns up to `limit` of the entries that were indexed under earlier rules,
     /// in arrival order. Each is returned once.
     pub fn take_outdated_entries(&mut self, limit: usize) -> Result<Vec<ContentEntry>, StoreError> {
+        if self.get_value::<()>(RULES_NAMESPACE, &[])?.is_none() {
+            self.mark_terms_outdated()?;
+            self.put_value(RULES_NAMESPACE, &[], &())?;
+        }
         let Some(position) = self.get_value::<u64>(OUTDATED_NAMESPACE, &[])? else {
             return Ok(Vec::new());
         };

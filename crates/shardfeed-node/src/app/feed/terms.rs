@@ -28,13 +28,20 @@ pub(super) fn read_reference(content: &Value, field: &str) -> Option<Hash> {
 pub(crate) fn normalize_text(text: &str) -> String {
     // A unified ideograph has no other form and composes with nothing, so it needs no lookup.
     let is_ideograph = |character: char| ('\u{4E00}'..='\u{9FFF}').contains(&character);
+    // Korean letters that were written alone would compose into a syllable.
+    let is_jamo =
+        |character| matches!(character, '\u{3131}'..='\u{318E}' | '\u{FFA0}'..='\u{FFDC}');
+    let is_separate = |character| is_ideograph(character) || is_jamo(character);
     let mut normalized = String::with_capacity(text.len());
-    for segment in text.split_inclusive(is_ideograph) {
-        let prefix = segment.strip_suffix(is_ideograph).unwrap_or(segment);
+    for segment in text.split_inclusive(is_separate) {
+        let prefix = segment.strip_suffix(is_separate).unwrap_or(segment);
         if !prefix.is_empty() {
             normalized.push_str(&fold_characters(prefix));
         }
-        normalized.push_str(&segment[prefix.len()..]);
+        match &segment[prefix.len()..] {
+            letter if letter.starts_with(is_jamo) => normalized.extend(letter.nfkc()),
+            ideograph => normalized.push_str(ideograph),
+        }
     }
     normalized
 }
