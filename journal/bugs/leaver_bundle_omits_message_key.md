@@ -8,7 +8,6 @@
 
 **Cause:** Epoch keys were sealed only under a current key, and a leaver has none.
 
-**Fix:** A leaver seals them under the key that it draws for the export, which goes only to the devices on its roster. A mirror
-that imports such a bundle still gets no read key from it.
+**Fix:** A leaver seals them under the key that it draws for the export, which goes only to the devices on its roster.
 
 **Test:** `tests/reproductions/fixed/leaver_bundle_omits_message_key.py`.

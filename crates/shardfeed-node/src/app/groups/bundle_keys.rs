@@ -225,7 +225,8 @@ impl App {
         Ok(record.keys.iter().map(|(_, key)| seal_key(key)).collect())
     }
 
-    /// Encodes the key packages of a group that has been rekeyed, each with its MAC under `sync_key`.
+    /// Encodes the key packages of a group that has been rekeyed, each with its MAC under `sync_key`. A
+    /// mirror does not know the key that a leaver draws, so a leaver uses that of a safe epoch.
     pub(crate) fn encode_bundle_packages(
         &mut self,
         group_id: GroupId,
@@ -235,6 +236,12 @@ impl App {
             return Ok(Vec::new());
         }
         let packages = self.list_bundle_packages(group_id)?;
+        let (ledger, record) = (self.load_ledger(group_id)?, self.get_record(group_id)?);
+        let leaver_key = (ledger.roster.get_safe_epochs().iter())
+            .find_map(|epoch_id| record.keys.get(epoch_id))
+            .filter(|_| record.state == GroupState::Left)
+            .map(EpochKey::derive_sync_key);
+        let sync_key = leaver_key.as_ref().unwrap_or(sync_key);
         let encode_package = |package| {
             let bytes = encode_value(package);
             let mac = compute_package_mac(sync_key, &bytes);

@@ -154,7 +154,7 @@ impl App {
             member_count: record.member_count - record.mirror_count,
             mirror_count: mirror_ids.len(),
             mirror_ids,
-            waiting_for: self.find_waiting_reason(group_id, record),
+            waiting_for: self.find_merged_waiting_reason(group_id, record),
             inviter_name: details.inviter_name.clone(),
             role: has_role.then(|| record.role.into()),
             can_invite: record.state == GroupState::Member
@@ -173,6 +173,24 @@ impl App {
                 .is_ok(),
             undecided_count: details.undecided_count,
             awaits_confirmation: record.state == GroupState::Excluded && details.is_invitation_void,
+        })
+    }
+
+    /// A conversation awaits delivery if any of its groups does. One that is in use does not wait for the
+    /// handover of a group that has ended.
+    fn find_merged_waiting_reason(
+        &self,
+        group_id: GroupId,
+        record: &GroupRecord,
+    ) -> Option<WaitingFor> {
+        self.find_waiting_reason(group_id, record).or_else(|| {
+            let mut twin_ids = self.list_merged_groups(group_id).into_iter();
+            twin_ids.find_map(|twin_id| {
+                let twin = self.get_record(twin_id).ok()?;
+                (self.find_waiting_reason(twin_id, twin)).filter(|reason| {
+                    *reason == WaitingFor::Delivery && twin.is_active() == record.is_active()
+                })
+            })
         })
     }
 

@@ -68,7 +68,13 @@ impl App {
         if log.visible_limit == Some(0) && limit != Some(0) {
             self.migrate_hidden_log(log)?;
         }
+        let previous_limit = log.visible_limit;
         self.store.set_visible_limit(log, limit)?;
+        if let Some(previous_limit) = previous_limit
+            && previous_limit < log.get_visible_length()
+        {
+            self.audit_shown_files(group_id, log, previous_limit)?;
+        }
         // Neither hiding nor a missing key suspends a deletion.
         if limit.is_some() && !roster.is_device_barred(&author) {
             self.store.apply_late_tombstones(log)?;

@@ -1,7 +1,7 @@
 //! Two direct conversations of one pair of users behave as one.
 
 use shardfeed_core::GroupId;
-use shardfeed_node::app::groups::GroupState;
+use shardfeed_node::app::groups::{GroupState, WaitingFor};
 use shardfeed_node::app::identity::IdentitySource;
 use shardfeed_node::testing::NodeIndex;
 use shardfeed_node::{App, Event};
@@ -272,4 +272,28 @@ fn device_that_leaves_and_restarts_a_chat_offline_delivers_both_groups() {
     fixture.wait_for_value(None, |fixture| {
         fixture.get_view(FOUNDER).unwrap().waiting_for
     });
+}
+
+#[test]
+fn left_conversation_awaits_the_delivery_of_each_group() {
+    let mut fixture = Fixture::new(26);
+    let partner = fixture.add_device(LEFT_RELAY, IdentitySource::NewUser);
+    let group_ids = [true, false].map(|is_online| {
+        let group_id = fixture.open_chat(FOUNDER, partner);
+        fixture.accept_invitation(partner);
+        fixture.disconnect_nodes(&[FOUNDER][usize::from(is_online)..]);
+        fixture.send_message(FOUNDER, "message");
+        fixture.call(FOUNDER, App::leave_group);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        group_id
+    });
+    for expected in [Some(WaitingFor::Delivery), None] {
+        for group_id in group_ids {
+            fixture.group_id = group_id;
+            assert_eq!(fixture.get_view(FOUNDER).unwrap().waiting_for, expected);
+        }
+        if expected.is_some() {
+            fixture.reconnect_nodes(&[FOUNDER]);
+        }
+    }
 }

@@ -7,7 +7,8 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use shardfeed_core::codec::encode_value;
 use shardfeed_core::group::{Author, Membership, VerifiedOperation};
-use shardfeed_core::{GroupId, UserId};
+use shardfeed_core::{GroupId, Topic, UserId};
+use shardfeed_store::LogKind;
 
 use super::message::HandoverMessage;
 use super::{Handover, iter_remaining_members};
@@ -21,6 +22,8 @@ use crate::{App, Result};
 const REPORT_RECORD: &[u8] = b"handover departure report";
 /// The device that reported its user's departure follows it in the name of a topic's record.
 const REPORTER_RECORD_PREFIX: &[u8] = b"handover departure reporter";
+/// Names a topic's record of the most memberships that its operations have ever added.
+const INVITEE_COUNT_RECORD: &[u8] = b"handover invitee count";
 /// The most sessions in which a former member tries to reach the mirrors, which may be gone.
 const MAX_REPORT_SESSIONS: u8 = 16;
 /// A mirror awaits the reports of this many last departures. In a larger group, the sessions of a
@@ -39,13 +42,52 @@ pub(super) fn build_reporter_name(reporter: &Author) -> Vec<u8> {
     [REPORTER_RECORD_PREFIX, &key].concat()
 }
 
+/// Collects the memberships that any operation of `ledger` adds, valid or void.
+fn collect_invitees(ledger: &Ledger) -> BTreeSet<Membership> {
+    let operations = ledger.graph.iter();
+    (operations
+        .flat_map(|operation| operation.change.get_invitees())
+        .copied())
+    .collect()
+}
+
 impl App {
+    /// Called at each review, so that [`Self::has_lost_addition`] detects a later loss.
+    pub(super) fn save_invitee_count(&mut self, group_id: GroupId) -> Result<()> {
+        let count = collect_invitees(&*self.load_ledger(group_id)?).len();
+        if count > self.read_group_value(group_id, INVITEE_COUNT_RECORD)? {
+            self.write_group_value(group_id, INVITEE_COUNT_RECORD, &count)?;
+        }
+        Ok(())
+    }
+
+    /// Whether damage to the store has destroyed an addition, so that the roster may lack a member.
+    fn has_lost_addition(&mut self, group_id: GroupId) -> Result<bool> {
+        let ledger = self.load_ledger(group_id)?;
+        let invitees = collect_invitees(&ledger);
+        if invitees.len() < self.read_group_value(group_id, INVITEE_COUNT_RECORD)? {
+            return Ok(true);
+        }
+        // An earlier build saved no count, but a member that has joined has a message log.
+        for log in (self.store).list_logs_of_kind(&Topic::Group(group_id), LogKind::Group)? {
+            let membership = self.get_log_author(&log)?.membership;
+            if log.author != self.get_user_id()
+                && !invitees.contains(&membership)
+                && ledger.roster.get_role(&membership).is_none()
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Whether the roster has no other member, and no device of this user can have added one.
     /// A device that resumed a deleted conversation keeps its own copy, so that does not count.
     pub(super) fn is_last_member(&mut self, group_id: GroupId) -> Result<bool> {
         let (ledger, user_ids) = (self.load_ledger(group_id)?, [self.get_user_id()]);
         let is_alone = iter_remaining_members(&ledger.roster, &user_ids).count() == 0;
         Ok(is_alone
+            && !self.has_lost_addition(group_id)?
             && (self.holds_own_departure(group_id)? && !self.awaits_sibling_report(group_id)?
                 || self.is_chat_deletion_pending(group_id)?
                 || self.has_left_deleted_chat(group_id)?))
@@ -216,11 +258,14 @@ impl App {
     }
 
     /// Whether one of the last leavers has other devices and none of them has reported the departure.
-    /// They may have revoked the device that signed it.
+    /// They may have revoked the device that signed it. It also holds while an addition is lost.
     pub(in crate::app::groups) fn has_voidable_departure(
         &mut self,
         group_id: GroupId,
     ) -> Result<bool> {
+        if self.has_lost_addition(group_id)? {
+            return Ok(true);
+        }
         let ledger = self.load_ledger(group_id)?;
         let leavers = (ledger.roster.iter_valid_operations(&ledger.graph).rev())
             .filter(|operation| operation.is_departure())

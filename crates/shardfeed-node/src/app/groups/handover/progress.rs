@@ -99,6 +99,7 @@ impl App {
     /// Hides the messages of a group that the user left, and deletes them after the handover.
     pub(in crate::app::groups) fn review_handover(&mut self, group_id: GroupId) -> Result<()> {
         let topic = Topic::Group(group_id);
+        self.save_invitee_count(group_id)?;
         match self.get_record(group_id)?.state {
             GroupState::Member if !self.is_local_device_removed() => {
                 return self.delete_handover_progress(group_id);

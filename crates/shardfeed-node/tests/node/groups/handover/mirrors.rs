@@ -219,3 +219,26 @@ fn replaced_mirror_uploads_a_file_once_over_a_slow_link() {
         assert!(sent_bytes < 1_600_000, "seed {seed}: {sent_bytes} bytes");
     }
 }
+
+#[test]
+fn mirror_gets_the_file_of_a_leaver_that_was_hidden_when_it_joined() {
+    let mut fixture = Fixture::new(9);
+    let [author, reader] = [LEFT_RELAY; 2].map(|relay| fixture.add_member(relay));
+    fixture.disconnect_nodes(&[reader]);
+    let file = fixture.attach_file(author, Visibility::Group, PHOTO_BYTES);
+    fixture.call(author, App::leave_group);
+    fixture.wait_until_purged(author);
+    let author_id = fixture.get_user_id(author);
+    for is_hidden in [true, false] {
+        fixture.call(FOUNDER, |app, group_id| {
+            app.set_author_hidden(group_id, author_id, is_hidden)
+        });
+        if is_hidden {
+            fixture.add_left_mirror();
+        }
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+    }
+    fixture.disconnect_founder();
+    fixture.reconnect_nodes(&[reader]);
+    fixture.assert_readable(reader, &file);
+}

@@ -13,6 +13,8 @@ use shardfeed_core::replica::{Replica, get_fingerprint_weight};
 use shardfeed_core::{BlobId, GroupId, Topic, UserId};
 
 pub(super) use self::file_inventory::FileTag;
+use shardfeed_store::LogRow;
+
 use self::file_inventory::{compute_file_digest, compute_file_tag};
 use super::key_gaps::{KeyGaps, PartitionMask};
 use super::protocol::GroupRequest;
@@ -320,6 +322,26 @@ impl App {
             self.get_contact_mut(mirror_id)
                 .set_audit_progress(group_id, AuditProgress::default());
             self.schedule_file_audit(group_id, mirror_id, true);
+        }
+        Ok(())
+    }
+
+    /// Called when `log` is shown beyond `previous_limit`. Audits and uploads skip an entry that is not shown.
+    pub(in crate::app::groups) fn audit_shown_files(
+        &mut self,
+        group_id: GroupId,
+        log: &LogRow,
+        previous_limit: u64,
+    ) -> Result<()> {
+        if !self.is_reader(group_id) || self.list_mirror_ids(group_id)?.is_empty() {
+            return Ok(());
+        }
+        let is_own = log.author == self.get_user_id();
+        let references = self.list_topic_references(is_own, Some(log.topic))?;
+        if references.iter().any(|Reference { entry, .. }| {
+            entry.log_id == log.head.log_id && entry.sequence > previous_limit
+        }) {
+            self.request_full_audits(group_id)?;
         }
         Ok(())
     }

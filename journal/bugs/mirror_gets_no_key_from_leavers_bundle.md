@@ -1,0 +1,13 @@
+# A mirror got no key from a leaver's bundle
+
+**Status:** fixed.
+
+**Found by:** a model, while it fixed [leaver_bundle_omits_message_key](leaver_bundle_omits_message_key.md).
+
+**Symptom:** a mirror stored the last messages from the bundle, and no member could open them until the leaver connected.
+
+**Cause:** the key packages were authenticated with the key that the leaver draws for the export.
+
+**Fix:** a leaver uses the key of a safe epoch. One that has already appended its departure has none, so its key still needs a connection, or a member that imports the bundle.
+
+**Test:** the script of this name in `tests/reproductions/fixed`.
