@@ -6,8 +6,10 @@
 
 **Symptom:** a mirror stored the last messages from the bundle, and no member could open them until the leaver connected.
 
-**Cause:** the key packages were authenticated with the key that the leaver draws for the export.
+**Cause:** the key packages were authenticated with the key that the leaver draws for the export. The mirror could not open the
+epochs' sync keys either.
 
-**Fix:** a leaver uses the key of a safe epoch. One that has already appended its departure has none, so its key still needs a connection, or a member that imports the bundle.
+**Fix:** a leaver also seals the sync keys for mirrors, and authenticates the packages with that of a safe epoch.
+One that has already appended its departure has none, so its key still needs a connection, or a member that imports the bundle.
 
 **Test:** the script of this name in `tests/reproductions/fixed`.

@@ -209,7 +209,7 @@ impl App {
         if !is_leaver && self.get_key_after_rekey(group_id)?.is_none() {
             return Ok(Vec::new());
         }
-        let seal_key = |key: &EpochKey| {
+        let seal_key = |current_key: &EpochKey, key: &EpochKey| {
             // A mirror holds the sync key, so no read key may be sealed under it.
             let key = if current_key.can_read() {
                 key.clone()
@@ -222,7 +222,15 @@ impl App {
                 &Zeroizing::new(encode_value(&key)),
             )
         };
-        Ok(record.keys.iter().map(|(_, key)| seal_key(key)).collect())
+        // A mirror gets only the sync form of the drawn key, which is that of no epoch.
+        let mirror_key = (is_leaver && record.mirror_count > 0).then(|| current_key.to_sync_only());
+        let sealed_keys = [current_key]
+            .into_iter()
+            .chain(&mirror_key)
+            .flat_map(|current_key| {
+                (record.keys.iter()).map(move |(_, key)| seal_key(current_key, key))
+            });
+        Ok(sealed_keys.collect())
     }
 
     /// Encodes the key packages of a group that has been rekeyed, each with its MAC under `sync_key`. A

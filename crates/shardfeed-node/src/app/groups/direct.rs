@@ -12,8 +12,8 @@ use shardfeed_core::log::{EntryKind, PayloadHeader};
 use shardfeed_core::{GroupId, Topic, UserId};
 use shardfeed_store::LogRow;
 
-use super::GroupState;
 use super::record::GroupRecord;
+use super::{GroupState, MAX_MIRRORS};
 use crate::{App, Event, Result};
 
 /// The other user's relation to a direct conversation.
@@ -118,7 +118,34 @@ impl App {
         {
             self.invite_partner_again(group_id)?;
         }
-        Ok(())
+        self.add_twin_mirrors(group_id)
+    }
+
+    /// Gives `group_id` the mirrors of the conversation's other groups in use. It skips a mirror that it
+    /// has removed, because the removal from the other groups may not have arrived.
+    fn add_twin_mirrors(&mut self, group_id: GroupId) -> Result<()> {
+        let mut mirror_ids = BTreeSet::<UserId>::new();
+        for twin_id in self.list_active_twins(group_id) {
+            if !self.has_partner_left(twin_id) {
+                mirror_ids.extend(self.list_mirror_ids(twin_id)?);
+            }
+        }
+        if mirror_ids.is_empty()
+            || self
+                .get_record(group_id)?
+                .require_role(Role::Admin)
+                .is_err()
+            || !self.is_device_linked()
+        {
+            return Ok(());
+        }
+        let ledger = self.load_ledger(group_id)?;
+        let free_count = MAX_MIRRORS.saturating_sub(self.list_mirror_ids(group_id)?.len());
+        let missing_ids = (mirror_ids.into_iter())
+            .filter(|mirror_id| ledger.roster.get_user_standing(mirror_id) == Standing::Unknown)
+            .filter(|mirror_id| self.validate_invitee(*mirror_id).is_ok());
+        let missing_ids = missing_ids.take(free_count).collect();
+        self.add_mirrors(group_id, &missing_ids)
     }
 
     /// Lists the other groups of the conversation `group_id` that this user has accepted and not left.

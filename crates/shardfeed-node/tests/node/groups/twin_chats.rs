@@ -1,7 +1,7 @@
 //! Two direct conversations of one pair of users behave as one.
 
 use shardfeed_core::GroupId;
-use shardfeed_node::app::groups::{GroupState, WaitingFor};
+use shardfeed_node::app::groups::{GroupState, MirrorChange, WaitingFor};
 use shardfeed_node::app::identity::IdentitySource;
 use shardfeed_node::testing::NodeIndex;
 use shardfeed_node::{App, Event};
@@ -296,4 +296,34 @@ fn left_conversation_awaits_the_delivery_of_each_group() {
             fixture.reconnect_nodes(&[FOUNDER]);
         }
     }
+}
+
+#[test]
+fn message_to_a_twin_without_a_mirror_reaches_the_listed_one() {
+    let mut fixture = Fixture::new(27);
+    let (partner, group_ids) = create_twins(&mut fixture, [&[LEFT_RELAY], &[]]);
+    fixture.group_id = group_ids[1];
+    fixture.disconnect_nodes(&[FOUNDER]);
+    fixture.send_message(partner, "third");
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.network.disconnect(partner, RIGHT_RELAY);
+    fixture.reconnect_nodes(&[FOUNDER]);
+    fixture.wait_for_texts(FOUNDER, &["first", "second", "third"]);
+}
+
+#[test]
+fn replacing_the_mirror_of_one_twin_keeps_that_of_the_other() {
+    let mut fixture = Fixture::new(28);
+    let (_, group_ids) = create_twins(&mut fixture, [&[LEFT_RELAY], &[RIGHT_RELAY]]);
+    let new_relay = fixture.network.add_relay();
+    let [old_user_id, other_user_id, new_user_id] =
+        [LEFT_RELAY, RIGHT_RELAY, new_relay].map(|node| fixture.get_user_id(node));
+    let change = MirrorChange::Replace {
+        old_user_id,
+        new_user_id,
+    };
+    fixture.call(FOUNDER, |app, _| change.apply_to_group(app, group_ids[0]));
+    let mut expected_ids = [other_user_id, new_user_id];
+    expected_ids.sort();
+    assert_eq!(fixture.get_view(FOUNDER).unwrap().mirror_ids, expected_ids);
 }

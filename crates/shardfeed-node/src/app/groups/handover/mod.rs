@@ -138,6 +138,14 @@ impl App {
     pub(super) fn finish_handover(&mut self, session: &ControlSession) -> Result<()> {
         let group_id = session.group_id;
         self.advance_departure_report(session)?;
+        if let Some(peer) = session.peer
+            && self.awaits_first_sync(group_id)
+            && !session.is_peer_member
+            && !session.owes_empty_report
+            && self.load_ledger(group_id)?.has_left(peer.membership)
+        {
+            self.finish_sync_with_leaver(group_id, &peer)?;
+        }
         if !self.is_handing_over(group_id)? {
             return Ok(());
         }
@@ -163,6 +171,31 @@ impl App {
         }
     }
 
+    /// Called when this device holds all that the former member `peer` has. That is its first sync if no
+    /// other device has a data channel.
+    fn finish_sync_with_leaver(&mut self, group_id: GroupId, peer: &Author) -> Result<()> {
+        if !self.awaits_first_sync(group_id)
+            || self
+                .get_record(group_id)?
+                .require_role(Role::Member)
+                .is_err()
+        {
+            return Ok(());
+        }
+        let (own, ledger) = (self.get_own_author(group_id)?, self.load_ledger(group_id)?);
+        let mut is_alone = own.membership.user_id != peer.membership.user_id
+            && self.list_sibling_devices(group_id, &own)?.is_empty();
+        for (membership, _) in ledger.roster.iter_members() {
+            is_alone = is_alone
+                && ([own.membership, peer.membership].contains(&membership)
+                    || !self.has_any_log(group_id, membership)?);
+        }
+        if is_alone {
+            self.handle_groups_topic_synced(Topic::Group(group_id))?;
+        }
+        Ok(())
+    }
+
     /// Whether only a key shows that `peer` is a party. Its operations may have put it on the roster
     /// since its hello.
     fn is_receiver_unattested(&mut self, session: &ControlSession, peer: &Author) -> Result<bool> {
@@ -177,6 +210,10 @@ impl App {
         };
         let role = match self.get_peer_standing(session.group_id, &peer)? {
             Standing::Unknown => session.peer_invited_role,
+            // The peer has left and returned since this roster stopped growing.
+            Standing::Active(membership, _) if membership < peer.membership => {
+                self.find_recipient_role(session.group_id, &Author { membership, ..peer })?
+            }
             _ => self.find_recipient_role(session.group_id, &peer)?,
         };
         Ok(role.map(|role| (peer, role)))

@@ -210,6 +210,9 @@ impl Receiver {
         }
         if !session.is_peer_member {
             app.start_repetition(session.group_id)?;
+            if self.receipt != Receipt::Incomplete && session.peer_state == DeviceState::Live {
+                app.finish_sync_with_leaver(session.group_id, peer)?;
+            }
         }
         tracing::debug!(group_id = ?session.group_id, device_id = ?app.get_device_id(), ?peer, receipt = ?self.receipt, "answering a handover");
         Ok(HandoverMessage::Receipt(self.receipt))

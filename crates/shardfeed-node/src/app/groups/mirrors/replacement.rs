@@ -118,12 +118,12 @@ impl MirrorChange {
     /// Applies the change to one group. Returns whether that changed the group.
     pub fn apply_to_group(self, app: &mut App, group_id: GroupId) -> Result<bool> {
         app.get_listed_record(group_id)?;
-        let previous_ids = app.list_mirror_ids(group_id)?;
+        let previous_ids = app.list_merged_mirror_ids(group_id)?;
         let mirror_ids = match self {
             Self::Replace {
                 old_user_id,
                 new_user_id,
-            } => substitute_id(previous_ids, old_user_id, new_user_id),
+            } => substitute_id(&previous_ids, old_user_id, new_user_id),
             Self::ApplyDefault if previous_ids.is_empty() => {
                 Some(app.get_default_mirrors()?.mirror_ids)
             }
@@ -172,7 +172,7 @@ impl App {
     pub(crate) fn list_unmirrored_groups(&self) -> Result<Vec<GroupId>> {
         let mut group_ids = Vec::new();
         for (group_id, role) in self.list_joined_chats()? {
-            if role == Role::Admin && self.list_mirror_ids(group_id)?.is_empty() {
+            if role == Role::Admin && self.list_merged_mirror_ids(group_id)?.is_empty() {
                 group_ids.push(group_id);
             }
         }

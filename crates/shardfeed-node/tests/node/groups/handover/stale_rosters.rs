@@ -2,6 +2,7 @@
 
 use shardfeed_node::App;
 use shardfeed_node::app::groups::GroupState;
+use shardfeed_node::app::identity::IdentitySource;
 use shardfeed_node::testing::NodeIndex;
 
 use crate::groups::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY, RIGHT_RELAY};
@@ -166,4 +167,36 @@ fn last_members_devices_purge_without_being_online_together() {
             fixture.wait_until_purged(node);
         }
     }
+}
+
+#[test]
+fn stale_device_hands_over_to_a_member_that_has_left_and_returned() {
+    let mut fixture = Fixture::new(8);
+    let tablet = fixture.link_device(FOUNDER, LEFT_RELAY);
+    let member = fixture.add_member(LEFT_RELAY);
+    fixture.disconnect_nodes(&[tablet]);
+    fixture.send_message(tablet, "offline");
+    fixture.call(member, App::leave_group);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.call_with_user(FOUNDER, App::invite_member, member);
+    fixture.accept_invitation(member);
+    fixture.call(FOUNDER, App::leave_group);
+    fixture.disconnect_nodes(&[FOUNDER]);
+    fixture.reconnect_nodes(&[tablet]);
+    fixture.wait_for_texts(member, &["offline"]);
+    fixture.wait_until_purged(tablet);
+}
+
+#[test]
+fn invitee_of_a_leaver_awaits_no_history_after_the_handover() {
+    let mut fixture = Fixture::new(9);
+    let invitee = fixture.add_device(LEFT_RELAY, IdentitySource::NewUser);
+    fixture.send_message(FOUNDER, "first");
+    let invite_code = fixture.call_with_user(FOUNDER, App::invite_member, invitee);
+    fixture.call(FOUNDER, App::leave_group);
+    fixture.call(invitee, |app, _| app.join_group_by_code(&invite_code));
+    fixture.wait_for_texts(invitee, &["first"]);
+    fixture.wait_for_value(None, |fixture| {
+        fixture.get_view(invitee).unwrap().waiting_for
+    });
 }
