@@ -1,6 +1,7 @@
 //! Which entries name which files in `attachments`, who else stores them, and which files no entry
 //! needs any more.
 
+mod conversion;
 mod copy;
 mod damage;
 mod eviction;

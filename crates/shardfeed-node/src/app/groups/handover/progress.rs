@@ -13,6 +13,8 @@ use crate::{App, Reason, Result};
 const PROGRESS_NAMESPACE: &str = "handovers/v1";
 /// A topic's record of whether the last receipt was [`Receipt::WithoutLateEntries`].
 const DECLINED_RECORD: &[u8] = b"handover declined";
+/// A topic's record of whether its kept files are a mirror's sealed copies.
+const SEALED_FILES_RECORD: &[u8] = b"handover sealed files";
 
 /// The durable state of a handover. It is deleted when the device becomes a member again.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
@@ -100,6 +102,7 @@ impl App {
     pub(in crate::app::groups) fn review_handover(&mut self, group_id: GroupId) -> Result<()> {
         let topic = Topic::Group(group_id);
         self.save_invitee_count(group_id)?;
+        self.review_file_form(group_id)?;
         match self.get_record(group_id)?.state {
             GroupState::Member if !self.is_local_device_removed() => {
                 return self.delete_handover_progress(group_id);
@@ -149,6 +152,17 @@ impl App {
         }
         for mut log in self.store.list_logs_of_kind(&topic, LogKind::Group)? {
             self.store.set_visible_limit(&mut log, Some(0))?;
+        }
+        Ok(())
+    }
+
+    /// Converts the kept files of a party whose role has changed without a handover.
+    fn review_file_form(&mut self, group_id: GroupId) -> Result<()> {
+        let is_mirror = self.is_file_mirror(group_id);
+        if is_mirror != self.read_group_value::<bool>(group_id, SEALED_FILES_RECORD)?
+            && self.convert_group_files(group_id)?
+        {
+            self.write_group_value(group_id, SEALED_FILES_RECORD, &is_mirror)?;
         }
         Ok(())
     }

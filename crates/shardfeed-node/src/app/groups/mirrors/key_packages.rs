@@ -65,7 +65,8 @@ impl App {
         let (record, user_id) = (self.get_record(group_id)?, peer.membership.user_id);
         let mut packages = match (record.role, peer_role) {
             (Role::Mirror, Role::Mirror) => self.read_key_packages(group_id, RECORD_PREFIX)?,
-            (Role::Mirror, _) => {
+            // A member holds packages if it has been a mirror.
+            (_, Role::Member | Role::Admin) => {
                 let mut packages = self
                     .read_key_packages(group_id, &build_record_name(compute_partition(&user_id)))?;
                 for package in &mut packages {
@@ -82,7 +83,6 @@ impl App {
                 }
                 return Ok(packages);
             }
-            _ => Vec::new(),
         };
         packages.retain(|package| !package.epoch_ids.iter().all(&is_held));
         Ok(packages)

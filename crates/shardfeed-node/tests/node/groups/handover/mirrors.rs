@@ -242,3 +242,35 @@ fn mirror_gets_the_file_of_a_leaver_that_was_hidden_when_it_joined() {
     fixture.reconnect_nodes(&[reader]);
     fixture.assert_readable(reader, &file);
 }
+
+#[test]
+fn party_that_changes_between_mirror_and_member_keeps_serving_its_files() {
+    for (is_mirror, size) in [
+        (true, PHOTO_BYTES),
+        (false, PHOTO_BYTES),
+        (true, 5),
+        (false, 3 << 20),
+    ] {
+        let mut fixture = Fixture::new(10);
+        let author = fixture.add_member(LEFT_RELAY);
+        let server = fixture.add_device(LEFT_RELAY, IdentitySource::NewUser);
+        let get_addition = |is_mirror| {
+            if is_mirror {
+                App::add_mirror
+            } else {
+                App::invite_member
+            }
+        };
+        fixture.call_with_user(FOUNDER, get_addition(is_mirror), server);
+        fixture.accept_invitation(server);
+        fixture.disconnect_founder();
+        let file = fixture.attach_file(author, Visibility::Group, size);
+        fixture.call(author, App::leave_group);
+        fixture.wait_until_purged(author);
+        fixture.call_with_user(FOUNDER, App::exclude_member, server);
+        fixture.call_with_user(FOUNDER, get_addition(!is_mirror), server);
+        fixture.reconnect_nodes(&[FOUNDER]);
+        fixture.assert_readable(FOUNDER, &file);
+        assert!(fixture.get_file_bytes(server) < (size + 65_536) as u64);
+    }
+}
