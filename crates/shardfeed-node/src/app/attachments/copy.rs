@@ -197,8 +197,13 @@ impl LocalCopy {
             return (self.store.remove_files(self.blob_id, &[BlobArea::Partial])).map(drop);
         }
         self.check_writes()?;
-        // A concurrent transfer has moved the shared partial file, so the present one has holes.
-        if !self.verify_block(BlobArea::Partial, Block::Header) {
+        // A concurrent transfer has moved the shared partial file, so the present one has holes. No reader
+        // verifies a sealed copy before the mirror confirms it.
+        let is_complete = match self.is_sealed {
+            true => self.verify_file(BlobArea::Partial),
+            false => self.verify_block(BlobArea::Partial, Block::Header),
+        };
+        if !is_complete {
             return Err(StoreError::Io {
                 path: format!("blobs/partial/{}", self.blob_id).into(),
                 source: Arc::new(std::io::ErrorKind::NotFound.into()),
@@ -223,9 +228,10 @@ impl LocalCopy {
 
     fn read_from_area(&mut self, area: BlobArea, block: Block) -> Option<Vec<u8>> {
         let (path, range) = (self.get_path(area), self.verifier.locate_block(block)?);
+        // The verifier keeps what it accepts, and such a block is not read or requested again.
         let bytes = self.store.read_range(path, range).filter(|bytes| {
-            self.verifier.verify_block(block, bytes).is_ok()
-                && (!self.is_sealed || self.is_sealed_block_intact(path, block, bytes))
+            (!self.is_sealed || self.is_sealed_block_intact(path, block, bytes))
+                && self.verifier.verify_block(block, bytes).is_ok()
         });
         if bytes.is_none() {
             self.store.report_damage(path, block);
@@ -233,9 +239,27 @@ impl LocalCopy {
         bytes
     }
 
+    fn is_sealed_block_intact(&self, path: BlobPath, block: Block, bytes: &[u8]) -> bool {
+        if block != Block::Header {
+            return self.matches_checksum(path, block, bytes);
+        }
+        let mut candidate = Self::for_sealed_id(self.store.clone(), self.blob_id);
+        let Some(length) = (candidate.verifier.verify_block(block, bytes).ok())
+            .and(candidate.verifier.get_stored_length())
+        else {
+            return false;
+        };
+        // A wrong size hides all checksums, so a file without them must end with its stored form.
+        let read_byte = |offset: u64| self.store.read_range(path, offset..offset + 1);
+        candidate.matches_checksum(path, block, bytes)
+            && (candidate.read_checksum(path, block).is_some()
+                || read_byte(length - 1).is_some()
+                    && read_byte(length).is_none_or(|bytes| bytes == [0]))
+    }
+
     /// Without a checksum, only a durable block of an earlier release counts. A hole reads as zeros, which
     /// the verifier cannot tell from fewer than eight bytes of ciphertext.
-    fn is_sealed_block_intact(&self, path: BlobPath, block: Block, bytes: &[u8]) -> bool {
+    fn matches_checksum(&self, path: BlobPath, block: Block, bytes: &[u8]) -> bool {
         match self.read_checksum(path, block) {
             Some(expected) => expected == compute_checksum(bytes),
             None => path.0 != BlobArea::Partial && bytes.iter().any(|byte| *byte != 0),

@@ -90,6 +90,43 @@ fn damaged_copy_on_a_relay_or_mirror_is_bypassed_and_replaced() {
 }
 
 #[test]
+fn mirror_repairs_each_part_of_a_sealed_copy() {
+    let header = 0..BlobHasher::DATA_OFFSET;
+    let data = header.end..header.end + BLOCK_BYTES as u64;
+    let hashes_offset = header.end + PHOTO_BYTES as u64;
+    let hashes = hashes_offset..hashes_offset + 32 * PHOTO_BYTES.div_ceil(BLOCK_BYTES) as u64;
+    let checksum = hashes.end..hashes.end + 8;
+    // The version, three bytes of the size, and the top hash.
+    let header_bytes = [0, 1, 2, 3, 20].map(|index| (header.clone(), index));
+    for (range, index) in header_bytes
+        .into_iter()
+        .chain([(data, 9), (hashes, 20), (checksum, 2)])
+    {
+        let fixture = &mut Fixture::new(2);
+        let readers = [(); 2].map(|()| fixture.add_member(LEFT_RELAY));
+        fixture.add_left_mirror();
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        let file = fixture.attach_file(FOUNDER, Visibility::Group, PHOTO_BYTES);
+        fixture.wait_until_stored(FOUNDER, &file);
+        let path = (BlobArea::Replica, list_sealed_ids(fixture, LEFT_RELAY)[0]);
+        let blobs = fixture.network.get_store(LEFT_RELAY).get_blobs().clone();
+        let original = blobs.read_range(path, range.clone()).unwrap();
+        let mut damaged = original.clone();
+        damaged[index] ^= 4;
+        blobs.write_range(path, range.start, &damaged).unwrap();
+        fixture.assert_readable(readers[0], &file);
+
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        let repaired = blobs.read_range(path, range.clone());
+        assert!(repaired == Some(original), "byte {index} of {range:?}");
+        for node in [FOUNDER, readers[0]] {
+            fixture.network.disconnect(node, LEFT_RELAY);
+        }
+        fixture.assert_readable(readers[1], &file);
+    }
+}
+
+#[test]
 fn missing_own_file_is_fetched_again_unless_the_user_deleted_it() {
     for visibility in [Visibility::Public, Visibility::Group] {
         let fixture = &mut Fixture::new(3);
