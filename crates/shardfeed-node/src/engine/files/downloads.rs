@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde::Deserialize;
 use shardfeed_core::blob::{BLOCK_BYTES, BlobSeal, Block};
-use shardfeed_core::{BlobId, GroupId, Instant, UserId};
+use shardfeed_core::{BlobId, GroupId, Instant, Topic, UserId};
 use shardfeed_store::BlobArea;
 use shardfeed_sync::LinkId;
 use shardfeed_sync::files::{MAX_WINDOW, RouteEvent, RouteId, Scope};
@@ -221,14 +221,20 @@ impl Engine {
         let group_id = location
             .group_id
             .or_else(|| self.app.find_known_group(blob_id));
-        if let Some(group_id) = group_id.filter(|group_id| !blob_id.is_in_group(*group_id)) {
+        let is_file_group = |group_id| {
+            (self.app.list_merged_groups(group_id).into_iter()).any(|id| blob_id.is_in_group(id))
+        };
+        if let Some(group_id) = group_id.filter(|group_id| !is_file_group(*group_id)) {
             return Err(Error::NotFound(format!(
                 "blob {blob_id} is not a file of group {group_id}"
             )));
         }
         self.app.request_attachment_scan();
         let source = Source {
-            audience: group_id.map_or(Audience::Public, Audience::Members),
+            audience: match group_id {
+                Some(group_id) => Audience::Members(self.select_source_group(blob_id, group_id)?),
+                None => Audience::Public,
+            },
             blob_id,
             author: location.author,
         };
@@ -243,6 +249,20 @@ impl Engine {
             },
         );
         Ok(FileHandle(handle))
+    }
+
+    /// Returns the group of the conversation `group_id` in which to search for `blob_id`. A message may name a
+    /// file that was uploaded to another group of a direct conversation, which one of its users has left.
+    fn select_source_group(&self, blob_id: BlobId, group_id: GroupId) -> Result<GroupId> {
+        let references = self.app.list_blob_references(blob_id)?;
+        let mut group_ids = self.app.list_merged_groups(group_id);
+        group_ids.retain(|id| self.channels.subscribed.contains_key(&Topic::Group(*id)));
+        let is_referenced = |id: GroupId| {
+            (references.iter()).any(|reference| reference.entry.get_group_id() == Some(id))
+        };
+        let selected =
+            (group_ids.into_iter()).min_by_key(|id| (!is_referenced(*id), *id != group_id));
+        Ok(selected.unwrap_or(group_id))
     }
 
     /// Calls `reply` in a later step with the first bytes of `range`, and reads ahead within it. For
