@@ -97,6 +97,8 @@ impl Engine {
     /// Returns `None` if the writes were rolled back.
     pub(super) fn run_isolated<T>(&mut self, operation: impl FnOnce(&mut Self) -> T) -> Option<T> {
         let is_isolated = self.disk_probe.is_disk_full() && !self.needs_commit();
+        self.app
+            .set_mirror_disk_full(self.disk_probe.is_disk_full());
         let action_count = self.app.count_actions();
         let output = operation(self);
         if !is_isolated || !self.needs_commit() {

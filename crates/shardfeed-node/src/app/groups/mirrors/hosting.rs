@@ -355,7 +355,9 @@ impl App {
             self.set_sponsor(group_id, user_id)?;
         }
         self.store_key_packages(group_id, Vec::from_iter(request.key_package.clone()))?;
-        Ok(Decision::Holding(self.build_inventory(group_id, request)?))
+        let mut inventory = self.build_inventory(group_id, request)?;
+        inventory.is_full |= self.groups.mirrors.quotas.is_disk_full;
+        Ok(Decision::Holding(inventory))
     }
 
     fn set_sponsor(&mut self, group_id: GroupId, user_id: UserId) -> Result<()> {

@@ -53,6 +53,8 @@ impl Account {
 
 #[derive(Default)]
 pub(super) struct Quotas {
+    /// Whether the engine refuses all replicated data, because the disk is full.
+    pub(super) is_disk_full: bool,
     sponsor_ids: BTreeMap<GroupId, UserId>,
     accounts: BTreeMap<UserId, Account>,
     unadmitted: UnadmittedUsage,
@@ -103,6 +105,11 @@ impl Quotas {
 }
 
 impl App {
+    /// Sets whether this mirror reports every group as full. A reload of the state resets it.
+    pub(crate) fn set_mirror_disk_full(&mut self, is_disk_full: bool) {
+        self.groups.mirrors.quotas.is_disk_full = is_disk_full;
+    }
+
     /// Yields each mirrored group, its sponsor, and its charge against the sponsor's quota.
     pub(super) fn iter_hosted_groups(&self) -> impl Iterator<Item = (GroupId, UserId, u64)> {
         self.groups
