@@ -8,6 +8,7 @@ const OPTIONAL_MEMBERS = [
   "connection",
   "createPolicy",
   "createScriptURL",
+  "databases",
   "estimate",
   "moveBefore",
   "trustedTypes",

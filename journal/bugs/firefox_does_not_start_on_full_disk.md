@@ -8,6 +8,6 @@
 
 **Cause:** Firefox needs free space to open a file of the origin for synchronous access.
 
-**Fix:** In Firefox the page keeps eight IndexedDB databases of 256 KiB. Each failed start deletes one, and a successful start creates them again. If none is left, the page asks the user to free space. [A second start](firefox_second_start_on_full_disk_fails.md) can still fail.
+**Fix:** In Firefox the page keeps eight IndexedDB databases of 256 KiB. Each failed start deletes one, and a successful start creates them again if there is room. If none is left, the page asks the user to free space. [A second start](firefox_second_start_on_full_disk_fails.md) needed another fix.
 
 **Test:** `tests/reproductions/fixed/firefox_does_not_start_on_full_disk.mjs`.

@@ -4,7 +4,7 @@ import { isIosBrowserTab, waitForAdmission } from "./admission.js";
 import { LIVENESS_CHANNEL } from "./channels.js";
 import { NodeClient } from "./client.js";
 import { showNotice, showProgress } from "./notices.js";
-import { createStartReserve, releaseStartReserve } from "./start-reserve.js";
+import { createStartReserve, loadStartReserve, releaseStartReserve } from "./start-reserve.js";
 import {
   applyUpdate,
   followRollback,
@@ -71,6 +71,7 @@ function startNode() {
   });
 
   function stopWorker() {
+    if (isNodeHere) releaseStartReserve();
     worker?.terminate();
     worker = undefined;
     if (isNodeHere) client.forgetNode();
@@ -82,7 +83,6 @@ function startNode() {
     console.warn("the node failed", detail);
     stopWorker();
     const isStorageError = STORAGE_ERROR_PATTERN.test(detail);
-    if (isStorageError) releaseStartReserve();
     if (++failureCount < MAX_FAILURE_COUNT) {
       setTimeout(startWorker, RESTART_DELAY_MS * failureCount);
     } else {
@@ -96,8 +96,9 @@ function startNode() {
     worker = new Worker(trustScriptUrl(WORKER_URL), { type: "module" });
     worker.onerror = (event) => event.message ?? handleFailure("cannot load the worker");
     worker.onmessage = ({ data }) => {
-      if (data.type === "starting") isNodeHere = true;
-      else handleFailure(data.message);
+      if (data.type !== "starting") return handleFailure(data.message);
+      isNodeHere = true;
+      loadStartReserve();
     };
   }
 

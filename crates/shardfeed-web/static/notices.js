@@ -18,7 +18,7 @@ const TEXTS = {
     waiting: "Shardfeed is waiting for another tab. Close its other tabs and windows.",
     failed: "Shardfeed could not start. Reload the page to try again.",
     storage_failed:
-      "Shardfeed cannot open its files. Free some space on this device and reload the page. Do not clear this site's data.",
+      "Shardfeed cannot open its files. Free some space on this device, then quit the browser and open it again. Do not clear this site's data.",
   },
   zh: {
     dismiss: "知道了",
@@ -36,7 +36,7 @@ const TEXTS = {
     waiting: "Shardfeed 正在等待另一个标签页。请关闭它的其他标签页和窗口。",
     failed: "Shardfeed 无法启动。请刷新页面重试。",
     storage_failed:
-      "Shardfeed 无法打开它的文件。请清理设备的存储空间后刷新页面，不要清除本网站的数据。",
+      "Shardfeed 无法打开它的文件。请清理设备的存储空间，然后退出并重新打开浏览器，不要清除本网站的数据。",
   },
 };
 

@@ -1,38 +1,80 @@
 /**
- * Disk space that lets the node start on a full disk. Firefox writes to its own metadata before it opens or
- * removes a file of the origin, but deletes an IndexedDB database without free space.
+ * Disk space that lets the node start and stop on a full disk. Firefox writes to its own metadata when it opens or
+ * closes a file of the origin, but deletes an IndexedDB database without free space. After a failure to
+ * record a close, it opens no file of the origin until the browser restarts.
  */
 
-/** Each failed start releases one part, so that others remain if the freed space is taken. */
+/** Each stop releases one part, so that others remain if the freed space is taken. */
 const PART_COUNT = 8;
 const PART_BYTES = 256 * 1024;
 const RANDOM_BYTES = 65_536;
+/** Parts are created only while this database exists, so they never take the last free space. */
+const MARGIN_NAME = "shardfeed.reserve.margin";
+const MARGIN_BYTES = 2 * PART_BYTES;
+const RELEASE_DURATION_MS = 150;
+const PART_NAMES = Array.from({ length: PART_COUNT }, (_, index) => `shardfeed.reserve.${index}`);
 
-let releaseCount = 0;
+const isFirefox = navigator.userAgent.includes("Firefox/");
+/** The parts that exist, or that may exist if the browser cannot list them. */
+let partNames = [...PART_NAMES];
 
-/** @param {number} index */
-function formatPartName(index) {
-  return `shardfeed.reserve.${index}`;
+async function listParts() {
+  const databases = await indexedDB.databases?.().catch(() => undefined);
+  return databases?.flatMap(({ name = "" }) => (PART_NAMES.includes(name) ? [name] : []));
 }
 
-/** Creates the missing parts for which there is space. */
-export function createStartReserve() {
-  if (!navigator.userAgent.includes("Firefox/")) return;
-  for (let index = 0; index < PART_COUNT; index++) {
-    const opening = indexedDB.open(formatPartName(index));
+/**
+ * Resolves to whether the database `name` exists afterwards.
+ * @param {string} name
+ * @param {number} byteCount
+ * @returns {Promise<boolean>}
+ */
+function createDatabase(name, byteCount) {
+  return new Promise((resolve) => {
+    const opening = indexedDB.open(name);
     opening.onupgradeneeded = () => {
       // A file system may compress zeros.
-      const chunks = Array.from({ length: PART_BYTES / RANDOM_BYTES }, () =>
+      const chunks = Array.from({ length: byteCount / RANDOM_BYTES }, () =>
         crypto.getRandomValues(new Uint8Array(RANDOM_BYTES)),
       );
       opening.result.createObjectStore("reserve").put(new Blob(chunks), 0);
     };
-    opening.onsuccess = () => opening.result.close();
-    opening.onerror = (event) => event.preventDefault();
+    opening.onsuccess = () => {
+      opening.result.close();
+      resolve(true);
+    };
+    opening.onerror = (event) => {
+      event.preventDefault();
+      indexedDB.deleteDatabase(name);
+      resolve(false);
+    };
+  });
+}
+
+/** Finds the parts that `releaseStartReserve` can delete. */
+export async function loadStartReserve() {
+  if (isFirefox) partNames = (await listParts()) ?? partNames;
+}
+
+/** Creates the missing parts for which there is space. */
+export async function createStartReserve() {
+  if (!isFirefox) return;
+  const existingNames = (await listParts()) ?? [];
+  const missingNames = PART_NAMES.filter((name) => !existingNames.includes(name));
+  if (missingNames.length > 0 && (await createDatabase(MARGIN_NAME, MARGIN_BYTES))) {
+    for (const name of missingNames) {
+      if (!(await createDatabase(name, PART_BYTES))) break;
+      if (!partNames.includes(name)) partNames.push(name);
+    }
+    indexedDB.deleteDatabase(MARGIN_NAME);
   }
 }
 
-/** Deletes the next part. */
+/** Deletes one part. It blocks meanwhile, because a page that is closing cannot await the deletion. */
 export function releaseStartReserve() {
-  indexedDB.deleteDatabase(formatPartName(releaseCount++ % PART_COUNT));
+  const name = isFirefox && partNames.shift();
+  if (!name) return;
+  indexedDB.deleteDatabase(name);
+  const deadline = performance.now() + RELEASE_DURATION_MS;
+  while (performance.now() < deadline);
 }

@@ -13,7 +13,7 @@ const diskDirectory = driver.mountSmallDisk(250);
 const relay = await driver.Node.createRelay("relay");
 const phone = await driver.createFirefoxDevice(relay.appUrl, join(diskDirectory, "profile"), {
   "dom.storageManager.prompt.testing.allow": true,
-  // The limit, in KiB, of a disk of ordinary size. See open/firefox_erases_account_on_full_disk.mjs.
+  // The limit, in KiB, of a disk of ordinary size. See firefox_erases_account_on_full_disk.mjs.
   "dom.quotaManager.temporaryStorage.fixedLimit": 10 << 20,
 });
 await phone.publish("saved");
