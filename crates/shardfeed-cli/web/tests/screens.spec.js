@@ -304,6 +304,26 @@ test("a cancelled invitation and a block are described", async ({ cluster }) => 
   await expect(page.locator("dialog")).toContainText("You stop following them");
 });
 
+test("a slow acceptance leaves the user on the screen that was opened meanwhile", async ({
+  cluster,
+}) => {
+  const admin = await cluster.startMember("Mei");
+  const invitee = await cluster.startMember("Lan", admin);
+  const group_id = await admin.createGroup("Tea");
+  await admin.callApi("POST", `/v1/groups/${group_id}/members`, { user_id: invitee.userId });
+  await waitForGroup(invitee, group_id, { state: "invited" });
+  const page = await cluster.openApp(invitee);
+  await page.route("**/v1/groups/join", async (route) => {
+    await followLinks(page, "Settings");
+    await route.continue();
+  });
+  await followLinks(page, "Chats");
+  await clickButton(page, "Accept");
+  await waitForGroup(invitee, group_id, { state: "member" });
+  await page.waitForTimeout(3000);
+  await expect(page).toHaveURL(/#\/settings$/, { timeout: 1000 });
+});
+
 test("a post gets its date at midnight", async ({ cluster }) => {
   const node = await cluster.startMember("Mei");
   await node.publishEntry("posts", { text: "Good night" });

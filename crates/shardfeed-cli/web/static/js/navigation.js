@@ -52,6 +52,17 @@ export function getViewState(name, initialState) {
   return states.get(name);
 }
 
+/**
+ * Returns the function that opens a screen after a slow call. It does nothing if the user has left
+ * the current screen meanwhile.
+ */
+export function prepareNavigation() {
+  const startHash = location.hash;
+  return (/** @type {string} */ hash) => {
+    if (location.hash === startHash) location.hash = hash;
+  };
+}
+
 /** @param {string} parentHash Where to go if the user arrived here from outside the app. */
 export function goBack(parentHash) {
   if (history.state?.previousHash) history.back();

@@ -16,6 +16,7 @@ import {
 import { summarizeEntry } from "../content.js";
 import { getChatScope, getDraftText } from "../drafts.js";
 import { formatTimestamp, translate } from "../i18n.js";
+import { prepareNavigation } from "../navigation.js";
 import { sendChange, status } from "../session.js";
 import { html } from "../ui.js";
 import { fetchProfile } from "../users.js";
@@ -67,8 +68,9 @@ export function describeInactiveChat(group) {
  * @param {object} body
  */
 async function openGroup(path, body) {
+  const openScreen = prepareNavigation();
   const { group_id } = await sendChange("POST", path, body);
-  if (!status.is_relay) location.hash = `#/groups/${group_id}`;
+  if (!status.is_relay) openScreen(`#/groups/${group_id}`);
 }
 
 /** @param {string} userId */

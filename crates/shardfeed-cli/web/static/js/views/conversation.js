@@ -17,7 +17,7 @@ import { getDeviceState, Screen } from "../components/screen.js";
 import { formatUser } from "../components/user.js";
 import { getChatScope, getDraft } from "../drafts.js";
 import { findTranslation, translate } from "../i18n.js";
-import { getScrollKeeper, getViewState } from "../navigation.js";
+import { getScrollKeeper, getViewState, prepareNavigation } from "../navigation.js";
 import { sendChange, status, useQuery } from "../session.js";
 import { html, useEffect, useMemo, useState } from "../ui.js";
 import { fetchProfile } from "../users.js";
@@ -205,12 +205,13 @@ export function createRemovalCommand(group) {
     label: translate(isActive && !direct_user_id ? "leave" : "deleteChat"),
     consequence: translate(isActive ? leaveHint : "deleteChatHint"),
     async action() {
+      const openScreen = prepareNavigation();
       if (isActive) await sendChange("POST", `${path}/leave`);
       if (!isActive || direct_user_id) {
         await sendChange("DELETE", path);
         await getDraft(getChatScope(group)).discardContent();
       }
-      location.hash = "#/chats";
+      openScreen("#/chats");
     },
   };
 }

@@ -5,6 +5,7 @@ import { Form, renderButton, renderField, renderLink } from "../components/contr
 import { Screen } from "../components/screen.js";
 import { InputError } from "../errors.js";
 import { language, translate } from "../i18n.js";
+import { prepareNavigation } from "../navigation.js";
 import { sendChange, useQuery } from "../session.js";
 import { html, useState } from "../ui.js";
 
@@ -40,8 +41,9 @@ export function RecoveryView() {
     );
     if (wrongIndex !== undefined)
       throw new InputError("errorWrongWord", { number: wrongIndex + 1 });
+    const openScreen = prepareNavigation();
     await sendChange("DELETE", "/v1/recovery-phrase");
-    location.hash = nextHash;
+    openScreen(nextHash);
   }
   const check = html`
     <${Form} submitLabel=${translate("confirm")} handleSubmit=${erasePhrase} buttons=${renderButton(translate("showPhrase"), () => setIndexes([]))}>
