@@ -62,6 +62,17 @@ function publishPost(node, text) {
 }
 
 /**
+ * Links or recovers a new device. An app that is still starting would reload for the other account,
+ * and interrupt the test's next call.
+ * @param {BrowserDevice} device
+ * @param {object} body
+ */
+async function joinAccount(device, body) {
+  await expect(device.page.getByLabel("Your name")).toBeVisible();
+  await device.callApi("POST", "/v1/devices/join", body);
+}
+
+/**
  * Writes from `page` until it ends. Ids reach `acknowledged` only after their response.
  * @param {import("@playwright/test").Page} page
  * @param {Set<string>} acknowledged
@@ -296,7 +307,7 @@ test("cleared site data is a wiped device that recovers by phrase", async ({ rel
   await session.send("Storage.clearDataForOrigin", { origin: device.url, storageTypes: "all" });
   device.page = await device.openTab();
   expect((await device.callApi("GET", "/v1/status")).user_id).not.toBe(device.userId);
-  await device.callApi("POST", "/v1/devices/join", { phrase });
+  await joinAccount(device, { phrase });
   await expect(() => publishPost(device, "after")).toPass();
   for (const node of [device, relay])
     await waitForTexts(node, ["before", "after"], `purpose=posts&author=${device.userId}`);
@@ -306,7 +317,7 @@ test("a browser device links to a native one", async ({ cluster, relay, device }
   const primary = await cluster.startMember("Jun", relay);
   await publishPost(primary, "from the laptop");
   const { code } = await primary.callApi("POST", "/v1/devices/link-codes");
-  await device.callApi("POST", "/v1/devices/join", { code });
+  await joinAccount(device, { code });
   await expect(() => publishPost(device, "from the phone")).toPass();
   for (const node of [device, primary])
     await waitForTexts(node, ["from the laptop", "from the phone"]);
