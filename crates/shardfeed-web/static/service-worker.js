@@ -4,7 +4,7 @@
  *
  * Under the URL of an earlier store version this worker is transitional: a relay that is rolled back
  * could replace it, so it must not migrate the store. It serves the earlier release, with a boot
- * script that installs this one under its own URL.
+ * script that installs this one under its own URL. Its download may outlast its installation.
  *
  * With the query `?passive` it handles no request; `lacksQuotaHeadroom` in `updates.js` says why.
  */
@@ -23,6 +23,9 @@ await prepareUpgrade();
 await import("${BOOT_PATH}?previous");`;
 /** Chromium ends an installation after five minutes, and a page of release 0.3.0 starts no other. */
 const TRANSITIONAL_DOWNLOAD_TIMEOUT_MS = 240_000;
+const STALL_TIMEOUT_MS = 60_000;
+/** Keeps the worker under this release's URL from repeating a transitional one's download. */
+const DOWNLOAD_LOCK = `shardfeed.download.${VERSION}`;
 
 const ENGINE_PATH = "/host/engine_bg.wasm";
 const PART_PATHS = Array.from(
@@ -32,6 +35,7 @@ const PART_PATHS = Array.from(
 
 const scope = /** @type {ServiceWorkerGlobalScope} */ (/** @type {unknown} */ (globalThis));
 const download = new AbortController();
+let progressTime = 0;
 
 /** Returns the cache of the release that this worker serves, which is the oldest if it is transitional. */
 async function findServedCacheName() {
@@ -44,6 +48,7 @@ async function fetchFile(path) {
   if (!response.ok || !response.headers.get("etag")?.includes(VERSION)) {
     throw new Error(`${path} is not of release ${VERSION}`);
   }
+  progressTime = performance.now();
   return response;
 }
 
@@ -67,6 +72,7 @@ async function streamEngineParts(cache) {
     while (pending.size < size) {
       const chunk = (await reader?.read())?.value;
       if (!chunk) throw new Error(`${ENGINE_PATH} ends in part ${index}`);
+      progressTime = performance.now();
       pending = new Blob([pending, chunk]);
     }
     await cache.put(path, new Response(pending.slice(0, size)));
@@ -98,15 +104,22 @@ async function downloadRelease() {
   for (const path of PART_PATHS) await cache.delete(path);
 }
 
-/** A transitional worker that lacks the time takes over at once, and leaves the rest to the page. */
+/**
+ * A transitional worker that lacks the time takes over at once. Its download continues while a page
+ * keeps it running, and the worker under this release's URL fetches whatever is then missing.
+ */
 async function installRelease() {
-  if ((await findServedCacheName()) === VERSION) return downloadRelease();
-  setTimeout(() => download.abort(), TRANSITIONAL_DOWNLOAD_TIMEOUT_MS);
+  const downloadOnce = () => navigator.locks.request(DOWNLOAD_LOCK, downloadRelease);
+  if ((await findServedCacheName()) === VERSION) return downloadOnce();
+  const timeout = new Promise((resolve) => setTimeout(resolve, TRANSITIONAL_DOWNLOAD_TIMEOUT_MS));
   await (await caches.open(VERSION)).put(UPDATES_PATH, await fetchFile(UPDATES_PATH));
-  await downloadRelease().catch((error) => {
-    if (!download.signal.aborted) throw error;
-    scope.skipWaiting();
-  });
+  const completion = downloadOnce().then(() => true);
+  completion.catch(() => download.abort());
+  if (await Promise.race([completion, timeout])) return;
+  setInterval(() => {
+    if (performance.now() - progressTime > STALL_TIMEOUT_MS) download.abort();
+  }, STALL_TIMEOUT_MS / 4);
+  scope.skipWaiting();
 }
 
 async function deleteOtherReleases() {

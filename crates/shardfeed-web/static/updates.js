@@ -16,6 +16,8 @@ const HEADROOM_CHECK_INTERVAL_MS = 5000;
 const VERSION = "%VERSION%";
 const STORE_VERSION_KEY = "shardfeed.storeVersion";
 const UPDATE_TIMEOUT_MS = 2000;
+/** Browsers stop a service worker after 30 s without an event. */
+const KEEP_ALIVE_INTERVAL_MS = 10_000;
 const UPDATE_RETRY_DELAY_MS = 5000;
 /** Covers the installation of a release whose files are already cached. */
 const INSTALLATION_TIMEOUT_MS = 4000;
@@ -141,6 +143,10 @@ export async function prepareUpgrade() {
   // The earlier script would register its own URL again.
   Object.assign(navigator.serviceWorker, { register: installServiceWorker });
   retryFailedUpdates();
+  setInterval(
+    () => navigator.serviceWorker.controller?.postMessage("keep-alive"),
+    KEEP_ALIVE_INTERVAL_MS,
+  );
   await new Promise((resolve) => {
     setTimeout(resolve, INSTALLATION_TIMEOUT_MS);
     installServiceWorker().then((registration) => {

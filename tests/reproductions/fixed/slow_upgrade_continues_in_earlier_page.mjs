@@ -1,8 +1,8 @@
 /**
  * Steps: a browser device is installed from a relay of release 0.2.0, the relay is upgraded, and the app is opened once.
- * A proxy stands for a link that is too slow for one installation. It shortens the transitional worker's timeout from
- * 240 s to 10 s, never completes the engine, and fails the next installation after two parts, as Chromium does after five
- * minutes. $SHARDFEED_BINARY_0_2_0 must be a build that includes the browser app.
+ * A proxy stands for a link that is too slow for one installation. It shortens the transitional worker's timeouts to
+ * 10 s, sends a part of the engine over 50 s and then stalls, and fails the next installation after two parts, as Chromium
+ * does after five minutes. $SHARDFEED_BINARY_0_2_0 must be a build that includes the browser app.
  *
  * Expected: WEB8 and B4. The download continues without another opening, repeats no part, and the device then syncs.
  */
@@ -14,8 +14,10 @@ import { resolve } from "node:path";
 import * as driver from "../browser_driver.mjs";
 
 const ENGINE_PATH = "/host/engine_bg.wasm";
-const TIMEOUT_DEFINITION = "TRANSITIONAL_DOWNLOAD_TIMEOUT_MS = 240_000";
-const FIRST_ATTEMPT_BYTES = 800_000;
+const TIMEOUT_PATTERN = /(?<=const (TRANSITIONAL_DOWNLOAD|STALL)_TIMEOUT_MS = )[\d_]+/g;
+/** The stream outlasts the installation by more than the 30 s after which an idle worker is stopped. */
+const STREAM_DURATION_SECONDS = 50;
+const BYTES_PER_SECOND = 32_000;
 
 const relay = await driver.Node.createRelay(
   "relay",
@@ -24,7 +26,15 @@ const relay = await driver.Node.createRelay(
 );
 const target = { host: "127.0.0.1", port: Number(new URL(relay.appUrl).port) };
 const enginePaths = [];
-let [isSlow, hasFailed] = [false, false];
+let [isSlow, hasFailed, streamedBytes] = [false, false, 0];
+
+async function streamSlowly(body, outgoing) {
+  for (let second = 0; second < STREAM_DURATION_SECONDS && !outgoing.destroyed; second++) {
+    outgoing.write(body.subarray(streamedBytes, streamedBytes + BYTES_PER_SECOND));
+    streamedBytes += BYTES_PER_SECOND;
+    await driver.sleep(1000);
+  }
+}
 
 const proxy = createServer(({ url: path, method, headers }, outgoing) => {
   const isWorker = isSlow && path.startsWith("/service-worker");
@@ -36,13 +46,10 @@ const proxy = createServer(({ url: path, method, headers }, outgoing) => {
   if (isEngine) enginePaths.push(path);
   request({ ...target, path, method, headers: isWorker ? {} : headers }, async (response) => {
     let body = Buffer.concat(await response.toArray());
-    if (isWorker && method === "GET") {
-      if (!body.includes(TIMEOUT_DEFINITION))
-        throw new Error(`${path} lacks ${TIMEOUT_DEFINITION}`);
-      body = String(body).replace(TIMEOUT_DEFINITION, "TRANSITIONAL_DOWNLOAD_TIMEOUT_MS =  10_000");
-    }
+    if (isWorker)
+      body = String(body).replace(TIMEOUT_PATTERN, (value) => "10_000".padStart(value.length));
     outgoing.writeHead(response.statusCode, response.headers);
-    if (isSlow && path === ENGINE_PATH) outgoing.write(body.subarray(0, FIRST_ATTEMPT_BYTES));
+    if (isSlow && path === ENGINE_PATH) streamSlowly(body, outgoing);
     else outgoing.end(body);
   })
     .on("error", () => outgoing.destroy())
@@ -68,7 +75,7 @@ isSlow = true;
 
 const isDownloaded = await pollInNewTab(
   `navigator.serviceWorker.ready.then(({ waiting }) => /worker-\\d/.test(waiting?.scriptURL))`,
-  80,
+  150,
 );
 const isSynced = await pollInNewTab(
   `fetch("/v1/status").then(async (r) => (await r.json()).peers[0].synced)`,
@@ -78,6 +85,7 @@ const checks = {
   isDownloaded,
   isSynced,
   hasFailed,
+  usesWholeStream: streamedBytes === STREAM_DURATION_SECONDS * BYTES_PER_SECOND,
   repeatsNoRequest: new Set(enginePaths).size === enginePaths.length,
   keepsFirstAttempt: !enginePaths.includes("/host/engine-parts/0"),
 };

@@ -5,8 +5,8 @@
  * takes 8 minutes. It does not use Playwright, which would attach a debugger to the service worker.
  *
  * Expected: WEB8 and B4. The device runs the new release and syncs.
- * Got: no release is waiting after 450 s. The device keeps the old release, which cannot link to the relay.
- * Cause: the download continues, but the release has grown, and takes about 520 s at this rate.
+ * Got: the download takes about 448 s, so a slightly larger release or a busy machine leaves none waiting after 450 s.
+ * Cause: the release has grown to nearly all that the link carries in that time.
  */
 
 import { resolve } from "node:path";
