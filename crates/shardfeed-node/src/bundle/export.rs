@@ -38,6 +38,16 @@ struct ExportState {
 impl Node {
     /// Starts to export a bundle. Read it with [`BundleExport::read_chunk`].
     pub async fn export_bundle(&self, options: BundleOptions) -> Result<BundleExport> {
+        let selection = options.clone();
+        let append_departures = move |app: &mut App| {
+            app.append_exported_departures(|group_id| {
+                selection.includes_topic(&Topic::Group(group_id))
+            })
+        };
+        match self.call(append_departures).await {
+            Err(error) if error.is_disk_full() => {}
+            result => result?,
+        }
         let start_export = move |app: &mut App| {
             let (bundle_id, cursor) = (Hash(app.rng.random()), app.store.read_cursor());
             Ok((

@@ -193,8 +193,11 @@ impl App {
             // Only the invitees of the lost device can bring a restarted group's history back.
             let is_restarted = self.is_group_restarted(group_id)?;
             // A leaver appends no device removal, so its roster cannot void what such a device adds.
+            // One that never joined has nothing to hand over, and no roster without those additions.
             let mut removed_devices = BTreeSet::new();
-            if self.get_record(group_id)?.state == GroupState::Left {
+            if self.get_record(group_id)?.state == GroupState::Left
+                && !self.is_departure_adopted(group_id)?
+            {
                 let devices = self.list_devices()?.into_iter().filter(|device| {
                     matches!(device.state, DeviceState::Revoked | DeviceState::Suspended)
                         && !device.is_local

@@ -10,7 +10,7 @@ use shardfeed_core::group::{Author, CutOff, Membership, OperationSource, Removal
 use shardfeed_core::{GroupId, Hash};
 
 use super::ledger::{Ledger, MAX_CUT_OFFS};
-use super::register::{MEMBERSHIP_HEAD_TAG, REGISTER_NAMESPACE, Register, Setting};
+use super::register::{MEMBERSHIP_HEAD_TAG, REGISTER_NAMESPACE, Register, Setting, Settings};
 use crate::{App, Result};
 
 impl Ledger {
@@ -65,6 +65,20 @@ impl App {
         }
         // A device that is linked later gets the stored settings.
         (registers.iter()).try_for_each(|register| self.merge_register(register).map(drop))
+    }
+
+    /// Publishes the heads that the user's only device has merely stored. Called when the user
+    /// leaves, because a recovered device may have to append that departure.
+    pub(super) fn publish_heads_for_recovery(&mut self, group_id: GroupId) -> Result<()> {
+        let heads = self.read_announced_heads(group_id)?;
+        if heads.is_empty() || self.has_other_live_device() {
+            return Ok(());
+        }
+        let registers = heads.into_iter().map(|(author, head)| Register {
+            version: head.sequence,
+            setting: Setting::MembershipHead(group_id, author, head),
+        });
+        self.publish_settings(Settings(registers.collect()))
     }
 
     /// Stores the cut-offs in the `notice` of a departure by `leaver`, a device of this user.

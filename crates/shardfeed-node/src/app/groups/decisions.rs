@@ -81,6 +81,7 @@ impl App {
     pub fn lift_suspensions(&mut self, group_id: GroupId, author: UserId) -> Result<()> {
         self.get_listed_record(group_id)?
             .require_role(Role::Admin)?;
+        self.require_active_device()?;
         let ledger = self.load_ledger(group_id)?;
         let mut removal_ids: Vec<Hash> = ledger
             .roster

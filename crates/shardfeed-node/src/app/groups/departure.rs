@@ -2,9 +2,9 @@
 //!
 //! A departure voids the user's operations beyond its cut-offs, and this device may lack those of
 //! the user's other devices. It is therefore appended in the control session that delivers it,
-//! after the peer's membership logs and the user's settings have arrived.
+//! after the peer's membership logs and the user's settings have arrived, or for a bundle.
 
-use shardfeed_core::group::{Claim, Membership, Standing};
+use shardfeed_core::group::{Claim, Membership, Role, Standing};
 use shardfeed_core::{DeviceId, GroupId, Topic};
 
 use super::GroupState;
@@ -82,6 +82,7 @@ impl App {
             }
             self.start_departure_wait(group_id)?;
             self.mark_departure_pending(group_id)?;
+            self.publish_heads_for_recovery(group_id)?;
         }
         if state == GroupState::Invited {
             self.share_decline(group_id)?;
@@ -122,6 +123,65 @@ impl App {
             self.mark_departure_pending(group_id)?;
             self.review_group(group_id)?;
         }
+        self.adopt_departure(group_id)
+    }
+
+    /// Makes the primary, which never joined, append a departure that a removed device shared. No
+    /// member accepts that device any more, so it may never have delivered it.
+    pub(super) fn adopt_departure(&mut self, group_id: GroupId) -> Result<()> {
+        let record = self.get_record(group_id)?;
+        if (record.state, record.remover) != (GroupState::Left, None)
+            || !record.keys.is_empty()
+            || record.role == Role::Mirror
+            || !self.is_primary()
+            || !self.is_listed(group_id)?
+        {
+            return Ok(());
+        }
+        let inactive_ids = self.list_inactive_device_ids();
+        // Without the heads, the cut-offs from a stale member would void the admin's additions.
+        if (self.list_sharer_ids(group_id)?.iter()).any(|id| inactive_ids.contains(id))
+            && (record.role != Role::Admin
+                || self.is_declined(group_id)?
+                || !self
+                    .list_announced_heads(group_id, record.membership)?
+                    .is_empty())
+        {
+            self.mark_departure_pending(group_id)?;
+            self.review_group(group_id)?;
+        }
+        Ok(())
+    }
+
+    /// Whether this device has never joined the group, and knows of the departure from another one.
+    pub(super) fn is_departure_adopted(&self, group_id: GroupId) -> Result<bool> {
+        Ok(self.get_record(group_id)?.keys.is_empty()
+            && !self.list_sharer_ids(group_id)?.is_empty())
+    }
+
+    /// Appends the pending departures from the groups that `is_exported` to a bundle, which may be
+    /// their only way to a member. A restored device may lack operations of its own, and waits.
+    pub(crate) fn append_exported_departures(
+        &mut self,
+        is_exported: impl Fn(GroupId) -> bool,
+    ) -> Result<()> {
+        if self.is_rolled_back() || !self.is_device_linked() {
+            return Ok(());
+        }
+        for group_id in self.groups.registry.list_ids() {
+            if self.can_export_topic(&Topic::Group(group_id))
+                && self.is_departure_pending(group_id)?
+                && !self.get_record(group_id)?.keys.is_empty()
+                && self
+                    .list_merged_groups(group_id)
+                    .into_iter()
+                    .any(&is_exported)
+            {
+                self.review_departure_wait(group_id)?;
+                self.append_pending_departure(group_id)?;
+                self.review_group(group_id)?;
+            }
+        }
         Ok(())
     }
 
@@ -136,7 +196,7 @@ impl App {
     }
 
     /// Lists the devices whose settings brought the departure from the present admission.
-    fn list_sharer_ids(&self, group_id: GroupId) -> Result<Vec<DeviceId>> {
+    pub(super) fn list_sharer_ids(&self, group_id: GroupId) -> Result<Vec<DeviceId>> {
         let admission = self.get_record(group_id)?.membership.admission;
         let sharers = self
             .store

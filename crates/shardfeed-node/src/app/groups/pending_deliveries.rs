@@ -22,7 +22,9 @@ impl App {
             Vec::from_iter(left.map(|(group_id, record)| (group_id, record.member_count)))
         {
             // The count includes this user until the departure is appended.
-            if member_count != 1 && self.is_departure_pending(group_id)?
+            if member_count != 1
+                && self.is_departure_pending(group_id)?
+                && !self.is_departure_adopted(group_id)?
                 || member_count > 0 && self.is_departure_unconfirmed(group_id)?
             {
                 return Ok(true);

@@ -297,7 +297,8 @@ impl App {
         let Some((remover, signer)) = ending.filter(|_| record.is_active()) else {
             // A device that has joined still appends the departure for a member that lacks it.
             if let Some(leaver) = leaver
-                && !self.list_inactive_device_ids().contains(&leaver.device_id)
+                && (!self.list_inactive_device_ids().contains(&leaver.device_id)
+                    || self.list_sharer_ids(group_id)?.contains(&leaver.device_id))
                 && record.state == GroupState::Left
                 && record.remover.is_some()
                 && record.keys.is_empty()

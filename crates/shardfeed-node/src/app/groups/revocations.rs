@@ -287,6 +287,7 @@ impl App {
             }
             if !self.get_record(group_id)?.is_active() {
                 self.share_revoked_departure(group_id)?;
+                self.adopt_departure(group_id)?;
                 continue;
             }
             self.check_revocations(group_id, user_id, &device_ids)?;

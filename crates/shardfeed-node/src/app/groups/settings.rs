@@ -153,6 +153,7 @@ impl App {
     /// Fails unless this user is an admin of a group that is not a direct conversation.
     pub(super) fn require_group_admin(&self, group_id: GroupId) -> Result<()> {
         let record = self.get_listed_record(group_id)?;
+        self.require_active_device()?;
         if let GroupKind::Direct(_) = record.descriptor.kind {
             return Err(Error::Forbidden(format!(
                 "group {group_id} is a direct conversation and has no settings"

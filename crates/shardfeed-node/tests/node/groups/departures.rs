@@ -133,3 +133,55 @@ fn departure_is_appended_although_a_rollback_lost_it() {
     fixture.end_partition();
     fixture.assert_agreement(&[FOUNDER]);
 }
+
+#[test]
+fn recovered_device_delivers_a_departure_without_voiding_additions() {
+    for (is_retired, is_delivered) in [(true, false), (false, false), (false, true)] {
+        let mut fixture = Fixture::new(30);
+        let stale = fixture.add_member(LEFT_RELAY);
+        fixture.disconnect_nodes(&[stale]);
+        let member = fixture.add_member(LEFT_RELAY);
+        let phrase = fixture.call(FOUNDER, |app, _| app.get_recovery_phrase());
+        let old_id = fixture.call(FOUNDER, |app, _| Ok(app.get_device_id()));
+        fixture.disconnect_nodes(&[member][usize::from(is_delivered)..]);
+        fixture.call(FOUNDER, App::leave_group);
+        fixture.disconnect_nodes(&[FOUNDER, member][..1 + usize::from(is_delivered)]);
+        let recovered = fixture.add_device(LEFT_RELAY, IdentitySource::Recover(phrase));
+        fixture.wait_for_state(recovered, GroupState::Left);
+        fixture.call(recovered, |app, _| match is_retired {
+            true => app.retire_device(old_id),
+            false => app.revoke_device(old_id),
+        });
+        fixture.reconnect_nodes(&[stale]);
+        let founder_id = fixture.get_user_id(FOUNDER);
+        assert!(!fixture.list_user_ids(stale).contains(&founder_id));
+        fixture.reconnect_nodes(&[member]);
+        fixture.assert_agreement(&[stale, member]);
+        fixture.send_message(member, "later");
+        fixture.wait_for_texts(stale, &["later"]);
+        let view = fixture.get_view(recovered).unwrap();
+        assert_eq!((view.state, view.waiting_for), (GroupState::Left, None));
+    }
+}
+
+#[test]
+fn recovered_device_repeats_no_departure_that_the_members_have() {
+    let mut fixture = Fixture::new(31);
+    let member = fixture.add_member(LEFT_RELAY);
+    let phrase = fixture.call(FOUNDER, |app, _| app.get_recovery_phrase());
+    fixture.call(FOUNDER, App::leave_group);
+    fixture.disconnect_nodes(&[FOUNDER]);
+    let event_count = fixture.call(member, App::list_group_events).len();
+    let recovered = fixture.add_device(LEFT_RELAY, IdentitySource::Recover(phrase));
+    fixture.wait_for_state(recovered, GroupState::Left);
+    super::devices::revoke_device(&mut fixture, recovered, FOUNDER);
+    fixture.reconnect_nodes(&[]);
+    assert_eq!(
+        fixture.call(member, App::list_group_events).len(),
+        event_count
+    );
+    assert_eq!(fixture.get_view(recovered).unwrap().waiting_for, None);
+    fixture.call_with_user(member, App::invite_member, recovered);
+    fixture.accept_invitation(recovered);
+    fixture.assert_agreement(&[member, recovered]);
+}

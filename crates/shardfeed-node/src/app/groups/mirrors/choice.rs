@@ -63,6 +63,7 @@ impl App {
     pub fn set_mirrors(&mut self, group_id: GroupId, mirror_ids: &[UserId]) -> Result<()> {
         self.get_listed_record(group_id)?
             .require_role(Role::Admin)?;
+        self.require_active_device()?;
         let mirror_ids = self.validate_mirror_ids(mirror_ids)?;
         for twin_id in self.list_active_twins(group_id) {
             let permission = self.get_record(twin_id)?.require_role(Role::Admin);
