@@ -8,6 +8,7 @@
 
 **Cause:** only a sync on the data channel ended that wait, and no other node had one.
 
-**Fix:** if no other device on the roster has joined, a complete handover counts as the first sync. So does a session with a leaver that has nothing to hand over.
+**Fix:** if no other device on the roster has joined, a complete handover ends the wait. So does a session with a leaver that has nothing to hand over.
+A first attempt counted that as the first sync. A recovered admin then named cut-offs from an excluded member's stale copy, which voided an addition.
 
 **Test:** `invitee_of_a_leaver_awaits_no_history_after_the_handover`.

@@ -205,7 +205,12 @@ impl App {
             }
             GroupState::Joining => Some(WaitingFor::Admission),
             GroupState::Member if lacks_key => Some(WaitingFor::Key),
-            GroupState::Member if !record.has_synced => Some(WaitingFor::History),
+            GroupState::Member
+                if !record.has_synced
+                    && !self.has_handed_over_history(group_id).unwrap_or(false) =>
+            {
+                Some(WaitingFor::History)
+            }
             GroupState::Member if is_unsent => Some(WaitingFor::Delivery),
             _ => None,
         }

@@ -37,6 +37,9 @@ use super::control_message::{ControlMessage, Hello, create_protocol_error};
 use crate::app::identity::DeviceState;
 use crate::{App, Result};
 
+/// Names a topic's record of the membership whose history came from a former member.
+const HISTORY_RECORD: &[u8] = b"handover history";
+
 /// The handover in one control session.
 #[derive(Default)]
 pub(super) enum Handover {
@@ -171,8 +174,8 @@ impl App {
         }
     }
 
-    /// Called when this device holds all that the former member `peer` has. That is its first sync if no
-    /// other device has a data channel.
+    /// Called when this device holds all that the former member `peer` has. That is the history if no other
+    /// device has a data channel. It is no first sync, after which a revocation would name cut-offs.
     fn finish_sync_with_leaver(&mut self, group_id: GroupId, peer: &Author) -> Result<()> {
         if !self.awaits_first_sync(group_id)
             || self
@@ -191,9 +194,16 @@ impl App {
                     || !self.has_any_log(group_id, membership)?);
         }
         if is_alone {
-            self.handle_groups_topic_synced(Topic::Group(group_id))?;
+            self.write_group_value(group_id, HISTORY_RECORD, &Some(own.membership))?;
+            self.emit_group_event(group_id);
         }
         Ok(())
+    }
+
+    /// Whether a former member has supplied the history of the present membership.
+    pub(super) fn has_handed_over_history(&self, group_id: GroupId) -> Result<bool> {
+        let membership = self.get_record(group_id)?.membership;
+        Ok(Some(membership) == self.read_group_value(group_id, HISTORY_RECORD)?)
     }
 
     /// Whether only a key shows that `peer` is a party. Its operations may have put it on the roster
