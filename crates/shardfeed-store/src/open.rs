@@ -1,5 +1,7 @@
 //! Opening, locking and configuring a store.
 
+use std::fs::File;
+use std::io::Read;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -69,6 +71,7 @@ impl Store {
         check_wal(directory)?;
         let path = directory.join(DATABASE_FILE_NAME);
         let is_new = !path.exists();
+        check_write_version(&path)?;
         let file_identity = read_file_identity(open_private_file(&path)?, directory)
             .map_err(StoreError::from_io(&path))?;
         if is_new {
@@ -250,6 +253,20 @@ impl Store {
 /// Returns the next incarnation of the same file; see [`Store::is_same_file`].
 pub(crate) fn renew_lower_bits(incarnation: u64, random_bits: u64) -> u64 {
     incarnation >> 32 << 32 | u64::from(random_bits as u32)
+}
+
+/// SQLite opens a database read-only if the write version in its header is above 2.
+fn check_write_version(path: &Path) -> Result<(), StoreError> {
+    let mut header = [0; 19];
+    match (
+        File::open(path).and_then(|mut file| file.read_exact(&mut header)),
+        header,
+    ) {
+        (Ok(()), [.., version @ 3..=u8::MAX]) => Err(StoreError::Damaged(format!(
+            "{DATABASE_FILE_NAME} has the write version {version}"
+        ))),
+        _ => Ok(()),
+    }
 }
 
 fn read_page_size(connection: &Connection) -> Result<u64, StoreError> {

@@ -183,8 +183,18 @@ fn get_area_name(area: BlobArea) -> &'static str {
     }
 }
 
+/// Linux marks the pages of a failed fsync as clean, so a retry would succeed without writing them.
+/// They are therefore written again, while the page cache has them.
 fn sync_file(path: &Path) -> io::Result<()> {
-    File::options().write(true).open(path)?.sync_all()
+    let mut file = File::options().write(true).open(path)?;
+    file.sync_all().or_else(|error| {
+        let (mut source, mut buffer) = (File::open(path)?, vec![0; 1 << 16]);
+        // `io::copy` may ask the file system to share the blocks instead.
+        while let length @ 1.. = source.read(&mut buffer)? {
+            file.write_all(&buffer[..length])?;
+        }
+        Err(error)
+    })
 }
 
 /// Holes do not count, so a peer cannot flush the cache by sending only the end of a large file.
