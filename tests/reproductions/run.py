@@ -96,10 +96,13 @@ def main() -> None:
     parser.add_argument("names", nargs="*", help="script or directory names; all by default")
     default_job_count = max(2, len(os.sched_getaffinity(0)) * 5 // 8)
     parser.add_argument("--jobs", type=int, default=default_job_count, help="scripts at a time")
+    parser.add_argument("--exclude", nargs="+", default=[], help="names of scripts to leave out")
     arguments = parser.parse_args()
+    paths = [path for path in list_scripts(arguments.names) if path.stem not in arguments.exclude]
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     executor = ThreadPoolExecutor(arguments.jobs)
     try:
-        counts = Counter(executor.map(run_script, list_scripts(arguments.names)))
+        counts = Counter(executor.map(run_script, paths))
     finally:
         executor.shutdown(wait=False, cancel_futures=True)
         for process_id in list(running_process_ids):
