@@ -1,6 +1,6 @@
 # Firefox erases the account on a small full disk
 
-**Status:** fixed.
+**Status:** fixed for persistent storage.
 
 **Found by:** the model that fixed [the start on a full disk](firefox_does_not_start_on_full_disk.md).
 
@@ -8,8 +8,11 @@
 
 **Cause:** When a service worker fails to answer a navigation, Firefox clears an origin that has less than 400 MiB of quota left. With `dom.serviceWorkers.mitigations.group_usage_headroom_kb` at 0 the account survives. By that rule an origin near its quota on a larger full disk is also at risk; that was not run.
 
-**Fix:** In Firefox, an origin with less than 500 MiB of quota left installs a service worker without a fetch handler, so no request can fail in it. The page checks
+**Fix:** In Firefox, an origin with persistent storage and less than 500 MiB of quota left installs a service worker without a fetch handler, so no request can fail in it. The page checks
 this every 5 s. The cost is that such a device needs its relay to open. The change of worker needs the relay too, so a device that nears its quota while offline stays at risk until it is online.
+
+At first the rule also covered storage that is not persistent. Such an origin has a fifth of the quota, and `full_browser_quota_refuses_deletions` then failed because the app did not start offline.
+It keeps its offline copy and the risk; the app tells its user that the browser may delete the data.
 
 A service worker that answers from the network when its cache fails was built first, and did not help: its own script is in that cache.
 

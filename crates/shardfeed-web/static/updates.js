@@ -47,10 +47,12 @@ function isControllerPassive() {
 
 /**
  * On a full disk Firefox cannot start a service worker. After three requests that one should have handled,
- * it deletes the data of an origin with little quota left. Such an origin must use the network instead.
+ * it deletes the data of an origin with little quota left. Such an origin must use the network instead,
+ * unless its storage is not persistent: Firefox may then delete it anyway, and the user is told so.
  */
 async function lacksQuotaHeadroom() {
   if (!navigator.userAgent.includes("Firefox/")) return false;
+  if (!(await navigator.storage.persisted().catch(() => true))) return false;
   const estimate = await navigator.storage.estimate().catch(reportUpdateFailure);
   if (!estimate?.quota) return isControllerPassive();
   const minBytes = MIN_HEADROOM_BYTES + (isControllerPassive() ? HEADROOM_HYSTERESIS_BYTES : 0);
