@@ -1,6 +1,6 @@
 # A large write during concurrent removals misses the delivery time
 
-**Status:** open. The script fails with 6 of 100 seeds.
+**Status:** fixed.
 
 **Found by** the simulation.
 
@@ -23,10 +23,24 @@ On top of those, none of these helped in 40 seeds: no claims at all; no claims f
 refusing deltas above 32 KiB during a pull; a leader weight of 15; two delta failures instead of six; an idle timeout of 3 s. Without
 them, deferring a delta until the source's pull ends gave 54 s. Keeping private topics out of tunnels left the mean as it was, with 3 failures in 100.
 
-In the remaining failures, members join the last epoch's channel after the author has published there, or the updates end at a
-neighbour that shares the group in a session. Circuits, claim replies and the mirrors' tunnel then carry the same entries.
+The remaining failures, 9 of 100 at 7a91121, were traced to the bytes of each frame type and circuit on each link:
 
-**Test.** `large_write_during_concurrent_removals.ron` runs one seed. `groups::slow_links::a_delta_crosses_a_slow_link_once` and `a_post_passes_a_backlog_on_a_slow_link` cover the two changes.
+| Waste | Change |
+|---|---|
+| Each saturated hop delayed control frames by 0.7 to 0.9 s, so a key took up to 13 s to cross three. | A LAN link with a long queue halves its whole window. |
+| Receipt circuits found a partner whose digest was expected to become equal, and carried the write up to six times at interactive priority. | No receipt circuit is connected while a backlog passes. |
+| Tunnels, sessions and earlier circuits pulled the entries that updates were delivering. | Updates hold the topic's lock. |
+| A member that joined the channel late got only the end of the updates, could link none of them, and pulled everything again. | A small channel retains a large backlog for 20 s, and sends it from the start. It requests no delta meanwhile. |
+| Updates ended at a forwarder that shared the group in a session, and each batch that it pulled made the delta for its subtree obsolete. | That forwarder gets the updates, and the head does not move while they pass. |
 
-`large_write_during_concurrent_removals_mostly_arrives_within_45_s` covers the later ones: it needs 12 of 24 seeds, and 5727263 has 5.
-`large_write_during_concurrent_removals_passes_with_every_seed` is expected to fail.
+All 100 seeds pass. A build that also reduced the window toward relays and sent retained backlogs to joiners passed 200 seeds, with a mean of 35 s against 43 s;
+5 of them took over 47 s. On that build, 500 generated seeds and `village-faults` passed. In one run of `valley-storm-400` on a saturated host, long backlogs took 88 s
+and short ones 74 s at p99, as before, and the slowest join 46 s, against 24 to 31 s before and 30 s on a similar build.
+
+The costs: a small channel holds up to 40 s of backlog in memory; a repaired port may get a backlog that it has; a receipt can come up to 20 s later, and a pull
+2 s later; after a long queue, a LAN link whose delay stays high carries half as much. Delaying the author's backlog by 6 s after a new key did not help (45 s in 32 seeds).
+Reducing the window from a delay of 200 ms starved a link whose delay had risen for another reason. Reducing it toward a relay failed two tests of prefetching, and a retained backlog delayed
+the first message of a joiner, which therefore gets none. Claims still make members wait for holders several slow hops away.
+
+**Test.** `large_write_during_concurrent_removals_passes_with_every_seed` runs 100 seeds. `groups::slow_links::a_delta_crosses_a_slow_link_once`,
+`a_post_passes_a_backlog_on_a_slow_link` and `large_write_during_concurrent_removals_mostly_arrives_within_45_s` cover the earlier changes.

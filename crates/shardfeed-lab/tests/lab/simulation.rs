@@ -51,9 +51,7 @@ fn large_write_during_concurrent_removals_mostly_arrives_within_45_s() {
     assert!(prompt_count >= 12, "{prompt_count} of 24 seeds");
 }
 
-/// An open bug: `journal/bugs/large_write_during_concurrent_removals.md`.
 #[test]
-#[should_panic(expected = "seeds that miss the delivery time")]
 fn large_write_during_concurrent_removals_passes_with_every_seed() {
     let misses_delivery_time = |seed_offset: &u64| run_large_write(*seed_offset).is_none();
     let failed_offset = (0..100).into_par_iter().find_any(misses_delivery_time);

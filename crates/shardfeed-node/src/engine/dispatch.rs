@@ -2,7 +2,7 @@
 
 use shardfeed_core::Topic;
 use shardfeed_sync::router::{ChannelId, CloseReason, RouterEvent};
-use shardfeed_sync::session::{ReplicatorEvent, SessionError, SessionId};
+use shardfeed_sync::session::{ReplicatorEvent, SessionError, SessionId, UpdateProgress};
 use shardfeed_sync::{CircuitId, LinkId};
 
 use super::channels::Content;
@@ -228,6 +228,15 @@ impl Engine {
                 self.run_subscriber(channel, |subscribers, context, subscription| {
                     subscribers.import_update(context, channel, subscription, &update)
                 });
+            }
+            RouterEvent::UpdateFragment {
+                channel,
+                byte_count,
+            } => {
+                if let Some(Content::Topic(subscription)) = self.channels.get_content(channel) {
+                    let progress = UpdateProgress::Fragment(byte_count);
+                    (self.replicator).record_update(self.app.now, subscription.topic, progress);
+                }
             }
             RouterEvent::InStep { channel } => {
                 self.retry_receipt_renewal(channel);

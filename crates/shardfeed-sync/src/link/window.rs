@@ -8,7 +8,7 @@ use shardfeed_core::codec::DecodeError;
 use super::TransportConfig;
 use super::frame::Timestamp;
 
-/// After a longer one-way queueing delay, the minimum window and the records shrink for
+/// After a longer one-way queueing delay, the window and the records shrink for
 /// [`REDUCTION_DURATION`]. On a slow path they would delay control frames by a second per hop.
 const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(400);
 const REDUCTION_DURATION: Duration = Duration::from_secs(30);
@@ -87,8 +87,8 @@ impl SendWindow {
         // A smaller part must still reach the peer's threshold for an acknowledgement.
         let is_halved = percent >= 100 && self.is_reduced(now);
         let required_bytes = (self.sent_bytes - self.acknowledged_bytes) * 100 / percent.max(1);
-        required_bytes
-            .checked_sub(self.min_window_bytes >> u8::from(is_halved))
+        (required_bytes << u8::from(is_halved))
+            .checked_sub(self.min_window_bytes)
             .is_none_or(|excess_bytes| {
                 excess_bytes
                     < self

@@ -140,7 +140,13 @@ impl ChannelHost<'_> {
                 .reassembler
                 .add_fragment(self.now, self.id, chunk_id, fragment);
             self.acknowledged_count += reassembly.acknowledged_count;
-            let (sealed, fragment_ids) = reassembly.batch?;
+            let Some((sealed, fragment_ids)) = reassembly.batch else {
+                self.events.push_back(RouterEvent::UpdateFragment {
+                    channel: self.id,
+                    byte_count: update.sealed.len(),
+                });
+                return None;
+            };
             let (batch, chunks) = key.open_batch(&sealed).unwrap_or_default();
             return Some((batch, [chunks, fragment_ids].concat()));
         }

@@ -360,6 +360,9 @@ impl Router {
             return Some(side);
         }
         let state = &mut self.channels.get_mut(channel)?.state;
+        if choice == PartnerChoice::SameDigest && state.postpone_receipt(self.now, origin) {
+            return None;
+        }
         let port = state.select_port(Some(origin), choice, self.rng.random());
         // A silent port is selected only if no other one here is suitable, and its phone may be asleep.
         if port.is_some_and(|port| state.is_silent(port))

@@ -121,6 +121,13 @@ pub enum RouterEvent {
         /// What arrived.
         update: ReceivedUpdate,
     },
+    /// A part of a backlog's batch arrived. [`Self::Update`] follows with the last one.
+    UpdateFragment {
+        /// The local subscription.
+        channel: ChannelId,
+        /// The size of the part.
+        byte_count: usize,
+    },
     /// The updates so far are all that the channel has, and it has this node's. Nothing proves this.
     InStep {
         /// The local subscription.

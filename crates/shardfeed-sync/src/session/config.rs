@@ -24,6 +24,8 @@ pub struct SessionConfig {
     pub max_circuit_pull_count: usize,
     /// How often a session must show progress to keep the locks that others wait for.
     pub lock_review_interval: Duration,
+    /// How long pulls of a topic wait after a large backlog update for the next one.
+    pub update_idle_timeout: Duration,
     /// For this many reviews any new record counts as progress, because a congested relay is slow.
     pub lenient_review_count: u32,
     /// During those reviews, so do this many bytes of an incomplete batch.
@@ -70,6 +72,7 @@ impl Default for SessionConfig {
             upload_activity_timeout: Duration::from_secs(5),
             max_circuit_pull_count: 6,
             lock_review_interval: Duration::from_secs(5),
+            update_idle_timeout: Duration::from_secs(2),
             lenient_review_count: 3,
             min_fragment_bytes: 16 * 1024,
             min_review_bytes: 128 * 1024,

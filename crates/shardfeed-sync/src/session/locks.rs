@@ -9,9 +9,25 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use hashlink::LinkedHashMap;
 use shardfeed_core::{Instant, Topic};
 
 use super::{SessionConfig, SessionId};
+use crate::CircuitId;
+
+/// Stands for the router's backlog updates, which hold a lock like a pull.
+const UPDATE_HOLDER: SessionId = SessionId::Circuit(CircuitId(u64::MAX - 1));
+
+/// What the router's backlog updates have brought of one topic.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum UpdateProgress {
+    /// This many unverified bytes of an incomplete batch.
+    Fragment(usize),
+    /// This many bytes of new entries.
+    Stored(usize),
+    /// The backlog is complete, or its last batch had nothing to store.
+    Ended,
+}
 
 /// What a holder has delivered in the current interval.
 struct Provider {
@@ -53,14 +69,14 @@ impl Lock {
         // The first holder has the most of its batch, so it wins unless another is twice as fast.
         let winner = self.providers.iter().max_by_key(|(session, provider)| {
             let is_first = self.holders.first() == Some(session);
-            (
-                new_bytes[session],
-                provider.fragment_bytes << u8::from(is_first),
-            )
+            // Any forwarder can replay the fragments of updates, so they end no pull.
+            let fragment_bytes = provider.fragment_bytes * u64::from(**session != UPDATE_HOLDER);
+            (new_bytes[session], fragment_bytes << u8::from(is_first))
         });
         let is_winner_fast = new_bytes.values().any(|bytes| *bytes >= min_winner_bytes);
         let losers = self.providers.iter().filter(|(session, provider)| {
             winner.is_some_and(|(winner, _)| winner != *session)
+                && **session != UPDATE_HOLDER
                 && self.holders.contains(session)
                 && new_bytes[session] == 0
                 && (provider.fragment_bytes > 0 || is_winner_fast)
@@ -78,6 +94,8 @@ pub(super) struct TopicLocks {
     total_bytes: u64,
     wakeups: Vec<(SessionId, Topic)>,
     losers: Vec<(SessionId, Topic)>,
+    /// When [`UPDATE_HOLDER`] releases each of its locks, in that order.
+    update_deadlines: LinkedHashMap<Topic, Instant>,
 }
 
 impl TopicLocks {
@@ -143,6 +161,34 @@ impl TopicLocks {
         }
     }
 
+    /// Locks `topic` for backlog updates until `update_idle_timeout` has passed without another call.
+    pub(super) fn record_update(
+        &mut self,
+        now: Instant,
+        topic: Topic,
+        progress: UpdateProgress,
+        config: &SessionConfig,
+    ) {
+        if progress == UpdateProgress::Ended {
+            return self.release_update_lock(topic);
+        }
+        let deadline = now + config.update_idle_timeout;
+        if self.update_deadlines.insert(topic, deadline).is_none() {
+            self.acquire_lock(topic, UPDATE_HOLDER, now + config.lock_review_interval);
+        }
+        match progress {
+            UpdateProgress::Fragment(count) => self.record_fragment(&topic, UPDATE_HOLDER, count),
+            UpdateProgress::Stored(count) => self.record_progress(UPDATE_HOLDER, count as u64),
+            UpdateProgress::Ended => {}
+        }
+    }
+
+    fn release_update_lock(&mut self, topic: Topic) {
+        if self.update_deadlines.remove(&topic).is_some() {
+            self.release_lock(topic, UPDATE_HOLDER);
+        }
+    }
+
     /// Ends the race for `session`, whose pull only repeats stored entries, if it has a competitor.
     pub(super) fn record_repetition(&mut self, topic: Topic, session: SessionId) {
         if let Some(lock) = (self.locks.get_mut(&topic)).filter(|lock| lock.holders.len() > 1) {
@@ -180,13 +226,18 @@ impl TopicLocks {
     }
 
     pub(super) fn poll_timeout(&self) -> Option<Instant> {
-        self.reviews.first().map(|(review_at, _)| *review_at)
+        let review_at = self.reviews.first().map(|(review_at, _)| *review_at);
+        let release_at = self.update_deadlines.front().map(|(_, deadline)| *deadline);
+        review_at.into_iter().chain(release_at).min()
     }
 
     pub(super) fn handle_timeout(&mut self, now: Instant, config: &SessionConfig, is_relay: bool) {
-        while self
-            .poll_timeout()
-            .is_some_and(|review_at| review_at <= now)
+        while let Some((&topic, &deadline)) = self.update_deadlines.front()
+            && deadline <= now
+        {
+            self.release_update_lock(topic);
+        }
+        while (self.reviews.first()).is_some_and(|(review_at, _)| *review_at <= now)
             && let Some((_, topic)) = self.reviews.pop_first()
             && let Some(lock) = self.locks.get_mut(&topic)
         {
@@ -325,6 +376,27 @@ mod tests {
         locks.record_progress(winner, config.min_review_bytes / 2);
         locks.handle_timeout(review_at, &config, false);
         assert_eq!(locks.take_losers(), [(queued, topic)]);
+    }
+
+    #[test]
+    fn updates_lock_a_topic_until_they_are_idle_and_replayed_fragments_end_no_pull() {
+        let (config, topic) = (SessionConfig::default(), Topic::Group(GroupId([1; 32])));
+        let (session, mut locks) = (SessionId::Circuit(CircuitId(0)), TopicLocks::default());
+        let at_seconds = |seconds| Instant::ZERO + std::time::Duration::from_secs(seconds);
+        let fragment = UpdateProgress::Fragment(8_000);
+        locks.record_update(at_seconds(0), topic, fragment, &config);
+        assert!(locks.wait_if_locked(&topic, session));
+        assert_eq!(locks.poll_timeout(), Some(at_seconds(2)));
+        locks.handle_timeout(at_seconds(2), &config, false);
+        assert_eq!(locks.take_wakeups(), [(session, topic)]);
+        locks.acquire_lock(topic, session, at_seconds(7));
+        for seconds in 3..60 {
+            locks.record_update(at_seconds(seconds), topic, fragment, &config);
+            locks.record_fragment(&topic, session, 1_000);
+            locks.handle_timeout(at_seconds(seconds), &config, false);
+        }
+        assert_eq!(locks.take_losers(), []);
+        assert!(!locks.wait_if_locked(&topic, SessionId::Circuit(CircuitId(1))));
     }
 
     #[test]

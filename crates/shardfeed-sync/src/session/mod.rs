@@ -38,6 +38,7 @@ mod target_map;
 mod tests;
 mod types;
 
+pub use self::locks::UpdateProgress;
 pub use self::table::count_purposes;
 pub use config::SessionConfig;
 pub use replicator::Replicator;

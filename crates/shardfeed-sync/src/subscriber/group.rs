@@ -11,6 +11,7 @@ use crate::router::{
     ChannelId, ChunkId, Claimant, DeltaFormat, DeltaQuery, Demand, MAX_DELTA_BYTES, SharedChanges,
     StateId, UpdateKind,
 };
+use crate::session::UpdateProgress;
 
 /// The size of a backlog's batches. A link that fails often still completes some.
 const PART_BYTES: usize = 8 * 1024;
@@ -234,6 +235,8 @@ impl GroupSubscriber {
     pub(super) fn confirm_state(&mut self, context: &mut Context<'_>) -> bool {
         let is_joining = self.checkpoints.get_base() == StateId::default();
         self.checkpoints.confirm_state(context.now);
+        let topic = self.subscription.topic;
+        (context.replicator).record_update(context.now, topic, UpdateProgress::Ended);
         (self.awaited_changes, self.adopted_base) = (None, None);
         (self.needs_circuit, self.was_interrupted) = (false, false);
         self.report_base(context);

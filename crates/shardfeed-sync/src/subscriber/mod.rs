@@ -21,13 +21,15 @@ use self::group::GroupSubscriber;
 use crate::router::{
     ChannelId, DeltaQuery, MAX_DELTA_BYTES, ReceivedUpdate, Router, StateId, UpdateKind,
 };
-use crate::session::Replicator;
+use crate::session::{Replicator, UpdateProgress};
 use crate::{CircuitId, LinkId, TokenBucket};
 
 /// A change of more logs than this is not sent live.
 const MAX_LIVE_LOG_COUNT: usize = 64;
 /// A larger change of a private topic is sent as a backlog.
 const MAX_LIVE_BYTES: usize = 32 * 1024;
+/// After a backlog update of this size, more are likely to follow, so pulls of its topic wait.
+const MIN_LOCKING_BYTES: usize = 4 * 1024;
 /// A forwarder needs no key to request deltas, so their rate is limited.
 const DELTA_BYTES_PER_SECOND: u64 = 32 * 1024;
 const DELTA_BURST_BYTES: u64 = 64 << 20;
@@ -322,9 +324,15 @@ impl Subscribers {
         match kind {
             UpdateKind::Backlog => {
                 group.add_backlog_bytes(batch.len());
-                context
-                    .router
-                    .count_repeated_bytes(outcome.estimate_repeated_bytes(batch.len()));
+                let repeated_bytes = outcome.estimate_repeated_bytes(batch.len());
+                context.router.count_repeated_bytes(repeated_bytes);
+                if batch.len() >= MIN_LOCKING_BYTES {
+                    let progress = match outcome.stored_count {
+                        0 => UpdateProgress::Ended,
+                        _ => UpdateProgress::Stored(batch.len() - repeated_bytes),
+                    };
+                    (context.replicator).record_update(context.now, subscription.topic, progress);
+                }
             }
             UpdateKind::Preview if !is_stored => group.expedite_fetch(context),
             UpdateKind::Preview | UpdateKind::Live => {}

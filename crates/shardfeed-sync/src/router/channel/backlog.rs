@@ -1,5 +1,6 @@
-//! Postpones repairs while a large backlog passes as updates. Their circuits would carry the same entries
-//! over the same links.
+//! A large backlog that passes as updates. Circuits and deltas would carry the same entries over the same
+//! links, so they wait for it. A small channel also retains it for ports that arrive late, as its members
+//! do after a change of key: without its start, they could store none of the rest.
 
 use std::time::Duration;
 
@@ -7,12 +8,16 @@ use shardfeed_core::Instant;
 
 use super::delivery::TURN_BYTES;
 use super::message::{Update, UpdateKind};
+use super::repair::MAX_SMALL_PORT_COUNT;
+use super::{Channel, Host, PortId};
 
 /// A backlog has passed after this time without a large update.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Any subscriber can send a backlog, so repairs wait at most this long in each [`HOLD_INTERVAL`].
 const MAX_HOLD_DURATION: Duration = Duration::from_secs(20);
 const HOLD_INTERVAL: Duration = Duration::from_secs(120);
+/// A backlog is retained for this long after its last large update, or after the end of the hold.
+const RETENTION_DURATION: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub(super) struct BacklogHold {
@@ -29,10 +34,45 @@ impl BacklogHold {
         }
     }
 
-    /// Returns until when repairs wait, if that is after `now`.
-    pub(super) fn get_deadline(&self, now: Instant) -> Option<Instant> {
+    fn get_retention_deadline(&self, now: Instant) -> Option<Instant> {
+        let (started_at, updated_at) = self.times?;
+        Some(updated_at.min(started_at + MAX_HOLD_DURATION) + RETENTION_DURATION)
+            .filter(|deadline| now < *deadline)
+    }
+
+    /// Returns until when circuits wait, if that is after `now`.
+    fn get_deadline(&self, now: Instant) -> Option<Instant> {
         let (started_at, updated_at) = self.times?;
         Some((updated_at + IDLE_TIMEOUT).min(started_at + MAX_HOLD_DURATION))
             .filter(|deadline| now < *deadline)
+    }
+}
+
+impl Channel {
+    /// Many ports need all of their time to find a working partner, and seldom share one backlog.
+    fn may_wait_for_backlog(&self, host: &impl Host) -> bool {
+        self.ports.len() <= MAX_SMALL_PORT_COUNT && !host.is_congested()
+    }
+
+    /// Returns until when repairs and deltas wait for a backlog, if they do.
+    pub(super) fn get_hold_deadline(&self, host: &impl Host) -> Option<Instant> {
+        (self.backlog_hold.get_deadline(host.get_time()))
+            .filter(|_| self.may_wait_for_backlog(host))
+    }
+
+    /// Returns until when delivered updates stay in the log, if they do.
+    pub(super) fn get_retention_deadline(&self, host: &impl Host) -> Option<Instant> {
+        (self.backlog_hold.get_retention_deadline(host.get_time()))
+            .filter(|_| self.may_wait_for_backlog(host) && host.has_delta_capacity())
+    }
+
+    /// Returns whether a receipt circuit from `origin` must wait for a backlog, and records that for the next
+    /// `InStep`. Its ends would differ by that backlog, and transfer it at interactive priority.
+    pub(in crate::router) fn postpone_receipt(&mut self, now: Instant, origin: PortId) -> bool {
+        let is_passing = self.backlog_hold.get_deadline(now).is_some();
+        if let Some(index) = self.find_port(origin).filter(|_| is_passing) {
+            self.ports[index].lacks_receipt_partner = true;
+        }
+        is_passing
     }
 }

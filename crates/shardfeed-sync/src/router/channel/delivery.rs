@@ -123,6 +123,7 @@ impl Channel {
     /// Offers or queues what each port lacks, and confirms the ports that lack nothing.
     pub(super) fn start_deliveries(&mut self, host: &mut impl Host) {
         let (now, newest) = (host.get_time(), self.log.get_version());
+        let is_retaining = self.get_retention_deadline(host).is_some();
         self.withdraw_outdated_offers();
         self.select_awaited_port();
         for index in 0..self.ports.len() {
@@ -143,7 +144,10 @@ impl Channel {
             }
             let is_urgent = select_class(port) == Class::Urgent;
             let is_waiting = match (port.delivery, port.report.demand) {
-                _ if port.kind == PortKind::Shared => true,
+                // Its session would bring the subscribers behind it one batch at a time, each as a new delta.
+                _ if port.kind == PortKind::Shared && !(is_retaining && port.is_forwarder()) => {
+                    true
+                }
                 _ if port.id == PortId::Local => false,
                 _ if self.is_withheld(port, host) => true,
                 (

@@ -166,6 +166,7 @@ impl Channel {
         let is_head_outdated = host.is_relay() && self.is_head_outdated(host.get_declaration());
         self.is_head_awaited = false;
         let has_stalls = self.stalls.are_frequent(host);
+        let is_backlog_passing = self.get_hold_deadline(host).is_some();
         for index in 0..self.ports.len() {
             let port = &self.ports[index];
             if port.version.is_some()
@@ -188,6 +189,10 @@ impl Channel {
                 continue;
             }
             if port.report.demand == Demand::Deferred {
+                continue;
+            }
+            if is_backlog_passing && !is_urgent {
+                self.ports[index].start_repair(now, "a delta would repeat the passing backlog");
                 continue;
             }
             let (format, target) = (port.report.format, Some(port.id));

@@ -4,18 +4,18 @@ use std::collections::BTreeMap;
 
 use shardfeed_core::Instant;
 
-use super::message::Digest;
+use super::message::{DeltaFormat, Digest};
 use super::port::{Port, PortId, PortKind, Standing};
 use super::repair::ROUND_INTERVAL;
 use super::{Channel, Head, Host};
 
 impl Channel {
     pub(super) fn update_head(&mut self, host: &mut impl Host) {
-        self.infer_versions(host.get_time());
+        self.infer_versions(host);
         let is_founded = |port: &Port| port.is_reliable() && port.version.is_some();
         if !self.ports.iter().any(is_founded) {
             self.select_founder(host.get_time());
-            self.infer_versions(host.get_time());
+            self.infer_versions(host);
         }
         self.elect_head();
         if let Some(index) = self.compare_with_head(host) {
@@ -29,7 +29,7 @@ impl Channel {
                 }
             }
             self.set_head(index, self.log.get_version());
-            self.infer_versions(host.get_time());
+            self.infer_versions(host);
             // A port whose base is the new head has a version again, and has yet to be compared.
             if self.ports.len() > 1 {
                 host.schedule_evaluation(host.get_time() + host.get_config().divergence_timeout);
@@ -38,8 +38,10 @@ impl Channel {
     }
 
     /// Gives each port the newest version that its digest or its base is known to include.
-    fn infer_versions(&mut self, now: Instant) {
+    fn infer_versions(&mut self, host: &impl Host) {
+        let now = host.get_time();
         let (floor, newest) = (self.log.get_floor(), self.log.get_version());
+        let is_retaining = self.get_retention_deadline(host).is_some();
         let partner_version =
             (self.head.version.max(self.parent.get_received_version())).max(floor);
         for port in &mut self.ports {
@@ -62,6 +64,14 @@ impl Channel {
                 .max(known);
             if known > port.version {
                 (port.version, port.delta_position) = (known, None);
+            }
+            // A joiner gets no retained backlog, because its session puts the newest entries first.
+            if is_retaining
+                && (port.is_repairing() || port.kind == PortKind::Shared && port.is_forwarder())
+                && !port.is_urgent()
+                && port.report.format != DeltaFormat::Unsupported
+            {
+                port.version.get_or_insert(floor);
             }
             if let Standing::Repairing(repair) = &mut port.standing {
                 // A repair brings the older entries, and later updates need not wait for it.
@@ -171,7 +181,10 @@ impl Channel {
         let is_explained = self
             .synced_at
             .is_some_and(|time| now - time < ROUND_INTERVAL);
-        let is_newest = version == self.log.get_version();
+        // A subscriber that also pulls a passing backlog would move the head at each batch, and so cut
+        // the other ports off from the updates.
+        let is_newest = version == self.log.get_version()
+            && (self.get_hold_deadline(host)).is_none_or(|deadline| host.has_passed(deadline));
         let mut successor = None;
         for (index, port) in self.ports.iter_mut().enumerate() {
             if port.report.digest == digest {

@@ -344,7 +344,10 @@ impl Channel {
         self.start_repairs(host);
         self.start_deliveries(host);
         self.update_parent(host);
-        self.drop_delivered_updates(host.get_declaration());
+        match self.get_retention_deadline(host) {
+            Some(deadline) => host.schedule_evaluation(deadline),
+            None => self.drop_delivered_updates(host.get_declaration()),
+        }
     }
 
     /// Drops all sealed data. The ports that needed it are repaired.

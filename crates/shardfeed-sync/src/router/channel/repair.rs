@@ -180,9 +180,7 @@ impl Channel {
         let (now, config) = (host.get_time(), *host.get_config());
         // Once one port has found every partner busy, the others need not look.
         let mut are_partners_busy = false;
-        // Many ports need all of their time to find a working partner.
-        let hold_deadline = (self.backlog_hold.get_deadline(now))
-            .filter(|_| self.ports.len() <= MAX_SMALL_PORT_COUNT && !host.is_congested());
+        let hold_deadline = self.get_hold_deadline(host);
 
         for index in 0..self.ports.len() {
             let port = &mut self.ports[index];

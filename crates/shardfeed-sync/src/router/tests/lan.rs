@@ -290,12 +290,14 @@ fn create_congested_chain(group_count: GroupIndex, byte_count: usize) -> (Networ
 
 #[test]
 fn a_phone_waits_for_a_slow_holder_only_while_its_relay_is_congested() {
-    let (mut network, phones) = create_congested_chain(1, 400_000);
-    network.run_for(seconds(55));
-    assert_eq!(list_answers(&network, phones[4]), [false; 0]);
-    (network.nodes[phones[4] - 1].router).set_waiting_link_count(network.now, 0);
-    network.run_for(seconds(10));
-    assert_eq!(list_answers(&network, phones[4]), [true]);
+    for (byte_count, wait_seconds) in [(4_096, 20), (400_000, 55)] {
+        let (mut network, phones) = create_congested_chain(1, byte_count);
+        network.run_for(seconds(wait_seconds));
+        assert_eq!(list_answers(&network, phones[4]), [false; 0]);
+        (network.nodes[phones[4] - 1].router).set_waiting_link_count(network.now, 0);
+        network.run_for(seconds(10));
+        assert_eq!(list_answers(&network, phones[4]), [true]);
+    }
 }
 
 #[test]

@@ -268,7 +268,9 @@ impl Node {
             RouterEvent::CircuitClosed { circuit, .. } => {
                 self.tunnels.retain(|tunnel| *tunnel != circuit)
             }
-            RouterEvent::CircuitWritable { .. } | RouterEvent::PublicInterest { .. } => {}
+            RouterEvent::CircuitWritable { .. }
+            | RouterEvent::PublicInterest { .. }
+            | RouterEvent::UpdateFragment { .. } => {}
         }
     }
 

@@ -18,6 +18,7 @@ use super::recency::FirstFetch;
 use super::state::{Session, SessionKind};
 use super::{
     ReplicatorConfig, ReplicatorEvent, SessionConfig, SessionError, SessionId, SyncCounters,
+    UpdateProgress,
 };
 use crate::{CircuitId, LinkId, MemoryUsage, PeerInfo, Priority, Role, TokenBucket};
 
@@ -166,6 +167,13 @@ impl Replicator {
             self.node.locks.release_lock(topic, holder);
             self.apply_shared_changes();
         }
+    }
+
+    /// Locks `topic` like a pull while backlog updates deliver it, so that no session fetches a second copy.
+    pub fn record_update(&mut self, now: Instant, topic: Topic, progress: UpdateProgress) {
+        self.node.now = now;
+        (self.node.locks).record_update(now, topic, progress, &self.node.tuning);
+        self.apply_shared_changes();
     }
 
     /// Saves the session's peer state and removes it. An unknown session is ignored.
