@@ -8,6 +8,6 @@
 
 **Cause:** a regression of e1d8a23, which took the copy's cut-offs for those of the original.
 
-**Fix:** that change is undone. The later fix of [removed_party_keeps_authority](removed_party_keeps_authority.md) declines nothing, and tells the original from its copy by the generation.
+**Fix:** that change is undone, which reopens a part of [removed_party_keeps_authority](removed_party_keeps_authority.md).
 
 **Test:** `tests/reproductions/fixed/original_deletes_unsent_message_after_copy_leaves.py`.

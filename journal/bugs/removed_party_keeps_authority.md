@@ -1,6 +1,6 @@
 # A removed party keeps some authority
 
-**Status:** fixed for a revoked device, and for messages from a copy of the device that signed the departure. Open for a copy of the leaver's other devices, and for the cut-offs of a modified client.
+**Status:** fixed for a revoked device. Open for a leaver's restored copy or modified client.
 
 **Found by** an independent check of the known issues at fc745e9, by a model that wrote none of the code.
 
@@ -13,17 +13,14 @@
 Declining the messages of the device that signed the departure beyond its cut-offs (e1d8a23) was built and undone. A copied directory has the same device id, so its
 original deleted the only copy of a message from before the departure (`original_deletes_unsent_message_after_copy_leaves`).
 
-Members now store those messages and their files, but do not show them. That applies to the generation that signed the departure, and to one that its cut-offs
-do not name, as after a restore. The original of a copy that leaves is named, so its unsent messages are shown. Nothing is deleted: the messages appear once the user is added again.
-
-Cost: a copy that the leaving device has never heard of cannot be told from a restored one. Its unsent messages from before the departure also wait for the user's return. A member of
-release 0.4.0 shows such messages at once.
+Storing those messages without showing them (eb8bc51) was also built and undone. A departure names only the logs that its device holds at that moment, so the rule hid honest messages:
+[copy_deletes_withheld_message_after_original_leaves](copy_deletes_withheld_message_after_original_leaves.md). Limiting it to the signing generation would miss every detected restore, which starts a new one.
 
 The leaver's other devices stay unlimited, because their later messages equal unsent ones, which must be delivered. So does a member that has not heard of the departure. The leaver reads nothing new, and an admin can hide all of its messages.
 
 Keeping a leaver's operations that another user's concurrent operation names as an ancestor was built. It kept the invitees of a departure with low cut-offs, but it let any member restore a former admin's rights and be appointed by it,
 so it was withdrawn. The two histories are the same graph of operations, and so no rule on the graph separates them. High cut-offs likewise equal announced heads that have not arrived. Telling them apart needs a trusted clock or a quorum, and a group must work with any two members.
 
-**Test.** `invitee_of_a_device_that_is_revoked_without_cut_offs_gets_no_key` in `crates/shardfeed-node/tests/node/groups/stale_revocations.rs`; `leaver_cannot_post_with_a_copy_of_its_store` and
-`messages_of_a_restored_leaver_are_stored_and_shown_only_after_its_return` in `stale_departures.rs` beside it, where `leaver_cannot_post_with_a_copy_of_its_other_device` is expected to fail. In `crates/shardfeed-core/src/group/tests/conflicts.rs`,
+**Test.** `invitee_of_a_device_that_is_revoked_without_cut_offs_gets_no_key` in `crates/shardfeed-node/tests/node/groups/stale_revocations.rs`; `leaver_cannot_post_with_a_copy_of_its_store`
+in `stale_departures.rs` beside it is expected to fail. In `crates/shardfeed-core/src/group/tests/conflicts.rs`,
 `departure_without_cut_offs_keeps_an_acknowledged_addition` is expected to fail, and `member_cannot_restore_the_authority_of_an_admin_that_left` shows why the attempt was withdrawn.

@@ -7,15 +7,13 @@ use std::ops::ControlFlow;
 use std::time::Duration;
 
 use rand::RngExt;
-use shardfeed_core::group::{
-    Author, Change, CutOff, OperationBody, Role, Roster, Standing, Visibility,
-};
+use shardfeed_core::group::{Author, CutOff, OperationBody, Role, Roster, Visibility};
 use shardfeed_core::log::{EntryKind, PayloadHeader};
 use shardfeed_core::{GroupId, Topic};
 use shardfeed_store::{LogKind, LogRow, Store};
 
 use super::GroupState;
-use super::ledger::{Ledger, MAX_CUT_OFFS};
+use super::ledger::MAX_CUT_OFFS;
 use super::revocations::is_device_revoked;
 use crate::app::Timer;
 use crate::{App, Result};
@@ -37,14 +35,13 @@ struct LatePrefixes {
 
 fn find_late_prefixes(
     store: &Store,
-    ledger: &Ledger,
+    roster: &Roster,
     author: &Author,
     log: &LogRow,
 ) -> Result<Option<LatePrefixes>> {
-    let roster = &ledger.roster;
     let moderation = roster.get_moderation();
     let mut cut_off = match roster.get_visibility(author, &log.head.log_id) {
-        Visibility::Visible => find_departure_cut_off(store, ledger, author, log)?,
+        Visibility::Visible => None,
         Visibility::Until(cut_off) => Some(measure_prefix(store, log, &cut_off)?),
         Visibility::Hidden => Some(0),
     };
@@ -64,49 +61,6 @@ fn find_late_prefixes(
         agreed = agreed.max(measure_prefix(store, log, prefix)?);
     }
     Ok(Some(LatePrefixes { cut_off, agreed }))
-}
-
-/// Returns where a departure by the device of the message `log` ends it, if the log goes on.
-///
-/// That device names all that it wrote, so anything else comes from a restored copy or a modified
-/// client. Only a log of another generation that it names may belong to a copy that runs beside it.
-/// Members store those entries, and accept them if the user is added again.
-fn find_departure_cut_off(
-    store: &Store,
-    ledger: &Ledger,
-    author: &Author,
-    log: &LogRow,
-) -> Result<Option<u64>> {
-    let roster = &ledger.roster;
-    if !matches!(roster.get_user_standing(&log.author), Standing::Removed(_))
-        // The last member of a direct conversation erases its logs before it leaves.
-        || roster.iter_members().all(|(_, role)| role == Role::Mirror)
-    {
-        return Ok(None);
-    }
-    let mut limit = log.head.sequence;
-    for departure in ledger.iter_departures() {
-        if let Change::Remove { cut_offs, .. } = &departure.change
-            && departure.source.author == *author
-            && !departure.is_legacy
-            // A full list may omit the log.
-            && cut_offs.len() < MAX_CUT_OFFS
-        {
-            match cut_offs.iter().find(|held| held.log_id == log.head.log_id) {
-                None => limit = 0,
-                Some(cut_off) if cut_off.sequence < limit => {
-                    if let Some(signer_log) = store.get_log(&log.topic, &departure.source.log_id)?
-                        && store.describe_leaf(&signer_log)?.shard.generation
-                            == store.describe_leaf(log)?.shard.generation
-                    {
-                        limit = cut_off.sequence;
-                    }
-                }
-                Some(_) => {}
-            }
-        }
-    }
-    Ok((limit < log.head.sequence).then_some(limit))
 }
 
 /// Returns the length of the prefix of `log` that `prefix` names.
@@ -144,12 +98,12 @@ impl App {
     pub(super) fn accept_late_entries(
         &mut self,
         group_id: GroupId,
-        ledger: &Ledger,
+        roster: &Roster,
         author: &Author,
         log: &LogRow,
     ) -> Result<Option<u64>> {
-        let (key, roster) = (log.head.log_id.0, &ledger.roster);
-        let Some(prefixes) = find_late_prefixes(&self.store, ledger, author, log)? else {
+        let key = log.head.log_id.0;
+        let Some(prefixes) = find_late_prefixes(&self.store, roster, author, log)? else {
             if self.store.get_late_cut_off(log)?.is_some() {
                 self.store.set_late_cut_off(log, None)?;
                 self.store.delete_value(ACCEPTED_NAMESPACE, &key)?;
@@ -183,14 +137,8 @@ impl App {
     /// Returns the last sequence of the message `log` that every member accepts, which it may lack.
     pub(crate) fn find_agreed_sequence(&mut self, group_id: GroupId, log: &LogRow) -> Result<u64> {
         let (author, ledger) = (self.get_log_author(log)?, self.load_ledger(group_id)?);
-        let prefixes = find_late_prefixes(&self.store, &ledger, &author, log)?;
+        let prefixes = find_late_prefixes(&self.store, &ledger.roster, &author, log)?;
         Ok(prefixes.map_or(u64::MAX, |prefixes| prefixes.agreed))
-    }
-
-    /// Whether the message `log` goes on beyond a departure by its own device.
-    pub(super) fn exceeds_departure(&mut self, group_id: GroupId, log: &LogRow) -> Result<bool> {
-        let (author, ledger) = (self.get_log_author(log)?, self.load_ledger(group_id)?);
-        Ok(find_departure_cut_off(&self.store, &ledger, &author, log)?.is_some())
     }
 
     /// Returns the last stored sequence of the message `log` that this device has accepted.
@@ -251,7 +199,7 @@ impl App {
                 continue;
             }
             let ledger = self.load_ledger(group_id)?;
-            let prefixes = self.list_unwitnessed_prefixes(group_id, &ledger)?;
+            let prefixes = self.list_unwitnessed_prefixes(group_id, &ledger.roster)?;
             if !prefixes.is_empty() && self.may_witness(group_id, &ledger.roster)? {
                 self.append_operation(group_id, OperationBody::Witness(prefixes))?;
             }
@@ -259,7 +207,7 @@ impl App {
         Ok(())
     }
 
-    fn list_unwitnessed_prefixes(&self, group_id: GroupId, ledger: &Ledger) -> Result<Vec<CutOff>> {
+    fn list_unwitnessed_prefixes(&self, group_id: GroupId, roster: &Roster) -> Result<Vec<CutOff>> {
         let mut unwitnessed = Vec::new();
         for log in self
             .store
@@ -271,7 +219,7 @@ impl App {
                     .store
                     .get_entry(log.key, accepted.min(log.head.sequence))?
                 && let Some(prefixes) =
-                    find_late_prefixes(&self.store, ledger, &self.get_log_author(&log)?, &log)?
+                    find_late_prefixes(&self.store, roster, &self.get_log_author(&log)?, &log)?
                 && entry.sequence > prefixes.agreed
                 && unwitnessed.len() < MAX_CUT_OFFS
             {

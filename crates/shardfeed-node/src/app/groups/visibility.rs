@@ -42,8 +42,7 @@ impl App {
         reviewed_sequence: u64,
     ) -> Result<()> {
         let author = self.get_log_author(log)?;
-        let ledger = self.load_ledger(group_id)?;
-        let roster = &ledger.roster;
+        let roster = &self.load_ledger(group_id)?.roster;
         let head = match roster.get_visibility(&author, &log.head.log_id) {
             Visibility::Until(CutOff {
                 log_id,
@@ -57,7 +56,7 @@ impl App {
             _ => None,
         };
         self.store.set_message_cutoff(log, head)?;
-        let mut limit = self.accept_late_entries(group_id, &ledger, &author, log)?;
+        let mut limit = self.accept_late_entries(group_id, roster, &author, log)?;
         if self.is_author_hidden(log)? {
             limit = Some(0);
         }

@@ -74,7 +74,6 @@ impl SealedFile {
             && file.sequence > app.find_accepted_sequence(group_id, &log)?
             && file.sequence > app.find_accepted_branch_sequence(group_id, &log)?
             && file.sequence > app.find_agreed_sequence(group_id, &log)?
-            && !app.exceeds_departure(group_id, &log)?
         {
             return Ok(Err(Receipt::WithoutLateEntries));
         }

@@ -41,7 +41,6 @@ pub(super) enum Import {
 
 /// Takes the logs of one sender.
 pub(super) struct LogImporter {
-    sender: Author,
     /// Whether this device witnesses the late entries that the sender had accepted.
     is_sender_trusted: bool,
     /// The user of a revoked sender. Nothing of it is taken that no cut-off or witness covers.
@@ -96,7 +95,6 @@ impl LogImporter {
             state => state == DeviceState::Retired,
         };
         Ok(Self {
-            sender: *sender,
             is_sender_trusted: is_uncut
                 && is_last_admission
                 && is_device_trusted
@@ -241,8 +239,6 @@ impl LogImporter {
         };
         if let Some((log, sequence)) = accepted.filter(|_| self.is_sender_trusted)
             && sequence > app.find_agreed_sequence(session.group_id, log)?
-            // A copy of a leaver's device cannot vouch for its own messages.
-            && !(app.get_log_author(log)? == self.sender && app.exceeds_departure(session.group_id, log)?)
             && let Some(entry) = app.store.list_entries_at(log, sequence)?.first()
         {
             // A branch follows its log in the offers, and extends the prefix.
