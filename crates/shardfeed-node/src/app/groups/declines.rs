@@ -67,9 +67,16 @@ impl App {
         Ok(())
     }
 
-    /// Makes the invitation open again if this device has declined it and not appended the departure.
+    /// Makes the invitation open again if the user has declined it, and this device knows of no
+    /// appended departure. An acceptance then counts as concurrent with another device's decline.
     pub(super) fn withdraw_pending_decline(&mut self, group_id: GroupId) -> Result<()> {
-        if self.is_decline_pending(group_id)? {
+        let record = self.get_record(group_id)?;
+        let membership = record.membership;
+        let is_shared_decline = (record.state, record.remover) == (GroupState::Left, None)
+            && self.is_declined(group_id)?
+            && !self.load_ledger(group_id)?.roster.is_removed(&membership);
+        if is_shared_decline || self.is_decline_pending(group_id)? {
+            self.delete_sharer_ids(group_id)?;
             self.update_record(group_id, |record| {
                 (record.state, record.remover) = (GroupState::Invited, None);
                 record.is_checking_removal = false;

@@ -207,6 +207,15 @@ impl App {
         Ok(sharers.map(|(_, (device_id, _))| device_id).collect())
     }
 
+    /// Called when the user withdraws the departure that [`Self::list_sharer_ids`] describes.
+    pub(super) fn delete_sharer_ids(&mut self, group_id: GroupId) -> Result<()> {
+        for device_id in self.list_sharer_ids(group_id)? {
+            self.store
+                .delete_value(SHARERS_NAMESPACE, [group_id.0, device_id.0].as_flattened())?;
+        }
+        Ok(())
+    }
+
     /// Whether this device left only on the word of other devices, all of which are live. A revocation
     /// of any other device then cannot void the departure.
     pub(super) fn has_live_leavers(&self, group_id: GroupId) -> Result<bool> {

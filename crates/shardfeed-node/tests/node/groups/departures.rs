@@ -4,6 +4,7 @@ use shardfeed_node::App;
 use shardfeed_node::app::feed::{Audience, NewEntry};
 use shardfeed_node::app::groups::{GroupState, MemberRole};
 use shardfeed_node::app::identity::IdentitySource;
+use shardfeed_node::testing::NodeIndex;
 
 use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY, RIGHT_RELAY};
 
@@ -184,4 +185,56 @@ fn recovered_device_repeats_no_departure_that_the_members_have() {
     fixture.call_with_user(member, App::invite_member, recovered);
     fixture.accept_invitation(recovered);
     fixture.assert_agreement(&[member, recovered]);
+}
+
+/// Returns a user's phone, and its offline tablet, whose decline has reached only the phone.
+fn decline_on_offline_tablet(fixture: &mut Fixture) -> [NodeIndex; 2] {
+    let phone = fixture.add_device(LEFT_RELAY, IdentitySource::NewUser);
+    fixture.call_with_user(FOUNDER, App::invite_member, phone);
+    fixture.wait_for_state(phone, GroupState::Invited);
+    let tablet = fixture.link_device(phone, LEFT_RELAY);
+    fixture.disconnect_nodes(&[FOUNDER]);
+    fixture.call(tablet, App::decline_invitation);
+    fixture.wait_for_state(phone, GroupState::Left);
+    fixture.disconnect_nodes(&[tablet]);
+    fixture.reconnect_nodes(&[FOUNDER]);
+    [phone, tablet]
+}
+
+#[test]
+fn new_code_overrides_the_undelivered_decline_of_an_offline_device() {
+    for is_phone_online in [true, false] {
+        let mut fixture = Fixture::new(33);
+        let [phone, tablet] = decline_on_offline_tablet(&mut fixture);
+        let code = fixture.call_with_user(FOUNDER, App::invite_member, phone);
+        fixture.call(phone, |app, _| app.join_group_by_code(&code));
+        fixture.wait_for_state(phone, GroupState::Member);
+        fixture.send_message(phone, "accepted");
+        fixture.wait_for_texts(FOUNDER, &["accepted"]);
+        fixture.disconnect_nodes(&[phone][usize::from(is_phone_online)..]);
+        fixture.reconnect_nodes(&[tablet]);
+        fixture.reconnect_nodes(&[phone][usize::from(is_phone_online)..]);
+        fixture.assert_agreement(&[FOUNDER, phone, tablet]);
+        fixture.wait_for_texts(tablet, &["accepted"]);
+    }
+}
+
+#[test]
+fn code_does_not_override_a_decline_that_arrives_first() {
+    let mut fixture = Fixture::new(34);
+    let [phone, tablet] = decline_on_offline_tablet(&mut fixture);
+    let code = fixture.call_with_user(FOUNDER, App::invite_member, phone);
+    fixture.disconnect_nodes(&[phone]);
+    fixture.reconnect_nodes(&[tablet]);
+    fixture.assert_agreement(&[FOUNDER]);
+    let join = |app: &mut App, _| app.join_group_by_code(&code);
+    fixture.call(phone, join);
+    fixture.reconnect_nodes(&[phone]);
+    for node in [phone, tablet] {
+        fixture.wait_for_state(node, GroupState::Left);
+    }
+    assert!(fixture.try_call(phone, join).is_err());
+    fixture.call_with_user(FOUNDER, App::invite_member, phone);
+    fixture.accept_invitation(phone);
+    fixture.assert_agreement(&[FOUNDER, phone, tablet]);
 }
