@@ -124,6 +124,12 @@ impl App {
         }))
     }
 
+    /// Whether a missing removal leaves this node without an epoch in which to sync.
+    pub(super) fn is_waiting_for_removal(&self, group_id: GroupId) -> Result<bool> {
+        Ok(self.get_record(group_id)?.current_epoch.is_none()
+            && !(self.read_missing_removals(group_id)?.unsafe_epochs).is_empty())
+    }
+
     /// Brings each group up to date with what a rebuild kept of its logs.
     pub(in crate::app) fn review_rebuilt_groups(&mut self) -> Result<()> {
         for group_id in self.list_joined_group_ids() {

@@ -118,13 +118,18 @@ impl App {
         group_id: GroupId,
         request: &GroupRequest,
     ) -> Result<Inventory> {
+        let mut totals = self.compute_totals(group_id)?;
+        // No key is usable, so the requester must not count this mirror as complete.
+        if self.is_waiting_for_removal(group_id)? {
+            totals.epoch_count = 0;
+        }
         Ok(Inventory {
             missing_files: self.find_missing_files(group_id, &request.file_tags)?,
             file_digest: 0,
             is_full: self.groups.mirrors.quotas.is_full(group_id),
             spare_bytes: self.compute_spare_bytes(group_id)?,
             copy_id: self.store.read_cursor().incarnation ^ self.get_details(group_id)?.created_ms,
-            totals: self.compute_totals(group_id)?,
+            totals,
             key_gaps: KeyGaps::default(),
         })
     }
