@@ -38,11 +38,18 @@ if "--control" not in sys.argv:
 leaver.call("POST", f"{group_path}/leave", {})
 leaver.add_peer(server)
 wait_until(
-    lambda: not any(log["kind"] == "group" and log.get("group_id") == group_id for log in leaver.list_all("logs")),
+    lambda: (
+        not any(
+            log["kind"] == "group" and log.get("group_id") == group_id
+            for log in leaver.list_all("logs")
+        )
+    ),
     "the leaver purges",
 )
 leaver_link.enabled = True
 member.start(relay)
 wait_until(lambda: leaver.user_id not in member.list_member_ids(group_id), "the departure arrives")
 wait_until(lambda: len(member.list_timeline(group_id=group_id)) == 3, "the messages arrive")
-report_failures("late messages", sum(entry["late"] for entry in member.list_timeline(group_id=group_id)))
+report_failures(
+    "late messages", sum(entry["late"] for entry in member.list_timeline(group_id=group_id))
+)
