@@ -17,6 +17,8 @@ const FRAME_HEADER_BYTES: usize = 24;
 const MAGIC: u32 = 0x377f_0682;
 /// Each restart of the log increments its first salt. A frame within this many restarts counts as earlier.
 const SALT_AGE_MAX: u32 = 1 << 20;
+/// A transaction of this many pages fits the smallest page cache.
+const UNSPILLED_FRAME_COUNT_MAX: usize = 128;
 
 /// The end of a commit: the salts of the WAL, and its length in bytes.
 pub(crate) type WalMark = [u8; 16];
@@ -139,7 +141,7 @@ impl Wal {
         let state = match lost_commit_count {
             0 if has_damaged_end => WalState::InvalidLastCommit,
             0 => WalState::Intact,
-            1 if !has_repeated_page(&frames, valid_count, salts) => WalState::InvalidLastCommit,
+            1 if !spans_two_commits(&frames, valid_count, salts) => WalState::InvalidLastCommit,
             _ => WalState::Damaged,
         };
         let mut dropped_indexes = Vec::from_iter(
@@ -205,17 +207,27 @@ impl Wal {
     }
 }
 
-/// Whether a page has two frames between the last commit among the first `valid_count` of `frames` and the
-/// next commit frame. A transaction overwrites its own frames, so the damage hides the end of another one.
-fn has_repeated_page(frames: &[Frame], valid_count: usize, salts: [u32; 2]) -> bool {
+/// Whether the frames from the last commit among the first `valid_count` of `frames` to the next commit
+/// frame are of two transactions. One writes each page but its last only once, and in ascending order
+/// unless it has outgrown the page cache.
+fn spans_two_commits(frames: &[Frame], valid_count: usize, salts: [u32; 2]) -> bool {
     let start_index = (frames[..valid_count].iter())
         .rposition(|frame| frame.page_count > 0)
         .map_or(0, |index| index + 1);
-    let mut page_numbers = BTreeSet::new();
-    (frames[start_index..].iter())
-        .filter(|frame| frame.salts == salts && frame.page_number > 0)
-        .take_while(|frame| frame.page_count == 0)
-        .any(|frame| !page_numbers.insert(frame.page_number))
+    let mut page_numbers = Vec::new();
+    for frame in
+        (frames[start_index..].iter()).filter(|frame| frame.salts == salts && frame.page_number > 0)
+    {
+        page_numbers.push(frame.page_number);
+        if frame.page_count > 0 {
+            break;
+        }
+    }
+    if page_numbers.len() > UNSPILLED_FRAME_COUNT_MAX {
+        page_numbers.pop();
+        page_numbers.sort_unstable();
+    }
+    !page_numbers.is_sorted_by(|left, right| left < right)
 }
 
 /// Checks the WAL that a killed process left in `directory`, before SQLite reads it.
@@ -342,7 +354,11 @@ mod tests {
 
     #[test]
     fn zeroed_commit_frame_before_an_intact_commit_is_damage() {
-        for (page_number, expected) in [(2, WalState::Damaged), (4, WalState::InvalidLastCommit)] {
+        for (page_number, expected) in [
+            (1, WalState::Damaged),
+            (2, WalState::Damaged),
+            (4, WalState::InvalidLastCommit),
+        ] {
             let mut bytes = encode_wal(&[(2, 0, 2), (3, 5, 3), (page_number, 0, 4), (5, 5, 5)]);
             let offset = compute_wal_length(1, PAGE_BYTES as u64) as usize;
             bytes[offset..offset + FRAME_HEADER_BYTES].fill(0);

@@ -19,6 +19,8 @@ use crate::{LogKey, LogRow, RecordOwner, Store, StoreError};
 
 /// A log's record of the longest prefix that was visible before a part of it was hidden.
 const SHOWN_LENGTH_RECORD: &[u8] = b"shown length";
+/// A log's record of the sequences within that prefix that a cursor passed while they were hidden.
+const PASSED_RECORD: &[u8] = b"passed sequences";
 /// Maps the id of an entry that an admin hid to the last position before that.
 const HIDDEN_NAMESPACE: &str = "volatile/hidden entries";
 /// The number of delayed entries that one page examines.
@@ -91,10 +93,32 @@ impl Store {
         if self.get_value::<u64>(HIDDEN_NAMESPACE, &entry.hash.0)? >= Some(position) {
             self.put_value(HIDDEN_NAMESPACE, &entry.hash.0, &(position - 1))?;
         }
-        if self.read_shown_length(item.log.key)? >= entry.sequence {
-            self.write_shown_length(item.log.key, entry.sequence - 1)?;
+        let (log, shown_length) = (item.log.key, self.read_shown_length(item.log.key)?);
+        if shown_length < entry.sequence {
+            return Ok(());
         }
-        Ok(())
+        // A delayed entry can follow its successors, which the client may have read.
+        let earlier_successor: Option<u64> = self.database.query_value(
+            "SELECT sequence FROM entries LEFT JOIN delayed_entries USING (log, sequence)
+             WHERE log = ? AND sequence > ? AND sequence <= ? AND order_ms IS NOT NULL
+                 AND ifnull(delayed_entries.position, entries.position) < ?",
+            (log.0, entry.sequence, shown_length, position),
+        )?;
+        if earlier_successor.is_none() {
+            return self.write_shown_length(log, entry.sequence - 1);
+        }
+        let mut sequences = self.read_passed_sequences(log)?;
+        sequences.insert(entry.sequence);
+        self.put_record(
+            RecordOwner::Log(log),
+            PASSED_RECORD,
+            &encode_value(&sequences),
+        )
+    }
+
+    fn read_passed_sequences(&self, log: LogKey) -> Result<BTreeSet<u64>, StoreError> {
+        let record = self.get_record(RecordOwner::Log(log), PASSED_RECORD)?;
+        Ok(record.map_or(Ok(BTreeSet::new()), |bytes| decode_value(&bytes))?)
     }
 
     fn list_delayed_entries(
@@ -315,6 +339,18 @@ impl Store {
         previous_length: u64,
         length: u64,
     ) -> Result<(), StoreError> {
+        let mut passed_sequences = self.read_passed_sequences(log)?;
+        if !passed_sequences.is_empty() {
+            let hidden_sequences = passed_sequences.split_off(&length.saturating_add(1));
+            for sequence in passed_sequences.split_off(&(previous_length + 1)) {
+                self.delay_entry(log, sequence)?;
+            }
+            self.put_record(
+                RecordOwner::Log(log),
+                PASSED_RECORD,
+                &encode_value(&hidden_sequences),
+            )?;
+        }
         let sql = "SELECT position, sequence FROM entries
                    WHERE log = ? AND sequence > ? AND sequence <= ? AND order_ms IS NOT NULL ORDER BY sequence";
         let parameters = (

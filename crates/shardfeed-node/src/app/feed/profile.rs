@@ -6,7 +6,9 @@ use serde::{Deserialize, Serialize};
 use shardfeed_core::log::PayloadHeader;
 use shardfeed_core::replica::HeadChange;
 use shardfeed_core::{Hash, Topic, UserId};
-use shardfeed_store::{ContentEntry, EntryFilter, EntryPage, EntryRange, Order, Store, StoreError};
+use shardfeed_store::{
+    ContentEntry, EntryFilter, EntryPage, EntryRange, LogKind, Order, Store, StoreError,
+};
 
 use super::PROFILE_PURPOSE;
 use crate::{App, Result};
@@ -204,6 +206,18 @@ impl App {
             }
         }
         Ok(())
+    }
+
+    /// Remembers a `name` that may be outdated, unless a profile log tells more, be it only a deletion.
+    pub(crate) fn save_fallback_name(
+        &mut self,
+        user_id: UserId,
+        name: Option<String>,
+    ) -> Result<()> {
+        let logs = (self.store).list_logs_of_kind(&Topic::User(user_id), LogKind::Public)?;
+        let has_profile_log = (logs.iter())
+            .any(|log| log.head.sequence > 0 && log.scope.as_purpose() == Some(PROFILE_PURPOSE));
+        self.save_known_name(user_id, name.filter(|_| !has_profile_log))
     }
 
     /// Remembers the name in the public profile of `user_id`, or else a `name` that they signed, for when

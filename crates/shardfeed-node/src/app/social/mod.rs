@@ -252,7 +252,7 @@ impl App {
                     user_id,
                     None,
                 ))?);
-                self.save_known_name(user_id, name)?;
+                self.save_fallback_name(user_id, name)?;
             }
         }
         // A follow notice is sealed only to the devices that its sender knew.

@@ -367,7 +367,7 @@ impl App {
                 self.add_contact(record.user_id)?;
             }
             if self.get_profile(record.user_id)?.name.is_none() {
-                self.save_known_name(record.user_id, name)?;
+                self.save_fallback_name(record.user_id, name)?;
             }
             self.social.notifications.insert(&mut self.store, record)?;
         }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::super::mentions_position;
-use super::samples::{has_sample_sizes, iter_sample_sizes, list_chunks};
+use super::samples::{find_chunk_factor, iter_sample_sizes, list_chunks};
 use super::{BoxType, CleanError, EDIT_COUNT_MAX, Edits, MediaBox, Result, Source};
 
 /// Returns the ranges of the file that the remaining tracks may use, or `None` if that is unknown.
@@ -65,13 +65,14 @@ fn list_track_extents(tracks: &[MediaBox<'_>]) -> Option<Vec<Range<u64>>> {
         if offsets.is_some() || chunks.len() > EDIT_COUNT_MAX {
             return None;
         }
-        let is_exact = has_sample_sizes(track).ok()?;
-        chunks.extend((list_chunks(track).ok()?.into_iter()).map(|chunk| (chunk, is_exact)));
+        let factor = find_chunk_factor(track).ok()?;
+        chunks.extend((list_chunks(track).ok()?.into_iter()).map(|chunk| (chunk, factor)));
     }
     chunks.sort_by_key(|(chunk, _)| chunk.start);
-    let extents = chunks.iter().map(|(chunk, is_exact)| {
-        if *is_exact {
-            return chunk.clone();
+    let extents = chunks.iter().map(|(chunk, factor)| {
+        if let Some(factor) = factor {
+            let length = (chunk.end - chunk.start).saturating_mul(*factor);
+            return chunk.start..chunk.start.saturating_add(length);
         }
         let index = chunks.partition_point(|(other, _)| other.start <= chunk.start);
         let next_start = chunks.get(index).map_or(u64::MAX, |(next, _)| next.start);

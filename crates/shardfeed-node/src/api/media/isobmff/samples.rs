@@ -12,10 +12,36 @@ fn open_track_table<'a>(track: &MediaBox<'a>, box_type: &BoxType) -> Result<Read
     Ok(table.read_version()?.1)
 }
 
-/// Whether the sample table of `track` lists a size for each sample. With one size for all, QuickTime
-/// counts sound in uncompressed samples, so that a chunk can be longer than its table says.
-pub(super) fn has_sample_sizes(track: &MediaBox<'_>) -> Result<bool> {
-    Ok(read_integer(&mut open_track_table(track, b"stsz")?, 4)? == 0)
+/// Returns a factor by which a chunk of `track` is at most longer than its table says, if one is known.
+/// With one size for all samples, QuickTime counts sound in uncompressed samples of any size.
+pub(super) fn find_chunk_factor(track: &MediaBox<'_>) -> Result<Option<u64>> {
+    let constant_size = read_integer(&mut open_track_table(track, b"stsz")?, 4)?;
+    Ok(match constant_size {
+        0 => Some(1),
+        _ => read_frame_bytes(track).map(|frame_bytes| frame_bytes.div_ceil(constant_size).max(1)),
+    })
+}
+
+/// Returns the size of one sample of all channels, if `track` has only uncompressed sound.
+fn read_frame_bytes(track: &MediaBox<'_>) -> Option<u64> {
+    let entries = track.find_descendant(&[b"mdia", b"minf", b"stbl", b"stsd"])?;
+    let [entry] = &entries.list_children(8).ok()?[..] else {
+        return None;
+    };
+    let fields: &[[u8; 2]; 10] = entry.content.as_chunks().0.first_chunk()?;
+    // Version 2 has placeholders in these fields.
+    let [.., 0 | 1, _, _, _, channel_count, bit_count] = fields.map(u16::from_be_bytes) else {
+        return None;
+    };
+    let sample_bytes = match &entry.header.box_type {
+        b"sowt" | b"twos" | b"raw " | b"NONE" => bit_count.div_ceil(8).into(),
+        b"ulaw" | b"alaw" => 1,
+        b"in24" => 3,
+        b"in32" | b"fl32" => 4,
+        b"fl64" => 8,
+        _ => 0,
+    };
+    Some(u64::from(channel_count) * sample_bytes).filter(|frame_bytes| *frame_bytes > 0)
 }
 
 /// Lists the sizes of the samples of `track`. The list is endless if all have one size.
