@@ -244,7 +244,16 @@ impl App {
         {
             return Ok(());
         }
-        self.finish_removal_check(group_id, peer.filter(|_| session.peer_refusal.is_none()))
+        let accepting_peer = peer.filter(|_| session.peer_refusal.is_none());
+        self.finish_removal_check(group_id, accepting_peer)?;
+        // The peer records a new invitation only after the end of the previous admission.
+        if accepting_peer.is_some()
+            && self.is_joining(group_id)
+            && self.record_own_exclusion(group_id)?
+        {
+            self.review_group(group_id)?;
+        }
+        Ok(())
     }
 
     fn open_control_session(

@@ -65,7 +65,11 @@ impl App {
         {
             self.reopen_membership(group_id, &group)?;
         }
-        self.advance_membership(group)?;
+        self.advance_membership(group.clone())?;
+        // The notice that ends the present admission may arrive later.
+        if self.get_record(group_id)?.membership < group.membership {
+            self.accept_later_admission(group)?;
+        }
         self.share_removed_parties(group_id, removed_parties)?;
         self.apply_preview(group_id, preview)?;
         self.join_group(group_id)?;

@@ -369,6 +369,17 @@ impl App {
         group_id: GroupId,
         body: OperationBody,
     ) -> Result<()> {
+        let admission = self.get_record(group_id)?.membership.admission;
+        self.append_admission_operation(group_id, admission, body)
+    }
+
+    /// Like [`Self::append_operation`], in this device's log of `admission`.
+    pub(super) fn append_admission_operation(
+        &mut self,
+        group_id: GroupId,
+        admission: u32,
+        body: OperationBody,
+    ) -> Result<()> {
         let ledger = self.load_ledger(group_id)?;
         let mut predecessors = ledger.roster.get_frontier().to_vec();
         // The user's own changes of role must not race with what it did on another device.
@@ -386,7 +397,7 @@ impl App {
         }
         let record = self.get_record(group_id)?;
         let spec = LeafSpec::for_membership(group_id, &record.descriptor.derive_announcement_key())
-            .with_instance(record.membership.admission);
+            .with_instance(admission);
         self.append_entries(
             &spec,
             EntryKind::Content,

@@ -85,7 +85,8 @@ impl App {
     /// whether it did. The caller reviews the group afterwards.
     pub(super) fn record_own_exclusion(&mut self, group_id: GroupId) -> Result<bool> {
         let record = self.get_record(group_id)?;
-        if record.state != GroupState::Excluded
+        let state = record.state;
+        if !matches!(state, GroupState::Excluded | GroupState::Joining)
             || record.role == Role::Mirror
             || !self.is_device_linked()
         {
@@ -99,6 +100,9 @@ impl App {
             return Ok(false);
         };
         if attestation.claim != Claim::Removed(source.membership)
+            // The notice of a departure is no exclusion, and a second departure can void operations.
+            || source.remover.membership == source.membership
+            || state == GroupState::Joining && !self.would_resume_ended_admission(group_id)?
             || self
                 .load_ledger(group_id)?
                 .has_removal_of(source.membership)
@@ -107,8 +111,9 @@ impl App {
             return Ok(false);
         }
         let cut_offs = self.list_own_cut_offs(group_id, source.membership)?;
-        self.append_operation(
+        self.append_admission_operation(
             group_id,
+            source.membership.admission,
             OperationBody::Attest {
                 attestation,
                 cut_offs,

@@ -279,18 +279,9 @@ impl App {
 
     /// Writes `registers` to the own-devices group and to the keyring, in one entry of each.
     fn append_registers(&mut self, registers: Vec<Register>) -> Result<()> {
-        self.append_shared_state(&encode_registers(&registers))?;
-        self.append_keyring_registers(registers)
-    }
-
-    fn append_keyring_registers(&mut self, mut registers: Vec<Register>) -> Result<()> {
-        // The size of an invitation would show a relay that the keyring entry concerns a group.
-        for register in &mut registers {
-            if let Setting::Group(group) = &mut register.setting {
-                group.invitation = None;
-            }
-        }
-        self.append_keyring(&encode_registers(&registers))
+        let content = encode_registers(&registers);
+        self.append_shared_state(&content)?;
+        self.append_keyring(&content)
     }
 
     /// Writes `content` to the own-devices group, once this device has one. Until it is linked, it
@@ -329,7 +320,7 @@ impl App {
 
     pub(crate) fn append_keyring_settings(&mut self, settings: Settings) -> Result<()> {
         let mut entries = settings.split_into_entries().into_iter();
-        entries.try_for_each(|registers| self.append_keyring_registers(registers))
+        entries.try_for_each(|registers| self.append_keyring(&encode_registers(&registers)))
     }
 
     /// Loads the registers with `keys`.
@@ -526,7 +517,7 @@ impl App {
 
     fn apply_shared_group(&mut self, group: SharedGroup) -> Result<()> {
         let group_id = group.descriptor.compute_group_id();
-        // The keyring's copy of a register has no invitation, and may arrive first.
+        // An earlier release's keyring copy of a register has no invitation, and may arrive first.
         if self.get_record(group_id).is_ok_and(|record| {
             record.invitation.is_none() && record.membership == group.membership
         }) {
@@ -556,7 +547,7 @@ impl App {
     /// Moves to the later admission in the user's settings once the present one has ended, and returns
     /// whether it did. Until then the user is a member, so its other devices need not accept it.
     pub(super) fn review_later_admission(&mut self, group_id: GroupId) -> Result<bool> {
-        let Some(mut group) = self.read_later_admission(group_id)? else {
+        let Some(group) = self.read_later_admission(group_id)? else {
             return Ok(false);
         };
         let record = self.get_record(group_id)?;
@@ -567,14 +558,19 @@ impl App {
             && group.state == GroupState::Invited
             && self.is_device_linked()
         {
-            group.state = GroupState::Joining;
-            self.publish_registers(vec![Register {
-                version: self.read_reset_version(group_id)?
-                    + compute_progress(group.membership, group.state),
-                setting: Setting::Group(Box::new(group)),
-            }])?;
+            self.accept_later_admission(group)?;
         }
         Ok(false)
+    }
+
+    /// Accepts the invitation `group` in the user's settings, without changing this device's record.
+    pub(super) fn accept_later_admission(&mut self, mut group: SharedGroup) -> Result<()> {
+        group.state = GroupState::Joining;
+        self.publish_registers(vec![Register {
+            version: self.read_reset_version(group.descriptor.compute_group_id())?
+                + compute_progress(group.membership, group.state),
+            setting: Setting::Group(Box::new(group)),
+        }])
     }
 
     /// Whether this device is a member of any group other than that of its user's devices.
@@ -620,7 +616,7 @@ impl App {
             Err(_) => _ = self.insert_record(GroupRecord::new(descriptor, state, membership))?,
         }
         self.update_record(group_id, |record| {
-            // The keyring's copy of a register has no invitation.
+            // An earlier release's keyring copy of a register has no invitation.
             if invitation.is_some() || record.membership != membership {
                 record.invitation = invitation;
             }

@@ -23,8 +23,9 @@ use crate::app::groups::{LateSource, Settings};
 use crate::{App, Result};
 
 const SEAL_CONTEXT: &[u8] = b"shardfeed v1 keyring";
-/// A follow and a group membership both pad to this size, so a relay cannot tell them apart.
-const PADDED_BYTES_MIN: usize = 256;
+/// A follow and a group membership with its invitation both pad to this size, so a relay cannot tell
+/// them apart.
+const PADDED_BYTES_MIN: usize = 1024;
 /// How long after its first sync a recovered device waits for keyring entries that its peer lacked.
 const KEY_LIFETIME: Duration = Duration::from_hours(24);
 /// Maps each keyring log to the last sequence imported from it.

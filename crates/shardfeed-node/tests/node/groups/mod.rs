@@ -24,6 +24,7 @@ mod forks;
 mod handover;
 mod history;
 mod inboxes;
+mod invite_codes;
 mod join_requests;
 mod lan_sharing;
 mod late;

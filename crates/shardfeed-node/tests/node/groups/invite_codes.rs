@@ -1,0 +1,165 @@
+//! An invite code admits its invitee while the inviter is offline.
+
+use shardfeed_core::Topic;
+use shardfeed_node::App;
+use shardfeed_node::app::groups::GroupState;
+use shardfeed_node::app::identity::IdentitySource;
+use shardfeed_node::testing::NodeIndex;
+use shardfeed_store::{LogKind, Scope};
+
+use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY};
+
+/// Enters the code that the offline `inviter` issues to `invitee`.
+fn enter_new_code(fixture: &mut Fixture, inviter: NodeIndex, invitee: NodeIndex) {
+    let code = fixture.call_with_user(inviter, App::invite_member, invitee);
+    fixture.call(invitee, |app, _| app.join_group_by_code(&code));
+}
+
+fn restart_node(fixture: &mut Fixture, node: NodeIndex) {
+    let store = fixture.network.stop_node(node);
+    fixture.network.start_node(node, store).unwrap();
+}
+
+/// Returns a member and an offline user that has entered a code before the notice of its exclusion.
+fn enter_code_before_notice(fixture: &mut Fixture) -> [NodeIndex; 2] {
+    let [member, user] = [LEFT_RELAY; 2].map(|relay| fixture.add_member(relay));
+    fixture.disconnect_nodes(&[user]);
+    fixture.call_with_user(FOUNDER, App::exclude_member, user);
+    fixture.disconnect_nodes(&[FOUNDER]);
+    enter_new_code(fixture, FOUNDER, user);
+    [member, user]
+}
+
+/// Returns an offline member that lacks an exclusion, and the excluded user, which has its notice.
+fn exclude_without_member(fixture: &mut Fixture) -> [NodeIndex; 2] {
+    let [member, user] = [LEFT_RELAY; 2].map(|relay| fixture.add_member(relay));
+    fixture.disconnect_nodes(&[member]);
+    fixture.call_with_user(FOUNDER, App::exclude_member, user);
+    fixture.wait_for_state(user, GroupState::Excluded);
+    fixture.disconnect_nodes(&[FOUNDER]);
+    [member, user]
+}
+
+/// Asserts that `user` joins through `member`, and that the founder agrees when it returns.
+#[track_caller]
+fn assert_admission(fixture: &mut Fixture, member: NodeIndex, user: NodeIndex) {
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.wait_for_state(user, GroupState::Member);
+    fixture.send_message(member, "member");
+    fixture.send_message(user, "user");
+    for node in [member, user] {
+        fixture.wait_for_texts(node, &["member", "user"]);
+    }
+    fixture.reconnect_nodes(&[FOUNDER]);
+    fixture.assert_agreement(&[FOUNDER, member, user]);
+    for node in [FOUNDER, member, user] {
+        fixture.wait_for_texts(node, &["member", "user"]);
+        assert!(fixture.list_late_texts(node).is_empty());
+    }
+}
+
+#[test]
+fn code_that_precedes_the_exclusion_notice_admits() {
+    for is_restarted in [false, true] {
+        let mut fixture = Fixture::new(1);
+        let [member, user] = enter_code_before_notice(&mut fixture);
+        if is_restarted {
+            restart_node(&mut fixture, user);
+        }
+        fixture.reconnect_nodes(&[user]);
+        assert_admission(&mut fixture, member, user);
+    }
+}
+
+#[test]
+fn departure_cancels_a_code_that_precedes_the_exclusion_notice() {
+    let mut fixture = Fixture::new(2);
+    let [member, user] = enter_code_before_notice(&mut fixture);
+    fixture.call(user, App::leave_group);
+    fixture.reconnect_nodes(&[user]);
+    fixture.reconnect_nodes(&[FOUNDER]);
+    fixture.assert_agreement(&[FOUNDER, member]);
+    fixture.wait_for_state(user, GroupState::Left);
+}
+
+#[test]
+fn code_of_a_second_inviter_admits_a_joiner_that_was_excluded() {
+    let mut fixture = Fixture::new(3);
+    let member = fixture.add_member(LEFT_RELAY);
+    let user = fixture.network.add_device();
+    enter_new_code(&mut fixture, member, user);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.call_with_user(FOUNDER, App::exclude_member, user);
+    fixture.disconnect_nodes(&[FOUNDER]);
+    enter_new_code(&mut fixture, FOUNDER, user);
+    fixture.reconnect_nodes(&[user]);
+    assert_admission(&mut fixture, member, user);
+}
+
+#[test]
+fn excluded_user_rejoins_through_a_member_that_lacks_the_exclusion() {
+    for seed in 0..8 {
+        let mut fixture = Fixture::new(seed);
+        let [member, user] = exclude_without_member(&mut fixture);
+        enter_new_code(&mut fixture, FOUNDER, user);
+        if seed % 2 == 1 {
+            restart_node(&mut fixture, user);
+        }
+        fixture.reconnect_nodes(&[member]);
+        assert_admission(&mut fixture, member, user);
+    }
+}
+
+#[test]
+fn second_exclusion_ends_an_admission_through_a_stale_member() {
+    let mut fixture = Fixture::new(5);
+    let [member, user] = exclude_without_member(&mut fixture);
+    enter_new_code(&mut fixture, FOUNDER, user);
+    fixture.call_with_user(FOUNDER, App::exclude_member, user);
+    fixture.reconnect_nodes(&[member]);
+    fixture.reconnect_nodes(&[FOUNDER]);
+    fixture.assert_agreement(&[FOUNDER, member]);
+    fixture.wait_for_state(user, GroupState::Excluded);
+}
+
+#[test]
+fn second_device_joins_with_the_invitation_from_the_keyring() {
+    let mut fixture = Fixture::new(6);
+    let member = fixture.add_member(LEFT_RELAY);
+    let phone = fixture.add_device(LEFT_RELAY, IdentitySource::NewUser);
+    let code = fixture.call(phone, |app, _| app.create_link_code());
+    let tablet = fixture.add_device(LEFT_RELAY, IdentitySource::Link(code));
+    fixture.disconnect_nodes(&[FOUNDER, member, phone]);
+    enter_new_code(&mut fixture, FOUNDER, tablet);
+    fixture.disconnect_nodes(&[tablet]);
+    fixture.reconnect_nodes(&[phone, member]);
+    assert_admission(&mut fixture, member, phone);
+}
+
+/// Returns the sequence and the size of the last entry in the only keyring log of the user of `node`.
+fn measure_keyring_head(fixture: &mut Fixture, node: NodeIndex) -> (u64, usize) {
+    fixture.call(node, |app, _| {
+        let (topic, store) = (Topic::User(app.get_user_id()), app.get_store());
+        let logs = store.list_logs_of_kind(&topic, LogKind::Public)?;
+        let log = logs
+            .iter()
+            .find(|log| log.scope == Scope::Complete)
+            .unwrap();
+        let entry = store.get_entry(log.key, log.head.sequence)?.unwrap();
+        Ok((log.head.sequence, entry.payload.len()))
+    })
+}
+
+#[test]
+fn acceptance_and_follow_have_keyring_entries_of_equal_size() {
+    let mut fixture = Fixture::new(7);
+    fixture.link_device(FOUNDER, LEFT_RELAY);
+    let (user, founder_id) = (fixture.network.add_device(), fixture.get_user_id(FOUNDER));
+    fixture.call(user, |app, _| app.follow_user(founder_id, None));
+    let (sequence, byte_count) = measure_keyring_head(&mut fixture, user);
+    enter_new_code(&mut fixture, FOUNDER, user);
+    assert_eq!(
+        measure_keyring_head(&mut fixture, user),
+        (sequence + 1, byte_count)
+    );
+}
