@@ -133,11 +133,24 @@ impl Settings {
     }
 
     /// Returns `None` if `bytes` has another format, such as that of read marks.
-    pub(super) fn try_decode(bytes: &[u8]) -> Option<Self> {
+    pub(crate) fn try_decode(bytes: &[u8]) -> Option<Self> {
         let Ok((1..=SHARED_STATE_VERSION, registers)) = decode_value(bytes) else {
             return None;
         };
         Some(Self(registers))
+    }
+
+    /// Whether a register is not one of those that a device derives from a group's roster.
+    pub(crate) fn has_user_setting(&self) -> bool {
+        self.0.iter().any(|register| {
+            !matches!(
+                register.setting,
+                Setting::UnsharedGroup(..)
+                    | Setting::RemovedParties(..)
+                    | Setting::MembershipHead(..)
+                    | Setting::DeviceDeparture(..)
+            )
+        })
     }
 
     /// Iterates over the keys of the registers.

@@ -23,9 +23,10 @@ use crate::app::groups::{LateSource, Settings};
 use crate::{App, Result};
 
 const SEAL_CONTEXT: &[u8] = b"shardfeed v1 keyring";
+const PADDED_BYTES_MIN: usize = 256;
 /// A follow and a group membership with its invitation both pad to this size, so a relay cannot tell
 /// them apart.
-const PADDED_BYTES_MIN: usize = 1024;
+const USER_SETTING_BYTES_MIN: usize = 1024;
 /// How long after its first sync a recovered device waits for keyring entries that its peer lacked.
 const KEY_LIFETIME: Duration = Duration::from_hours(24);
 /// Maps each keyring log to the last sequence imported from it.
@@ -180,7 +181,11 @@ impl App {
         };
         let mut padded = Zeroizing::new(Vec::new());
         write_bytes(&mut padded, plaintext);
-        let padded_length = padded.len().max(PADDED_BYTES_MIN).next_power_of_two();
+        let length_min = match Settings::try_decode(plaintext) {
+            Some(settings) if settings.has_user_setting() => USER_SETTING_BYTES_MIN,
+            _ => PADDED_BYTES_MIN,
+        };
+        let padded_length = padded.len().max(length_min).next_power_of_two();
         padded.resize(padded_length, 0);
         let recipients = devices
             .iter()
