@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use shardfeed_core::group::{Author, EpochId, Membership, Role, Standing};
+use shardfeed_core::group::{Author, Claim, EpochId, Membership, Role, Standing};
 use shardfeed_core::replica::{Origin, Replica};
 use shardfeed_core::tree::DeviceCertificate;
 use shardfeed_core::{GroupId, Hash, Topic};
@@ -626,6 +626,16 @@ impl App {
             || shares_epoch && self.load_ledger(session.group_id)?.is_addition_void(&peer)
         {
             self.send_hello(session)?;
+        }
+        // A repeated invitation does not name the inviter, so only its signer's refusal convinces the peer.
+        if standing == Standing::Unknown
+            && let Some(invitation) = &hello.invitation
+            && invitation.claim == Claim::Listed(peer.membership)
+            && let Ok(signer) = invitation.verify_signer(&session.group_id)
+            && signer.membership == self.get_record(session.group_id)?.membership
+            && self.load_ledger(session.group_id)?.is_addition_void(&peer)
+        {
+            self.send_hello_with_heads(session, hello.heads.clone())?;
         }
         if let Some(answer) = self.answer_handover(session, &peer, &hello, is_behind)? {
             // A removed peer sees only the heads that it named itself.

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use shardfeed_core::GroupId;
-use shardfeed_core::group::{Author, Standing, Visibility};
+use shardfeed_core::group::{Author, Claim, Standing, Visibility};
 
 use super::GroupState;
 use super::control_message::Verdict;
@@ -279,10 +279,15 @@ impl App {
             Verdict::InviterRevoked(_) | Verdict::Unconfirmed => true,
             _ => false,
         };
+        // So does that of a repeated invitation's signer, which is the only evidence of the addition.
+        let repeater = (record.invitation.as_ref())
+            .filter(|invitation| !is_granted && invitation.claim == Claim::Listed(membership))
+            .map(|invitation| invitation.get_signer());
         let admin = peer.filter(|Signer { author, .. }| {
             is_addition_refused
-                && roster.may_hold_keys(author)
-                && roster.can_exclude(&author.membership, &membership)
+                && (repeater == Some(author.membership)
+                    || roster.may_hold_keys(author)
+                        && roster.can_exclude(&author.membership, &membership))
         });
         let ending = match excluder.or(inviter) {
             Some(remover) => Some((remover, find_proof_signer(group_id, refusal, remover))),

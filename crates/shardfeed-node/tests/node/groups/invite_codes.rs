@@ -163,3 +163,34 @@ fn acceptance_and_follow_have_keyring_entries_of_equal_size() {
         (sequence + 1, byte_count)
     );
 }
+
+#[test]
+fn signer_of_a_repeated_invitation_reports_a_void_addition() {
+    for is_confirmed in [false, true] {
+        let mut fixture = Fixture::new(8);
+        let (admin, inviter) = (
+            fixture.add_admin(LEFT_RELAY),
+            fixture.add_member(LEFT_RELAY),
+        );
+        let user = fixture.network.add_device();
+        fixture.disconnect_nodes(&[FOUNDER, inviter]);
+        fixture.call_with_user(inviter, App::invite_member, user);
+        fixture.call(inviter, App::leave_group);
+        fixture.reconnect_nodes(&[inviter]);
+        fixture.disconnect_nodes(&[inviter]);
+        fixture.reconnect_nodes(&[user]);
+        fixture.wait_for_state(user, GroupState::Invited);
+        fixture.call_with_user(FOUNDER, App::exclude_member, inviter);
+        fixture.reconnect_nodes(&[FOUNDER]);
+        fixture.call(user, App::join_group);
+        fixture.wait_for_state(user, GroupState::Excluded);
+        assert!(fixture.get_view(user).unwrap().awaits_confirmation);
+        if is_confirmed {
+            fixture.call_with_user(FOUNDER, App::invite_member, user);
+            fixture.assert_agreement(&[FOUNDER, admin, user]);
+        } else {
+            fixture.assert_agreement(&[FOUNDER, admin]);
+            assert_eq!(fixture.get_view(user).unwrap().epoch_id, None);
+        }
+    }
+}
