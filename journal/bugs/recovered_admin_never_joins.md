@@ -1,6 +1,6 @@
 # A recovered admin never joined a group that only an excluded member held
 
-**Status:** fixed once the user has revoked or retired the lost device. Until then that device may return with the exclusion, so the recovered one waits.
+**Status:** open. Two fixes were built and undone.
 
 **Found by** the simulation, once its roster check no longer excused a joining device in a group whose members were all excluded at some time. It was one of 300 seeds with frequent roster changes, and none of the 500 default ones.
 
@@ -8,14 +8,14 @@
 
 **Cause.** The keyring names the removed parties, and a device does not join through one of them.
 
-**Fix.** An admin whose exclusion leaves it alone states that among the removed parties in its keyring, and withdraws the statement when it adds someone. With that statement and no other live device, the
-recovered device takes the operations and keys of an excluded party whose roster has only named parties, excludes them again, and counts as having restarted the group.
+**Fix.** None. In cea36de the device took the operations and keys if its own user had removed every other party on that roster, and excluded those parties again. That caused
+[recovered_admin_splits_group_through_excluded_member](recovered_admin_splits_group_through_excluded_member.md): the device cannot tell whether the lost one added a member that the excluded user lacks.
+A keyring entry would not show it either, because the addition may have been made offline.
 
-Without the statement (cea36de), the same rule caused [recovered_admin_splits_group_through_excluded_member](recovered_admin_splits_group_through_excluded_member.md).
-An addition that reached no relay has the limit of every restart: its invitee merges unless the user first revokes the lost device and writes in the group. An exclusion by an earlier release has no statement, so the device waits.
+In db6e077 the device did so only if the keyring stated that its user had been the last member. That statement can be outdated
+([recovered_admin_expels_member_and_loses_history](recovered_admin_expels_member_and_loses_history.md)), and the cut-offs of the lost exclusion are unknown
+([excluded_admin_changes_group_of_recovered_founder](excluded_admin_changes_group_of_recovered_founder.md)).
 
-Joining while the lost device is still live was built too. It failed `recovered_device_does_not_join_through_a_member_that_its_user_excluded`, in which that device is only offline.
-
-**Test.** `recovered_admin_repeats_its_exclusion_of_the_only_other_holder`, `recovered_admin_joins_through_the_only_other_holder_that_it_excluded` and
-`recovered_admin_keeps_a_member_that_it_added_after_the_exclusion` in `crates/shardfeed-node/tests/node/groups/disputed_exclusions.rs`.
-`recovered_admin_joins_although_its_lost_device_is_not_removed` beside them is expected to fail.
+**Test.** `recovered_admin_joins_through_the_only_other_holder_that_it_excluded` and `recovered_admin_joins_although_its_lost_device_is_not_removed` in
+`crates/shardfeed-node/tests/node/groups/disputed_exclusions.rs` are expected to fail. So does
+`shardfeed-lab simulate --seed 1083 --faults partition,restart,restore,wipe,roster-change,roster-change,roster-change,device-change`.

@@ -8,6 +8,6 @@
 
 **Cause.** A regression of cea36de, which took the excluded user's roster as complete. The lost device's cut-offs from that roster voided its later additions.
 
-**Fix.** The device waits unless its keyring states that its user was the only member left; see [recovered_admin_never_joins](recovered_admin_never_joins.md).
+**Fix.** That change is undone, which reopens [recovered_admin_never_joins](recovered_admin_never_joins.md). A group that waits loses nothing.
 
 **Test.** `recovered_admin_waits_for_a_member_that_the_excluded_one_lacks`.

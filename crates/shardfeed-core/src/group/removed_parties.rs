@@ -31,11 +31,6 @@ fn compute_tag(party: &impl Serialize) -> Tag {
     std::array::from_fn(|index| hash.0[index])
 }
 
-/// The tag that states that `reporter` was alone on its roster. It names no party.
-fn compute_sole_member_tag(reporter: Membership) -> Tag {
-    compute_tag(&("sole member", reporter))
-}
-
 fn compute_target_tag(change: &Change) -> Option<Tag> {
     match change {
         Change::Remove { membership, .. } => Some(compute_tag(membership)),
@@ -156,24 +151,6 @@ impl RemovedParties {
             }
         }
         parties
-    }
-
-    /// States whether the reporter was the only party left on its roster.
-    pub fn set_sole_member(&mut self, is_sole_member: bool) {
-        let Some(tag) = self.reporter.map(compute_sole_member_tag) else {
-            return;
-        };
-        self.tags.retain(|held| *held != tag);
-        if is_sole_member {
-            self.tags.insert(0, tag);
-            self.tags.truncate(MAX_TAGS);
-        }
-    }
-
-    /// Whether `membership` is the reporter, and stated that it was the only party left.
-    pub fn is_sole_member(&self, membership: Membership) -> bool {
-        self.reporter == Some(membership)
-            && self.tags.contains(&compute_sole_member_tag(membership))
     }
 
     /// Whether the list is no longer than one from [`Self::collect`].

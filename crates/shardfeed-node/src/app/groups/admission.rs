@@ -220,29 +220,12 @@ impl App {
                 .and_then(|()| read_roster(self))
             {
                 Ok(outcome) if is_kept(&outcome) => outcome,
-                Ok(outcome)
-                    if !keys.is_empty()
-                        && (self.list_lost_exclusions(group_id, peer, &outcome.1))
-                            .is_ok_and(|memberships| !memberships.is_empty()) =>
-                {
-                    outcome
-                }
                 result => {
                     self.store.rollback_savepoint(savepoint)?;
                     return result.map(|(_, ledger)| ledger);
                 }
             };
             self.store.release_savepoint(savepoint)?;
-        }
-        let lost_exclusions = self.list_lost_exclusions(group_id, peer, &ledger)?;
-        if !lost_exclusions.is_empty() && !keys.is_empty() {
-            self.mark_group_restarted(group_id)?;
-            self.insert_epoch_keys(group_id, keys)?;
-            for membership in lost_exclusions {
-                self.append_removal(group_id, membership)?;
-            }
-            self.complete_join(group_id)?;
-            return self.load_ledger(group_id);
         }
         let is_trusted =
             is_member || was_member && !self.is_reported_removed(group_id, peer, &ledger)?;

@@ -103,13 +103,6 @@ impl App {
         Ok(value?.is_some())
     }
 
-    /// Records that this device continues the group without what a lost device may have added.
-    pub(super) fn mark_group_restarted(&mut self, group_id: GroupId) -> Result<()> {
-        Ok(self
-            .store
-            .put_value(RESTARTED_NAMESPACE, &group_id.0, &())?)
-    }
-
     /// Sets the time of [`Self::restart_group`], if no other user can admit this device.
     pub(super) fn schedule_restart(&mut self, group_id: GroupId) -> Result<()> {
         if self.is_restart_candidate(group_id)? {
@@ -146,7 +139,8 @@ impl App {
             }
         }
         tracing::info!(%group_id, "restarting a group that no other device holds");
-        self.mark_group_restarted(group_id)?;
+        self.store
+            .put_value(RESTARTED_NAMESPACE, &group_id.0, &())?;
         self.update_record(group_id, |record| {
             record.state = GroupState::Member;
             record.uncopied_revocations.extend(removals);

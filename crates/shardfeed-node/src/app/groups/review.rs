@@ -164,7 +164,6 @@ impl App {
             return Ok(());
         }
         self.clear_unshared_mark(group_id)?;
-        self.review_sole_membership(group_id, &ledger)?;
         self.reinstate_members(group_id, &ledger)?;
         self.exchange_secrets(group_id, &ledger)?;
         self.review_revocations(group_id, &ledger)?;
