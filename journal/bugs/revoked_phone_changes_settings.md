@@ -1,6 +1,6 @@
 # A revoked phone changed settings after a recovery
 
-**Status:** fixed if a relay of the user held any of the phone's keyring before the revocation. Otherwise timestamps still decide, and a thief can set the clock back.
+**Status:** fixed if the replacement's relay held any of the phone's keyring before the revocation, and gets the rest from the phone itself. Otherwise timestamps still decide, and a thief can set the clock back.
 
 **Found by** an independent check of devices, recovery and forks at fc745e9, by a model that wrote none of the code.
 
@@ -16,7 +16,7 @@ Cost: two optional directory messages, and about 50 bytes on a relay per arrival
 reaches the relay only after it, is late, like any other entry that the primary had not seen.
 
 **What still uses a wall clock.** The relay and the replacement each measure a duration with theirs, because no monotonic clock counts the time during which a node is off. A step of
-one of those two clocks in that interval moves the limit. Timestamps decide if no relay names a prefix: it runs an earlier release, got the keyring later, or is no neighbour.
+one of those two clocks in that interval moves the limit. Timestamps decide if no relay names a prefix: it runs an earlier release, got the keyring later, or is no neighbour. They also decide for entries that came from another relay.
 
 **Why no rule without any clock exists.** Take a keyring entry that reaches the relay before the replacement does. In one history the user wrote it before the
 revocation, and in the other a thief wrote it afterwards. No message leads from the revocation to the phone or the relay, and followers hold nothing of the keyring.

@@ -2,7 +2,8 @@
 //!
 //! The revocation's cut-offs would discard the settings that a recovery needs. The entries that
 //! a relay held before the revocation therefore stay valid, and the first sync with a holder of the
-//! keyring extends the cut-offs to them. Without such a relay, their timestamps decide.
+//! keyring extends the cut-offs to them. Timestamps decide without such a relay, and for the entries
+//! that it got later from another relay.
 
 use std::ops::ControlFlow;
 
@@ -66,8 +67,10 @@ impl App {
                 .store
                 .get_value::<(DeviceId, u64)>(NAMESPACE, &writer_id.0)?
         {
-            if let Some(length) = self.find_relayed_length(writer_id, log)? {
-                return Ok(valid_count.max(length));
+            let (length, is_final) = self.find_relayed_length(writer_id, log)?;
+            valid_count = valid_count.max(length);
+            if is_final || valid_count == log.head.sequence {
+                return Ok(valid_count);
             }
             let sequences = valid_count + 1..=log.head.sequence;
             self.store.visit_entries(log.key, sequences, |entry| {

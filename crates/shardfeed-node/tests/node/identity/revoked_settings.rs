@@ -292,6 +292,21 @@ fn recovery_through_a_relay_that_gets_the_keyring_later_restores_the_settings() 
 }
 
 #[test]
+fn recovery_through_a_relay_that_held_only_an_earlier_prefix_restores_the_settings() {
+    let mut fixture = Fixture::new(13);
+    let first = fixture.follow_new_user(PRIMARY);
+    let lagging_relay = fixture.network.add_relay();
+    fixture.connect_and_sync(lagging_relay, RELAY);
+    fixture.network.disconnect(lagging_relay, RELAY);
+    let second = fixture.follow_new_user(PRIMARY);
+    let recovered = revoke_primary_before_keyring(&mut fixture);
+    fixture.connect_and_sync(lagging_relay, RELAY);
+    fixture.connect_and_sync(recovered, lagging_relay);
+    let follows = fixture.list_follows(recovered);
+    assert!(follows.contains(&first) && follows.contains(&second));
+}
+
+#[test]
 #[should_panic(expected = "the revoked device's unfollow is applied")]
 fn backdated_setting_on_a_relay_that_gets_the_keyring_later_is_late() {
     let mut fixture = Fixture::new(12);
