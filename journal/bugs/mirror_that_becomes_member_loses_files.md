@@ -9,6 +9,6 @@
 **Cause:** both changes arrived together, so no handover took place. A member cannot serve a sealed copy, nor a mirror a plain one.
 
 **Fix:** a node converts its kept files to the form of its role once it has their keys, and a former mirror still serves its key packages.
-A member that becomes a mirror does not convert the files of its own messages.
+The first version skipped the files of the node's own messages. A mirror now treats them like any others, and also keeps the plain file, which costs its size again.
 
-**Test:** `party_that_changes_between_mirror_and_member_keeps_serving_its_files`.
+**Test:** `party_that_changes_between_mirror_and_member_keeps_serving_its_files` and `member_that_becomes_a_mirror_serves_the_files_of_its_own_messages`.

@@ -42,9 +42,7 @@ impl App {
             return Ok(is_mirror);
         }
         let mut references = self.list_topic_references(false, topic)?;
-        if !is_mirror {
-            references.extend(self.list_topic_references(true, topic)?);
-        }
+        references.extend(self.list_topic_references(true, topic)?);
         let mut is_complete = true;
         for reference in references {
             is_complete &= self.convert_file(group_id, &reference, is_mirror)?;
@@ -65,7 +63,7 @@ impl App {
             return Ok(is_mirror);
         };
         for plain_id in plain_ids {
-            let Some(seal) = self.derive_blob_seal(&item, plain_id) else {
+            let Some(seal) = self.derive_plain_file_seal(&item, plain_id) else {
                 continue;
             };
             let sealed_id = BlobId::for_sealed_copy(group_id, seal.derive_alias());
@@ -96,8 +94,11 @@ impl App {
                 self.charge_file(converted, size)?;
                 self.charge_sealed_copy(target.get_blob_id())?;
             }
-            self.delete_reference(reference)?;
-            self.record_release(Release::Copy(reference.blob_id))?;
+            // The user's plain file stays, because a mirror may evict the sealed copy.
+            if !(is_mirror && reference.is_own) {
+                self.delete_reference(reference)?;
+                self.record_release(Release::Copy(reference.blob_id))?;
+            }
             break;
         }
         Ok(true)

@@ -42,7 +42,8 @@ pub(crate) enum Keeper {
 /// One file of one entry.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Reference {
-    /// Whether this device's user wrote the entry.
+    /// Whether this device's user wrote the entry. A mirror keeps the sealed files of its user's
+    /// entries like any others.
     pub(crate) is_own: bool,
     pub(crate) entry: EntryAddress,
     pub(crate) blob_id: BlobId,
@@ -139,7 +140,8 @@ impl App {
     /// Returns the stored reference from `item` to `blob_id`, or a new one that is not saved yet.
     pub(crate) fn load_reference(&self, item: &ContentEntry, blob_id: BlobId) -> Result<Reference> {
         let reference = Reference {
-            is_own: item.log.author == self.get_user_id(),
+            is_own: item.log.author == self.get_user_id()
+                && !(item.log.get_group_id()).is_some_and(|id| self.is_file_mirror(id)),
             entry: EntryAddress::from_entry(item),
             blob_id,
             keepers: Vec::new(),

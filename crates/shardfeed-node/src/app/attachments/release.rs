@@ -124,10 +124,13 @@ impl App {
     }
 
     fn release_log_references(&mut self, log: &LogRow) -> Result<()> {
-        let is_own = log.author == self.get_user_id();
+        let mut references = self.list_references(&(false, log.topic, log.head.log_id))?;
+        if log.author == self.get_user_id() {
+            references.extend(self.list_references(&(true, log.topic, log.head.log_id))?);
+        }
         let current = self.store.get_log(&log.topic, &log.head.log_id)?;
         let mut deleted_ids = Vec::new();
-        for reference in self.list_references(&(is_own, log.topic, log.head.log_id))? {
+        for reference in references {
             let entries = match &current {
                 Some(log) => self.store.list_entries_at(log, reference.entry.sequence)?,
                 None => Vec::new(),
@@ -136,7 +139,7 @@ impl App {
             if self.may_name_file(log, entries, reference.blob_id)? {
                 continue;
             }
-            let release = match is_deleted && is_own {
+            let release = match is_deleted && reference.is_own {
                 true => Release::Upload(reference.blob_id),
                 false => Release::Copy(reference.blob_id),
             };

@@ -30,8 +30,21 @@ impl App {
         }))
     }
 
-    /// Returns the seal of the attachment `blob_id` of a message that this device can read.
+    /// Returns the seal between this node's copy of the attachment `blob_id` and the sealed form. A mirror
+    /// has none, also if it keeps keys from its time as a member.
     pub(crate) fn derive_blob_seal(
+        &self,
+        item: &ContentEntry,
+        blob_id: BlobId,
+    ) -> Option<BlobSeal> {
+        match self.is_file_mirror(item.log.get_group_id()?) {
+            true => None,
+            false => self.derive_plain_file_seal(item, blob_id),
+        }
+    }
+
+    /// Returns the seal of the attachment `blob_id` of a message that this device can read.
+    pub(crate) fn derive_plain_file_seal(
         &self,
         item: &ContentEntry,
         blob_id: BlobId,

@@ -274,3 +274,51 @@ fn party_that_changes_between_mirror_and_member_keeps_serving_its_files() {
         assert!(fixture.get_file_bytes(server) < (size + 65_536) as u64);
     }
 }
+
+#[test]
+fn mirror_that_was_a_member_takes_the_file_of_a_leaver_unchanged() {
+    let mut fixture = Fixture::new(12);
+    let [author, server] = [LEFT_RELAY; 2].map(|relay| fixture.add_member(relay));
+    fixture.disconnect_nodes(&[author]);
+    let file = fixture.attach_file(author, Visibility::Group, PHOTO_BYTES);
+    fixture.call(author, App::leave_group);
+    fixture.call_with_user(FOUNDER, App::exclude_member, server);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.call_with_user(FOUNDER, App::add_mirror, server);
+    fixture.accept_invitation(server);
+    fixture.disconnect_founder();
+    fixture.reconnect_nodes(&[author]);
+    fixture.wait_until_files_deleted(&[author]);
+    fixture.reconnect_nodes(&[FOUNDER]);
+    fixture.assert_readable(FOUNDER, &file);
+}
+
+#[test]
+fn member_that_becomes_a_mirror_serves_the_files_of_its_own_messages() {
+    for is_mirror_removed in [false, true] {
+        let mut fixture = Fixture::new(11);
+        let author = fixture.add_member(LEFT_RELAY);
+        fixture.disconnect_founder();
+        let file = fixture.attach_file(author, Visibility::Group, PHOTO_BYTES);
+        fixture.call_with_user(FOUNDER, App::exclude_member, author);
+        fixture.call_with_user(FOUNDER, App::add_mirror, author);
+        fixture.reconnect_nodes(&[FOUNDER]);
+        if is_mirror_removed {
+            fixture.call_with_user(FOUNDER, App::exclude_member, author);
+            fixture.wait_until_purged(author);
+            fixture.network.stop_node(author);
+        }
+        fixture.assert_readable(FOUNDER, &file);
+        if !is_mirror_removed {
+            fixture.disconnect_founder();
+            fixture.call_with_user(FOUNDER, App::exclude_member, author);
+            fixture.call_with_user(FOUNDER, App::invite_member, author);
+            fixture.reconnect_nodes(&[FOUNDER]);
+            fixture.call(author, App::join_group);
+            fixture.wait_for_texts(author, &["photo"]);
+            fixture.disconnect_founder();
+            fixture.assert_readable(author, &file);
+            assert!(fixture.get_file_bytes(author) < PHOTO_BYTES as u64 + 65_536);
+        }
+    }
+}
