@@ -116,6 +116,19 @@ impl LocalCopy {
         is_damaged
     }
 
+    /// Whether no area has a valid `block`, although its ancestors are valid and each durable copy
+    /// returns bytes for it. A read error may be temporary, so it does not count.
+    pub(crate) fn is_block_corrupt(&mut self, block: Block) -> bool {
+        self.read_block(block) == Err(block)
+            && self.verifier.locate_block(block).is_some_and(|range| {
+                let paths = BlobArea::DURABLE.map(|area| self.get_path(area));
+                let mut paths =
+                    (paths.into_iter().filter(|path| self.store.contains(*path))).peekable();
+                paths.peek().is_some()
+                    && paths.all(|path| self.store.read_range(path, range.clone()).is_some())
+            })
+    }
+
     /// Whether `block` and its ancestors are valid in `area`.
     pub(super) fn verify_block(&mut self, area: BlobArea, block: Block) -> bool {
         while let Some(ancestor) = self.verifier.find_unverified_ancestor(block) {

@@ -31,7 +31,7 @@ pub(super) fn list_sealed_ids(fixture: &mut Fixture, mirror: NodeIndex) -> Vec<B
     Vec::from_iter(blob_ids.filter(|blob_id| blobs.contains((BlobArea::Replica, *blob_id))))
 }
 
-fn flip_bit(fixture: &mut Fixture, node: NodeIndex, area: BlobArea, blob_id: BlobId) {
+pub(super) fn flip_bit(fixture: &mut Fixture, node: NodeIndex, area: BlobArea, blob_id: BlobId) {
     let blobs = fixture.network.get_store(node).get_blobs();
     let offset = BlobHasher::DATA_OFFSET + 3 * BLOCK_BYTES as u64;
     let range = offset..offset + BLOCK_BYTES as u64;

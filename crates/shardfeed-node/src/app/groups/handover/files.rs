@@ -122,6 +122,10 @@ impl SealedFile {
         (is_durable || has_header && self.count_held_bytes() == self.size).then_some(self.size)
     }
 
+    pub(super) fn is_block_corrupt(&mut self, block: Block) -> bool {
+        self.copy.is_block_corrupt(block)
+    }
+
     fn find_durable_area(&self, app: &App) -> Option<BlobArea> {
         let mut areas = BlobArea::DURABLE.into_iter();
         areas.find(|area| app.store.get_blobs().contains((*area, self.get_blob_id())))
@@ -205,14 +209,16 @@ impl SealedFile {
 }
 
 impl FileUpload {
-    /// Returns the next sealed block, or `None` at the end or at a damaged block.
-    pub(super) fn read_next_block(&mut self) -> Option<(Block, Vec<u8>)> {
-        let block = self.blocks.pop_front()?;
-        let mut bytes = self.file.copy.read_block(block).ok()?;
+    /// Returns the next sealed block, or `None` at the end. The error is a block that is damaged.
+    pub(super) fn read_next_block(&mut self) -> Result<Option<(Block, Vec<u8>)>, Block> {
+        let Some(block) = self.blocks.pop_front() else {
+            return Ok(None);
+        };
+        let mut bytes = self.file.copy.read_block(block)?;
         if let Some(seal) = &self.file.seal {
             self.file.copy.apply_seal(seal, block, &mut bytes);
         }
-        Some((block, bytes))
+        Ok(Some((block, bytes)))
     }
 }
 

@@ -1,8 +1,11 @@
 //! When a node hands a group over, and when it may delete its copy.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
+use shardfeed_core::blob::Block;
 use shardfeed_core::group::{Author, Role};
-use shardfeed_core::{DeviceId, GroupId, Selection, Topic};
+use shardfeed_core::{BlobId, DeviceId, GroupId, Selection, Topic};
 use shardfeed_store::LogKind;
 
 use super::message::Receipt;
@@ -15,6 +18,12 @@ const PROGRESS_NAMESPACE: &str = "handovers/v1";
 const DECLINED_RECORD: &[u8] = b"handover declined";
 /// A topic's record of whether its kept files are a mirror's sealed copies.
 const SEALED_FILES_RECORD: &[u8] = b"handover sealed files";
+
+/// Names a topic's [`FailedUploads`].
+pub(super) const FAILED_UPLOADS_RECORD: &[u8] = b"handover failed uploads";
+
+/// Maps a receiver and a file's sealed id to the damaged block at which the last upload stopped.
+pub(super) type FailedUploads = BTreeMap<(DeviceId, BlobId), Block>;
 
 /// The durable state of a handover. It is deleted when the device becomes a member again.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
@@ -231,6 +240,7 @@ impl App {
     ) -> Result<()> {
         self.delete_empty_report(group_id)?;
         self.delete_reported_erasures(group_id)?;
+        self.write_group_value(group_id, FAILED_UPLOADS_RECORD, &FailedUploads::new())?;
         self.update_progress(group_id, |progress| *progress = Progress::default())
             .map(drop)
     }

@@ -4,15 +4,17 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use shardfeed_core::blob::Block;
 use shardfeed_core::group::{Author, Role};
 use shardfeed_core::replica::{Export, LogRequest, Replica};
-use shardfeed_core::{DeviceId, GroupId, Instant, LogId, Topic};
+use shardfeed_core::{BlobId, DeviceId, GroupId, Instant, LogId, Topic};
 use shardfeed_store::{LogKind, LogRow, Scope};
 
 use super::Handover;
 use super::erasures::{has_undone_deletion, record_erasures};
 use super::files::{FileUpload, SealedFile};
 use super::message::{Gap, GapStart, HandoverMessage, Item, OfferedFile, OfferedLog, Receipt};
+use super::progress::{FAILED_UPLOADS_RECORD, FailedUploads};
 use crate::app::groups::control::ControlSession;
 use crate::app::groups::control_message::{
     BlindedHead, ControlMessage, blind_id, create_protocol_error,
@@ -156,9 +158,9 @@ impl Sender {
             self.list_sources(app, session.group_id)?;
         }
         self.last_sent_at = Some(app.now);
-        match self.read_next_part(app, session)? {
+        match self.read_next_part(app, session, receiver.device_id)? {
             Some(message) => Ok(Some(message)),
-            None => self.build_next_offer(app, session).map(Some),
+            None => (self.build_next_offer(app, session, receiver.device_id)).map(Some),
         }
     }
 
@@ -195,6 +197,7 @@ impl Sender {
         &mut self,
         app: &mut App,
         session: &ControlSession,
+        receiver_id: DeviceId,
     ) -> Result<HandoverMessage> {
         let mut items = Vec::new();
         self.offered.clear();
@@ -209,6 +212,8 @@ impl Sender {
             self.offered.push(Source::Log(log));
         }
         let end_bytes = self.offered_file_bytes + OFFER_TARGET_FILE_BYTES;
+        let failed: FailedUploads =
+            app.read_group_value(session.group_id, FAILED_UPLOADS_RECORD)?;
         while log_count == 0
             && items.len() < MAX_OFFERED_FILES
             && self.offered_file_bytes < end_bytes
@@ -216,6 +221,9 @@ impl Sender {
         {
             if let Ok(mut copy) = SealedFile::open(app, session.group_id, &file)?
                 && let Some(size) = copy.find_offered_size(app)
+                // The receiver has had every block before the corrupt one, and can never confirm the file.
+                && !(failed.get(&(receiver_id, file.sealed_id)))
+                    .is_some_and(|block| copy.is_block_corrupt(*block))
             {
                 file.size = size;
                 self.offered_file_bytes += size;
@@ -247,6 +255,7 @@ impl Sender {
         &mut self,
         app: &mut App,
         session: &ControlSession,
+        receiver_id: DeviceId,
     ) -> Result<Option<HandoverMessage>> {
         loop {
             let message = match &mut self.upload {
@@ -254,9 +263,18 @@ impl Sender {
                     .store
                     .export_batch(export, BATCH_TARGET_BYTES)?
                     .map(|batch| HandoverMessage::Entries(*index, batch)),
-                Some((index, Upload::File(upload))) => upload
-                    .read_next_block()
-                    .map(|(block, bytes)| HandoverMessage::Block(*index, block, bytes)),
+                Some((index, Upload::File(upload))) => match upload.read_next_block() {
+                    Ok(part) => {
+                        part.map(|(block, bytes)| HandoverMessage::Block(*index, block, bytes))
+                    }
+                    Err(block) => {
+                        if let Source::File(file) = &self.offered[*index] {
+                            let key = (receiver_id, file.sealed_id);
+                            record_failed_upload(app, session.group_id, key, block)?;
+                        }
+                        None
+                    }
+                },
                 None => None,
             };
             if message.is_some() {
@@ -308,6 +326,21 @@ impl Sender {
             .start_export(&log.topic.into(), vec![request], true)?;
         Ok(Some(Upload::Log(export.into())))
     }
+}
+
+/// Records `block` unless the disk is full, which must not stop the upload of other files.
+fn record_failed_upload(
+    app: &mut App,
+    group_id: GroupId,
+    key: (DeviceId, BlobId),
+    block: Block,
+) -> Result<()> {
+    if app.store.is_disk_full() {
+        return Ok(());
+    }
+    let mut failed: FailedUploads = app.read_group_value(group_id, FAILED_UPLOADS_RECORD)?;
+    failed.insert(key, block);
+    app.write_group_value(group_id, FAILED_UPLOADS_RECORD, &failed)
 }
 
 /// Returns the session's peer if its copy would outlast this device's.

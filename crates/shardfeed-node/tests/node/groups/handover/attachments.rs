@@ -7,6 +7,7 @@ use shardfeed_node::app::groups::{GroupState, NewGroup};
 use shardfeed_node::{App, BlobLocation};
 use shardfeed_store::BlobArea;
 
+use crate::groups::file_damage::{flip_bit, list_sealed_ids};
 use crate::groups::files::{PHOTO_BYTES, Visibility};
 use crate::groups::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY, RIGHT_RELAY};
 
@@ -181,4 +182,58 @@ fn attachment_of_another_group_does_not_block_a_handover() {
     fixture.call(leaver, App::leave_group);
     fixture.wait_until_purged(leaver);
     fixture.wait_for_texts(FOUNDER, &["photo"]);
+}
+
+#[test]
+fn corrupt_only_copy_does_not_block_a_handover() {
+    for is_mirror in [false, true] {
+        let mut fixture = Fixture::new(9);
+        let author = fixture.add_member(LEFT_RELAY);
+        if is_mirror {
+            fixture.add_left_mirror();
+        }
+        fixture.disconnect_founder();
+        let [corrupt, intact] = [0, 1]
+            .map(|index| fixture.attach_file(author, Visibility::Group, PHOTO_BYTES << index));
+        if !is_mirror {
+            flip_bit(&mut fixture, author, BlobArea::Own, corrupt.blob_id);
+        }
+        fixture.call(author, App::leave_group);
+        let sender = if is_mirror {
+            fixture.wait_until_files_deleted(&[author]);
+            let sealed_ids = list_sealed_ids(&mut fixture, LEFT_RELAY).into_iter();
+            let blobs = fixture.network.get_store(LEFT_RELAY).get_blobs();
+            let sealed_id =
+                sealed_ids.min_by_key(|id| blobs.get_file_bytes((BlobArea::Replica, *id)));
+            flip_bit(
+                &mut fixture,
+                LEFT_RELAY,
+                BlobArea::Replica,
+                sealed_id.unwrap(),
+            );
+            fixture.call_with_user(FOUNDER, App::exclude_member, LEFT_RELAY);
+            LEFT_RELAY
+        } else {
+            author
+        };
+        fixture.reconnect_nodes(&[FOUNDER]);
+        fixture.wait_until_purged(sender);
+        assert_eq!(fixture.list_entries(FOUNDER).len(), 2);
+        fixture.assert_readable(FOUNDER, &intact);
+    }
+}
+
+#[test]
+fn corrupt_copy_repairs_another_block_of_the_receiver() {
+    let mut fixture = Fixture::new(10);
+    let leaver = fixture.add_member(LEFT_RELAY);
+    let file = fixture.attach_file(leaver, Visibility::Group, PHOTO_BYTES);
+    fixture.wait_until_stored(leaver, &file);
+    let blobs = fixture.network.get_store(FOUNDER).get_blobs();
+    let offset = BlobHasher::DATA_OFFSET + BLOCK_BYTES as u64;
+    (blobs.write_range((BlobArea::Replica, file.blob_id), offset, &[1; BLOCK_BYTES])).unwrap();
+    flip_bit(&mut fixture, leaver, BlobArea::Own, file.blob_id);
+    fixture.call(leaver, App::leave_group);
+    fixture.wait_until_files_deleted(&[leaver]);
+    fixture.assert_readable(FOUNDER, &file);
 }
