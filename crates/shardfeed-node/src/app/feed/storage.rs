@@ -203,19 +203,19 @@ impl App {
             return Ok(());
         }
         self.save_blocked_name(user_id)?;
-        let mut listings = Vec::new();
+        let (mut listings, is_relay) = (Vec::new(), self.config.is_relay);
         for group_id in self
             .list_known_group_ids()
             .into_iter()
-            .filter(|_| !self.config.is_relay)
+            .filter(|_| !is_relay)
         {
-            listings.push((group_id, self.is_listed(group_id)?));
+            listings.push((group_id, self.read_listing(group_id, user_id)?));
         }
         self.store
             .set_listed(UserList::Blocked, &user_id, is_blocked)?;
-        // A block hides the user's invitations.
-        for (group_id, was_listed) in listings {
-            if self.is_listed(group_id)? != was_listed {
+        // A block hides the user's invitations and requests to join.
+        for (group_id, listing) in listings {
+            if self.read_listing(group_id, user_id)? != listing {
                 self.push_action(Action::Emit(Event::Group { group_id }));
             }
         }

@@ -1,9 +1,9 @@
 //! The list of requests to join follows the roster, in whatever order both arrive.
 
-use shardfeed_node::App;
 use shardfeed_node::app::groups::GroupState;
 use shardfeed_node::app::identity::IdentitySource;
 use shardfeed_node::testing::NodeIndex;
+use shardfeed_node::{App, Event};
 
 use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY};
 
@@ -83,4 +83,28 @@ fn request_that_a_member_granted_is_not_listed_by_a_later_admin() {
     fixture.call_with_user(FOUNDER, App::exclude_member, requester);
     let admin = fixture.add_admin(LEFT_RELAY);
     assert_eq!(count_requests(&mut fixture, admin), 0);
+}
+
+#[test]
+fn block_that_changes_the_listed_requests_emits_a_group_event() {
+    let mut fixture = Fixture::new(4);
+    let tablet = fixture.link_device(FOUNDER, LEFT_RELAY);
+    let code = fixture.call(FOUNDER, App::create_group_link);
+    let requester = fixture.add_device(LEFT_RELAY, IdentitySource::NewUser);
+    send_request(&mut fixture, requester, &code);
+    let (user_id, group_id) = (fixture.get_user_id(requester), fixture.group_id);
+    for (set_block, expected_count) in [
+        (App::block_user as fn(&mut App, _) -> _, 0),
+        (App::unblock_user, 1),
+    ] {
+        for node in [FOUNDER, tablet] {
+            fixture.network.take_events(node);
+        }
+        fixture.call(FOUNDER, |app, _| set_block(app, user_id));
+        for node in [FOUNDER, tablet] {
+            assert_eq!(count_requests(&mut fixture, node), expected_count);
+            let events = fixture.network.take_events(node);
+            assert!(events.contains(&Event::Group { group_id }), "{events:?}");
+        }
+    }
 }

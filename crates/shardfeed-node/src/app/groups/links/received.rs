@@ -102,6 +102,19 @@ impl App {
         Ok(collect_user_ids(&self.list_open_join_requests(group_id)?).len())
     }
 
+    /// Returns whether the group is listed, and whether it lists a request of `user_id`.
+    pub(crate) fn read_listing(
+        &mut self,
+        group_id: GroupId,
+        user_id: UserId,
+    ) -> Result<(bool, bool)> {
+        let is_listed = self.is_listed(group_id)?;
+        let has_request = is_listed
+            && !ReceivedRequest::list(&self.store, group_id, Some(user_id))?.is_empty()
+            && collect_user_ids(&self.list_open_join_requests(group_id)?).contains(&user_id);
+        Ok((is_listed, has_request))
+    }
+
     /// Tells the other admins that the requests of `user_id` are answered.
     pub(in crate::app::groups) fn close_join_request(
         &mut self,
