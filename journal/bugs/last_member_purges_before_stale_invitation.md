@@ -1,6 +1,6 @@
 # The last member deleted messages that the invitee of its stale device needed
 
-**Status:** fixed for the last member's own devices. Open for another user who leaves concurrently.
+**Status:** fixed for the last member's own devices. Open for what only a mirror or another leaver holds.
 
 **Found by** an independent check of the core at 5727263, by a model that wrote none of the code.
 
@@ -13,7 +13,12 @@ them invited. A device reports by `GroupEmpty`, or by the setting `DeviceDepartu
 `GroupEmpty` takes effect only then, and a mirror sends none to a user whose void additions continue the group.
 
 **Cost and limits:** a last member with an absent device keeps the hidden messages until that device connects, is removed, or the user discards the group.
-Each departure costs one or two settings per device. The mirror does not serve the invitee, so that user lacks what only the mirror held.
+Each departure costs one or two settings per device.
+
+**What stays open:** for a mirror or another leaver, the invitation follows its author's departure and is void. They cannot tell it from one that a former member
+signs later from a restored store, so serving the invitee would give any last leaver messages that it never received (P3). The other leaver would also have to keep its copy
+until every device of every other user has reported. No fix was built.
 
 **Test:** `last_member_keeps_its_messages_for_the_invitee_of_a_stale_device`, its variant for a mirrored group, `last_members_devices_purge_without_being_online_together`
-and `last_member_purges_once_its_absent_device_is_retired`.
+and `last_member_purges_once_its_absent_device_is_retired`. Expected to fail: `invitee_of_a_stale_device_gets_a_message_that_only_the_mirror_holds`
+and `invitee_of_a_stale_device_gets_a_message_that_only_another_leaver_holds`.

@@ -200,3 +200,43 @@ fn invitee_of_a_leaver_awaits_no_history_after_the_handover() {
         fixture.get_view(invitee).unwrap().waiting_for
     });
 }
+
+/// Another user's message is only on the mirror, or on that user's device, when the last member leaves.
+fn check_invitee_gets_message_of_other_leaver(has_mirror: bool) {
+    let mut fixture = Fixture::new(8);
+    let laptop = fixture.link_device(FOUNDER, RIGHT_RELAY);
+    let author = fixture.add_member(LEFT_RELAY);
+    if has_mirror {
+        fixture.add_left_mirror();
+    }
+    fixture.start_partition();
+    fixture.disconnect_founder();
+    fixture.send_message(author, "last");
+    fixture.call(author, App::leave_group);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.call(FOUNDER, App::leave_group);
+    fixture.reconnect_nodes(&[FOUNDER]);
+    let newcomer = fixture.add_invitee(laptop, RIGHT_RELAY);
+    fixture.end_partition();
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    assert_eq!(
+        fixture.get_view(newcomer).unwrap().state,
+        GroupState::Member
+    );
+    assert!(
+        fixture.list_texts(newcomer).contains("last"),
+        "the invitee lacks the other leaver's message"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the invitee lacks the other leaver's message")]
+fn invitee_of_a_stale_device_gets_a_message_that_only_the_mirror_holds() {
+    check_invitee_gets_message_of_other_leaver(true);
+}
+
+#[test]
+#[should_panic(expected = "the invitee lacks the other leaver's message")]
+fn invitee_of_a_stale_device_gets_a_message_that_only_another_leaver_holds() {
+    check_invitee_gets_message_of_other_leaver(false);
+}
