@@ -156,14 +156,33 @@ impl App {
         twin_ids
     }
 
+    /// Lists the groups whose rosters describe the conversation `group_id`. One that either user has
+    /// left is omitted if both are in another, because its mirrors get no new message.
+    pub(super) fn list_shown_twins(&self, group_id: GroupId) -> Vec<GroupId> {
+        let mut group_ids = [vec![group_id], self.list_active_twins(group_id)].concat();
+        let is_in_use = |id: &GroupId| {
+            !self.has_partner_left(*id)
+                && self.get_record(*id).is_ok_and(|record| !record.has_ended())
+        };
+        if group_ids.iter().any(is_in_use) {
+            group_ids.retain(is_in_use);
+        }
+        group_ids
+    }
+
+    /// Lists the mirrors of [`Self::list_shown_twins`], ordered by user id.
+    pub(super) fn list_shown_mirror_ids(&self, group_id: GroupId) -> Result<Vec<UserId>> {
+        self.collect_mirror_ids(self.list_shown_twins(group_id))
+    }
+
     /// Lists the mirrors of every active group of the conversation `group_id`, ordered by user id.
     pub(super) fn list_merged_mirror_ids(&self, group_id: GroupId) -> Result<Vec<UserId>> {
+        self.collect_mirror_ids([vec![group_id], self.list_active_twins(group_id)].concat())
+    }
+
+    fn collect_mirror_ids(&self, group_ids: Vec<GroupId>) -> Result<Vec<UserId>> {
         let mut mirror_ids = BTreeSet::new();
-        for id in self
-            .list_active_twins(group_id)
-            .into_iter()
-            .chain([group_id])
-        {
+        for id in group_ids {
             mirror_ids.extend(self.list_mirror_ids(id)?);
         }
         Ok(mirror_ids.into_iter().collect())

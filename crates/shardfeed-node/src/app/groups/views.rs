@@ -145,7 +145,7 @@ impl App {
             GroupKind::Direct(_) if record.role == Role::Mirror => Some(descriptor.founder),
             _ => record.get_partner(),
         };
-        let mirror_ids = self.list_merged_mirror_ids(group_id)?;
+        let mirror_ids = self.list_shown_mirror_ids(group_id)?;
         let has_role = record.is_active() || record.state == GroupState::Invited;
         Ok(GroupView {
             group_id,
@@ -222,8 +222,8 @@ impl App {
             return Ok(Vec::new());
         }
         self.get_listed_record(group_id)?;
-        let mut members = self.list_single_group_members(group_id)?;
-        for twin_id in self.list_active_twins(group_id) {
+        let mut members = Vec::new();
+        for twin_id in self.list_shown_twins(group_id) {
             members.extend(self.list_single_group_members(twin_id)?);
         }
         members.sort_by_key(|member| member.user_id);

@@ -327,3 +327,87 @@ fn replacing_the_mirror_of_one_twin_keeps_that_of_the_other() {
     expected_ids.sort();
     assert_eq!(fixture.get_view(FOUNDER).unwrap().mirror_ids, expected_ids);
 }
+
+#[test]
+fn both_users_list_the_mirrors_in_use_after_a_decline() {
+    for mirrors in [&[][..], &[RIGHT_RELAY]] {
+        let mut fixture = Fixture::new(29);
+        let partner = fixture.add_device(RIGHT_RELAY, IdentitySource::NewUser);
+        let declined_id = fixture.open_chat(FOUNDER, partner);
+        fixture.choose_mirrors(FOUNDER, &[LEFT_RELAY]);
+        fixture.wait_for_state(partner, GroupState::Invited);
+        fixture.call(partner, App::leave_group);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        assert_eq!(fixture.get_view(FOUNDER).unwrap().mirror_count, 1);
+        let accepted_id = fixture.open_chat(partner, FOUNDER);
+        fixture.choose_mirrors(partner, mirrors);
+        fixture.accept_invitation(FOUNDER);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        let expected_ids = Vec::from_iter(mirrors.iter().map(|node| fixture.get_user_id(*node)));
+        for group_id in [accepted_id, declined_id] {
+            fixture.group_id = group_id;
+            for node in [FOUNDER, partner] {
+                assert_eq!(fixture.get_view(node).unwrap().mirror_ids, expected_ids);
+                assert_eq!(fixture.list_user_ids(node).len(), 2 + mirrors.len());
+            }
+        }
+        fixture.send_message(FOUNDER, "first");
+        fixture.wait_for_texts(partner, &["first"]);
+        for node in [FOUNDER, partner] {
+            assert_eq!(
+                fixture.get_view(node).unwrap().mirror_count,
+                1 + mirrors.len()
+            );
+        }
+    }
+}
+
+#[test]
+fn phone_that_starts_and_leaves_a_chat_twice_around_a_recovery_ends_its_handover() {
+    for seed in 0..8 {
+        let mut fixture = Fixture::new(seed);
+        let phone = fixture.link_device(FOUNDER, LEFT_RELAY);
+        let partner = fixture.network.add_device();
+        let phrase = fixture.call(FOUNDER, |app, _| app.get_recovery_phrase());
+        let (partner_id, relay_id) = (
+            fixture.get_user_id(partner),
+            fixture.get_user_id(LEFT_RELAY),
+        );
+        let start_chat = |fixture: &mut Fixture, text| {
+            fixture.group_id = fixture.call(phone, |app, _| {
+                app.create_direct_group(partner_id, Some(&[relay_id]))
+            });
+            fixture.send_message(phone, text);
+            fixture.group_id
+        };
+        fixture.disconnect_nodes(&[phone]);
+        let first_id = start_chat(&mut fixture, "first");
+        fixture.call(phone, App::leave_group);
+        let recovered = fixture.add_device(LEFT_RELAY, IdentitySource::Recover(phrase));
+        fixture.network.connect(phone, partner);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        let second_id = start_chat(&mut fixture, "second");
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        fixture.reconnect_nodes(&[phone]);
+        fixture.disconnect_nodes(&[recovered]);
+        fixture.call(phone, App::leave_group);
+        fixture
+            .network
+            .run_for(DELIVERY_TIMEOUT * (seed as u32 % 2));
+        fixture.reconnect_nodes(&[recovered, partner]);
+        for group_id in [first_id, second_id] {
+            fixture.group_id = group_id;
+            fixture.call(partner, App::join_group);
+        }
+        fixture.wait_for_texts(partner, &["first", "second"]);
+        for node in [phone, recovered, FOUNDER] {
+            fixture.wait_for_value((seed, node, None), |fixture| {
+                (
+                    seed,
+                    node,
+                    fixture.get_view(node).and_then(|view| view.waiting_for),
+                )
+            });
+        }
+    }
+}

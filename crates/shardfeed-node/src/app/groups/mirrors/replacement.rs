@@ -124,7 +124,7 @@ impl MirrorChange {
                 old_user_id,
                 new_user_id,
             } => substitute_id(&previous_ids, old_user_id, new_user_id),
-            Self::ApplyDefault if previous_ids.is_empty() => {
+            Self::ApplyDefault if app.list_shown_mirror_ids(group_id)?.is_empty() => {
                 Some(app.get_default_mirrors()?.mirror_ids)
             }
             Self::ApplyDefault => None,
@@ -172,7 +172,7 @@ impl App {
     pub(crate) fn list_unmirrored_groups(&self) -> Result<Vec<GroupId>> {
         let mut group_ids = Vec::new();
         for (group_id, role) in self.list_joined_chats()? {
-            if role == Role::Admin && self.list_merged_mirror_ids(group_id)?.is_empty() {
+            if role == Role::Admin && self.list_shown_mirror_ids(group_id)?.is_empty() {
                 group_ids.push(group_id);
             }
         }
