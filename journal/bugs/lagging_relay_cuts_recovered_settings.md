@@ -8,8 +8,8 @@
 
 **Cause.** A regression of 33d36b4, which took an entry's arrival at any relay for the time at which it left the phone.
 
-**Fix.** A relay records whether a head came straight from a device. If the first one after the revocation did not, its answer is partial, and timestamps decide beyond the prefix.
+**Fix.** A relay's prefix only adds valid entries. Beyond it the timestamps decide, as in 0.4.0. That reopens [revoked_phone_changes_settings](revoked_phone_changes_settings.md).
+Trusting only an arrival straight from a device was built first, but it still made a setting late that the phone had made offline.
 
-Cost: a thief who sets the clock back and uses another relay than the replacement can still change settings ([revoked_phone_changes_settings](revoked_phone_changes_settings.md)).
-
-**Test.** `recovery_through_a_relay_that_held_only_an_earlier_prefix_restores_the_settings` in `crates/shardfeed-node/tests/node/identity/revoked_settings.rs`.
+**Test.** `recovery_through_a_relay_that_held_only_an_earlier_prefix_restores_the_settings` and
+`recovery_restores_an_earlier_setting_that_reaches_the_relay_after_the_revocation` in `crates/shardfeed-node/tests/node/identity/revoked_settings.rs`.

@@ -1,6 +1,6 @@
 # A revoked phone changed settings after a recovery
 
-**Status:** fixed if the replacement's relay held any of the phone's keyring before the revocation, and gets the rest from the phone itself. Otherwise timestamps still decide, and a thief can set the clock back.
+**Status:** fixed unless the thief sets the phone's clock back and reaches the relay before the replacement does. A fix for that was built and undone.
 
 **Found by** an independent check of devices, recovery and forks at fc745e9, by a model that wrote none of the code.
 
@@ -10,13 +10,11 @@ After a first fix, it still could if its clock was set back and it reached the r
 **Cause.** Its whole keyring counted as valid, future entries included. The first fix compared its timestamps with the time of the revocation.
 
 **Fix.** A relay records when each keyring head arrives. The replacement sends the age of the revocation, and the relay names the prefix that it held by then.
-The first sync with a holder of the keyring fixes that prefix as an extension of the cut-off. The phone's clock has no effect, nor has a constant error of any other.
+That prefix is valid, and so are further entries whose timestamps precede the revocation. The first sync with a holder of the keyring fixes them as an extension of the cut-off.
+Cost: two optional directory messages, and about 50 bytes on a relay per arrival of a keyring head.
 
-Cost: two optional directory messages, and about 50 bytes on a relay per arrival of a keyring head. A setting that the user made before the revocation, and that
-reaches the relay only after it, is late, like any other entry that the primary had not seen.
-
-**What still uses a wall clock.** The relay and the replacement each measure a duration with theirs, because no monotonic clock counts the time during which a node is off. A step of
-one of those two clocks in that interval moves the limit. Timestamps decide if no relay names a prefix: it runs an earlier release, got the keyring later, or is no neighbour. They also decide for entries that came from another relay.
+**Failed attempt.** In 33d36b4 everything beyond the relay's prefix was late, which stopped a backdated entry. It also kept a recovery from restoring the user's own settings that had reached that
+relay late ([lagging_relay_cuts_recovered_settings](lagging_relay_cuts_recovered_settings.md)). A setting that the user made offline equals a backdated one in its timestamp and its arrival.
 
 **Why no rule without any clock exists.** Take a keyring entry that reaches the relay before the replacement does. In one history the user wrote it before the
 revocation, and in the other a thief wrote it afterwards. No message leads from the revocation to the phone or the relay, and followers hold nothing of the keyring.
@@ -27,6 +25,6 @@ The two differ only in elapsed time. Both rules that ignore time were built and 
 | Everything that the first holder supplies is valid | A thief's unfollow and departure apply, with any clock. |
 | Everything beyond the cut-off is late | The recovery restores no follow by itself. |
 
-**Test.** `keyring_that_is_unread_at_the_revocation_ends_at_the_revocation`, `backdated_setting_before_the_first_keyring_sync_is_late` and
+**Test.** `keyring_that_is_unread_at_the_revocation_ends_at_the_revocation` and
 `revocation_keeps_its_age_across_restarts_with_unequal_clocks` in `crates/shardfeed-node/tests/node/identity/revoked_settings.rs`.
-`backdated_setting_on_a_relay_that_gets_the_keyring_later_is_late` beside them is expected to fail.
+`backdated_setting_before_the_first_keyring_sync_is_late` and `backdated_setting_on_a_relay_that_gets_the_keyring_later_is_late` beside them are expected to fail.

@@ -8,7 +8,7 @@ pub mod identity;
 mod rebuild;
 pub mod social;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::RngExt;
@@ -46,8 +46,6 @@ pub struct App {
     pub(crate) has_reached_peer: bool,
     /// Whether a relay of this device has announced congestion. The engine sets it before it runs timers.
     pub(crate) is_relay_congested: bool,
-    /// The ids of the established links whose peer is a relay.
-    pub(crate) relay_link_ids: BTreeSet<u64>,
     /// It describes the links, so it outlives a reload of the state.
     start_ids: groups::StartIds,
     pub(crate) identity: Identity,
@@ -71,7 +69,6 @@ impl App {
         let identity = Identity::open(&config, &mut store, &mut rng)?;
         let mut app = Self {
             is_relay_congested: false,
-            relay_link_ids: BTreeSet::new(),
             start_ids: groups::StartIds::new(rng.random()),
             config,
             store,

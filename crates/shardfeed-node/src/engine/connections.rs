@@ -283,9 +283,6 @@ impl Engine {
         self.app.handle_groups_link_up(peer.kind);
         self.files.handle_link_up(link, &peer);
         self.app.has_reached_peer = true;
-        if peer.kind.is_peer_relay() {
-            self.app.relay_link_ids.insert(link.0);
-        }
         if peer.kind == LinkKind::Uplink {
             self.app.handle_relay_connected();
         }
@@ -416,7 +413,6 @@ impl Engine {
             None if connection.requirements.is_none() => PeerErrorCode::HandshakeFailure,
             None => PeerErrorCode::Unreachable,
         });
-        self.app.relay_link_ids.remove(&link.0);
         self.link_inputs.remove_link(link);
         self.deferred.admissions.take_messages(link);
         self.session_inputs.remove_link(link);

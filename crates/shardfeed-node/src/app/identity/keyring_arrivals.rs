@@ -1,13 +1,12 @@
 //! The prefix of a revoked device's keyring that a relay held before the revocation was made.
 //!
-//! Whoever holds that device chooses its timestamps, but not when its entries reach a relay. The
+//! That device's clock may be ahead, so its timestamps can hide that an entry is earlier. The
 //! revoking device therefore tells its relay the age of the revocation, and the relay compares it
 //! with the age of each entry. Each end measures a duration, so their clocks need not agree.
-//! An entry that came from another relay may be much older than its arrival, so it ends no prefix for good.
 
 use serde::{Deserialize, Serialize};
 use shardfeed_core::codec::{decode_value, encode_value};
-use shardfeed_core::replica::{Origin, TopicChange};
+use shardfeed_core::replica::TopicChange;
 use shardfeed_core::{DeviceId, LogId, Topic, UserId};
 use shardfeed_store::{LogRow, RecordOwner, StoreError};
 
@@ -16,8 +15,7 @@ use super::revocation::MAX_INLINE_CUTOFFS;
 use crate::app::Action;
 use crate::{App, Result};
 
-/// On a relay, starts the name of a keyring log's record that holds a head's sequence, its arrival
-/// time, and whether it came straight from a device.
+/// On a relay, starts the name of a keyring log's record that holds a head's sequence and arrival time.
 const ARRIVAL_PREFIX: &[u8] = b"keyring arrival";
 /// Maps a device that was revoked on this one to its [`PendingRevocation`].
 const NAMESPACE: &str = "pending keyring prefixes/v1";
@@ -38,8 +36,6 @@ pub(crate) struct KeyringPrefixes {
     device_id: DeviceId,
     /// The length that each log had. Empty if the relay got all of the keyring later.
     lengths: Vec<(LogId, u64)>,
-    /// Whether the entry after a prefix came from another relay, which may have held it earlier.
-    is_partial: bool,
 }
 
 /// A revocation whose device's keyring has not been compared with a relay's answer.
@@ -50,8 +46,6 @@ struct PendingRevocation {
     revocation_ms: u64,
     /// `None` until a relay has answered.
     lengths: Option<Vec<(LogId, u64)>>,
-    /// Whether any answer was partial.
-    is_partial: bool,
 }
 
 impl App {
@@ -60,8 +54,6 @@ impl App {
         if !self.config.is_relay || !matches!(change.topic, Topic::User(_)) {
             return Ok(());
         }
-        let is_direct = matches!(change.origin, Origin::Link(link) | Origin::Multicast(link)
-            if !self.relay_link_ids.contains(&link));
         for head in change.heads.iter().map(|change| &change.head) {
             if head.sequence > 0
                 && let Some(log) = self.store.get_log(&change.topic, &head.log_id)?
@@ -70,7 +62,7 @@ impl App {
                 && let owner = RecordOwner::Log(log.key)
                 && self.store.get_record(owner, &name)?.is_none()
             {
-                let value = encode_value(&(head.sequence, self.wall_clock_ms, is_direct));
+                let value = encode_value(&(head.sequence, self.wall_clock_ms));
                 self.store.put_record(owner, &name, &value)?;
             }
         }
@@ -78,7 +70,7 @@ impl App {
     }
 
     pub(crate) fn answer_keyring_query(&self, query: &KeyringQuery) -> Result<KeyringPrefixes> {
-        let (device_id, mut lengths, mut is_partial) = (query.device_id, Vec::new(), false);
+        let (device_id, mut lengths) = (query.device_id, Vec::new());
         let limit_ms = self.wall_clock_ms.saturating_sub(query.age_ms);
         let logs = self.list_device_keyrings(query.user_id, device_id)?;
         for log in logs.iter().take(MAX_INLINE_CUTOFFS) {
@@ -86,21 +78,14 @@ impl App {
             for (_, value) in
                 (self.store).list_records(RecordOwner::Log(log.key), ARRIVAL_PREFIX)?
             {
-                let (sequence, arrival_ms, is_direct): (u64, u64, bool) =
-                    decode_value(&value).map_err(StoreError::from)?;
-                if arrival_ms >= limit_ms {
-                    is_partial |= !is_direct;
-                    break;
+                match decode_value::<(u64, u64)>(&value).map_err(StoreError::from)? {
+                    (sequence, arrival_ms) if arrival_ms < limit_ms => length = sequence,
+                    _ => break,
                 }
-                length = sequence;
             }
             lengths.extend((length > 0).then_some((log.head.log_id, length)));
         }
-        Ok(KeyringPrefixes {
-            device_id,
-            lengths,
-            is_partial,
-        })
+        Ok(KeyringPrefixes { device_id, lengths })
     }
 
     /// Called when this device revokes `device_id`.
@@ -109,7 +94,6 @@ impl App {
             device_id,
             revocation_ms: self.wall_clock_ms,
             lengths: None,
-            is_partial: false,
         };
         self.save_preceding_heads(device_id, self.load_settings()?)?;
         self.push_action(Action::SendKeyringQueries);
@@ -132,7 +116,6 @@ impl App {
     /// Merges the answer of a relay that the user chose with those of the others.
     pub(crate) fn accept_keyring_prefixes(&mut self, answer: KeyringPrefixes) -> Result<()> {
         if let Some(mut pending) = self.get_pending_revocation(answer.device_id)? {
-            pending.is_partial |= answer.is_partial;
             let lengths = pending.lengths.get_or_insert_default();
             lengths.extend(answer.lengths);
             lengths.sort_by_key(|&(log_id, length)| (log_id, std::cmp::Reverse(length)));
@@ -144,22 +127,12 @@ impl App {
         Ok(())
     }
 
-    /// Returns how many entries of the keyring `log` of `device_id` a relay held before the
-    /// revocation, and whether that is final. It is not without a prefix, or after a partial answer.
-    pub(super) fn find_relayed_length(
-        &self,
-        device_id: DeviceId,
-        log: &LogRow,
-    ) -> Result<(u64, bool)> {
-        let Some(pending) = self.get_pending_revocation(device_id)? else {
-            return Ok((0, false));
-        };
-        let lengths = pending.lengths.unwrap_or_default();
-        let found = lengths.iter().find(|(id, _)| *id == log.head.log_id);
-        Ok((
-            found.map_or(0, |(_, length)| log.head.sequence.min(*length)),
-            !lengths.is_empty() && !pending.is_partial,
-        ))
+    /// Returns how many entries of the keyring `log` of `device_id` a relay is known to have held
+    /// before the revocation. Further ones may precede it too.
+    pub(super) fn find_relayed_length(&self, device_id: DeviceId, log: &LogRow) -> Result<u64> {
+        let lengths = (self.get_pending_revocation(device_id)?).and_then(|pending| pending.lengths);
+        let found = (lengths.into_iter().flatten()).find(|(id, _)| *id == log.head.log_id);
+        Ok(found.map_or(0, |(_, length)| log.head.sequence.min(length)))
     }
 
     /// Completes the answered queries after a sync, unless that sync lacked a part of their prefixes.

@@ -2,8 +2,7 @@
 //!
 //! The revocation's cut-offs would discard the settings that a recovery needs. The entries that
 //! a relay held before the revocation therefore stay valid, and the first sync with a holder of the
-//! keyring extends the cut-offs to them. Timestamps decide without such a relay, and for the entries
-//! that it got later from another relay.
+//! keyring extends the cut-offs to them. So do further ones whose timestamps precede the revocation.
 
 use std::ops::ControlFlow;
 
@@ -67,9 +66,8 @@ impl App {
                 .store
                 .get_value::<(DeviceId, u64)>(NAMESPACE, &writer_id.0)?
         {
-            let (length, is_final) = self.find_relayed_length(writer_id, log)?;
-            valid_count = valid_count.max(length);
-            if is_final || valid_count == log.head.sequence {
+            valid_count = valid_count.max(self.find_relayed_length(writer_id, log)?);
+            if valid_count == log.head.sequence {
                 return Ok(valid_count);
             }
             let sequences = valid_count + 1..=log.head.sequence;

@@ -241,6 +241,7 @@ fn recovery_restores_the_settings_after_the_last_post_of_a_fast_clock() {
 }
 
 #[test]
+#[should_panic(expected = "the revoked device's unfollow is applied")]
 fn backdated_setting_before_the_first_keyring_sync_is_late() {
     let mut fixture = Fixture::new(8);
     let followed = fixture.follow_new_user(PRIMARY);
@@ -265,7 +266,6 @@ fn revocation_keeps_its_age_across_restarts_with_unequal_clocks() {
         let followed = fixture.follow_new_user(PRIMARY);
         let recovered = revoke_primary_before_keyring(&mut fixture);
         let recovered_store = fixture.network.stop_node(recovered);
-        fixture.network.set_wall_clock(PRIMARY, 0);
         fixture.call(PRIMARY, |app| app.unfollow_user(followed));
         fixture.sync_sequentially(&[PRIMARY]);
         let relay_store = fixture.network.stop_node(RELAY);
@@ -289,6 +289,21 @@ fn recovery_through_a_relay_that_gets_the_keyring_later_restores_the_settings() 
     fixture.connect_and_sync(new_relay, RELAY);
     fixture.connect_and_sync(recovered, new_relay);
     assert_eq!(fixture.list_follows(recovered), [followed]);
+}
+
+#[test]
+fn recovery_restores_an_earlier_setting_that_reaches_the_relay_after_the_revocation() {
+    let mut fixture = Fixture::new(14);
+    let first = fixture.follow_new_user(PRIMARY);
+    fixture.sync_and_disconnect(&[PRIMARY, FOLLOWER]);
+    let second = fixture.follow_new_user(PRIMARY);
+    let recovered = fixture.start_recovery();
+    fixture.connect_and_sync(recovered, FOLLOWER);
+    fixture.revoke_device(recovered, PRIMARY);
+    fixture.run_sync();
+    fixture.sync_sequentially(&[PRIMARY, recovered]);
+    let follows = fixture.list_follows(recovered);
+    assert!(follows.contains(&first) && follows.contains(&second));
 }
 
 #[test]
