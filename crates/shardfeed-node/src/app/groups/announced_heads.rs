@@ -81,6 +81,17 @@ impl App {
         self.publish_settings(Settings(registers.collect()))
     }
 
+    /// Whether this device has joined, and knows of no operation that used the rights of the user's
+    /// present membership.
+    pub(super) fn are_rights_unused(&mut self, group_id: GroupId) -> Result<bool> {
+        let (ledger, record) = (self.load_ledger(group_id)?, self.get_record(group_id)?);
+        let membership = record.membership;
+        let heads = ledger.list_rights_heads(|source| source.author.membership == membership);
+        Ok(!record.keys.is_empty()
+            && heads.is_empty()
+            && self.list_announced_heads(group_id, membership)?.is_empty())
+    }
+
     /// Stores the cut-offs in the `notice` of a departure by `leaver`, a device of this user.
     pub(super) fn save_departure_cut_offs(
         &mut self,

@@ -238,3 +238,29 @@ fn code_does_not_override_a_decline_that_arrives_first() {
     fixture.accept_invitation(phone);
     fixture.assert_agreement(&[FOUNDER, phone, tablet]);
 }
+
+#[test]
+fn recovered_device_delivers_the_departure_of_an_admin_that_used_no_rights() {
+    for is_retired in [true, false] {
+        let mut fixture = Fixture::new(32);
+        let member = fixture.add_member(LEFT_RELAY);
+        let admin = fixture.add_admin(LEFT_RELAY);
+        fixture.call(FOUNDER, App::leave_group);
+        fixture.disconnect_nodes(&[FOUNDER, member]);
+        let phrase = fixture.call(admin, |app, _| app.get_recovery_phrase());
+        let old_id = fixture.call(admin, |app, _| Ok(app.get_device_id()));
+        fixture.call(admin, App::leave_group);
+        fixture.disconnect_nodes(&[admin]);
+        let recovered = fixture.add_device(LEFT_RELAY, IdentitySource::Recover(phrase));
+        fixture.wait_for_state(recovered, GroupState::Left);
+        fixture.call(recovered, |app, _| match is_retired {
+            true => app.retire_device(old_id),
+            false => app.revoke_device(old_id),
+        });
+        fixture.reconnect_nodes(&[member]);
+        fixture.assert_agreement(&[member]);
+        fixture.wait_for_value(Some(MemberRole::Admin), |fixture| {
+            fixture.get_view(member)?.role
+        });
+    }
+}
