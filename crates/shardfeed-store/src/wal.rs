@@ -3,7 +3,7 @@
 //! SQLite takes the first invalid frame for the end of the log, and a valid commit frame for a
 //! commit. Neither holds after damage or a failed fsync.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, BufReader, Read};
 use std::path::Path;
@@ -183,13 +183,12 @@ impl Wal {
         self.dropped_indexes.iter().map(compute_offset).collect()
     }
 
-    /// Lists the pages of which a version follows `mark`, or returns `None` if `mark` is from an earlier WAL.
-    pub(crate) fn list_pages_after(&self, mark: &WalMark) -> Option<BTreeSet<u32>> {
+    /// Returns a test of whether a page is at least as new as `mark`. All are if it is from an earlier WAL.
+    pub(crate) fn select_pages_after(&self, mark: &WalMark) -> impl Fn(u32) -> bool + use<> {
         let [salts @ .., high_word, low_word] = decode_words::<4>(mark);
         let length = u64::from(high_word) << 32 | u64::from(low_word);
-        let mut offsets = self.list_page_offsets();
-        offsets.retain(|_, offset| *offset > length);
-        (salts == self.salts).then(|| offsets.into_keys().collect())
+        let (is_earlier, offsets) = (salts != self.salts, self.list_page_offsets());
+        move |page_number| is_earlier || offsets.get(&page_number) > Some(&length)
     }
 
     /// Returns the length in bytes up to the last commit.
@@ -258,13 +257,15 @@ pub(crate) fn check_wal(directory: &Path) -> Result<(), StoreError> {
     sync_directory(directory)
 }
 
-/// Returns the mark of the commit that ends at `length` in the WAL in `directory`, unless that is empty.
+/// Returns the mark of the commit that ends at `length` in the WAL in `directory`. An empty WAL has no salts.
 pub(crate) fn read_wal_mark(directory: &Path, length: u64) -> Option<WalMark> {
     let mut header = [0; HEADER_BYTES];
-    (File::open(directory.join(WAL_FILE_NAME))
-        .ok()?
-        .read_exact(&mut header))
-    .ok()?;
+    if length > HEADER_BYTES as u64 {
+        (File::open(directory.join(WAL_FILE_NAME))
+            .ok()?
+            .read_exact(&mut header))
+        .ok()?;
+    }
     [&header[16..24], &length.to_be_bytes()]
         .concat()
         .try_into()

@@ -2,10 +2,10 @@
 //!
 //! In `store.keys` a [`WalMark`] can follow the checksum. It tells which pages are newer than the copy.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fs;
 use std::io::Write;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, RangeInclusive};
 use std::path::Path;
 
 use shardfeed_core::UserId;
@@ -47,8 +47,10 @@ const SALVAGED_VOLATILE_NAMESPACES: &[&str] = &[
 pub(crate) const FILE_NAME: &str = "store.keys";
 const FORMAT_VERSION: u8 = 1;
 
-/// Encoded values by namespace and key.
-pub(super) type Values = BTreeMap<(String, Vec<u8>), Vec<u8>>;
+/// A namespace and a key.
+pub(super) type ValueKey = (String, Vec<u8>);
+/// Encoded values.
+pub(super) type Values = BTreeMap<ValueKey, Vec<u8>>;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum KeyCopyState {
@@ -167,9 +169,11 @@ impl Store {
 }
 
 /// Returns those of the intact `values` of a damaged store that a rebuild keeps. Unless they
-/// `are_complete`, the copy in `directory`, or else that of the hosted store, supplies the missing ones.
+/// `are_complete`, the copy in `directory`, or else that of the hosted store, supplies the missing ones
+/// outside `complete_ranges`.
 pub(super) fn salvage_values(
     mut values: Values,
+    complete_ranges: &[RangeInclusive<ValueKey>],
     are_complete: bool,
     directory: Option<&Path>,
 ) -> Result<Values, StoreError> {
@@ -179,6 +183,7 @@ pub(super) fn salvage_values(
     });
     if !are_complete || find_owner(&values).is_none() {
         values = (read_key_copy(directory).unwrap_or_default().0.into_iter())
+            .filter(|(key, _)| !complete_ranges.iter().any(|range| range.contains(key)))
             .chain(values)
             .collect();
     }
@@ -204,13 +209,16 @@ pub(super) fn find_owner(values: &Values) -> Option<UserId> {
     identity.first_chunk().copied().map(UserId)
 }
 
-/// If `wal` has lost frames, any page may be an outdated version. This returns the only pages whose
-/// values can be newer than the copy in `directory`, or `None` if all can.
-pub(super) fn list_pages_after_key_copy(directory: &Path, wal: &Wal) -> Option<BTreeSet<u32>> {
+/// If `wal` has lost frames, any page may be an outdated version. This returns a test of whether one is
+/// as new as the copy in `directory`, or `None` if `wal` is intact or the copy has no mark.
+pub(super) fn select_pages_after_key_copy(
+    directory: &Path,
+    wal: &Wal,
+) -> Option<impl Fn(u32) -> bool + use<>> {
     if wal.state != WalState::Damaged {
         return None;
     }
-    wal.list_pages_after(&read_key_copy(Some(directory))?.1?)
+    Some(wal.select_pages_after(&read_key_copy(Some(directory))?.1?))
 }
 
 fn read_key_copy(directory: Option<&Path>) -> Option<(Values, Option<WalMark>)> {

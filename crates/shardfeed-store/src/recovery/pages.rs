@@ -141,6 +141,12 @@ impl PageReader {
             })
     }
 
+    /// Returns the number of cells of a page that is a leaf of an index or of a table without row ids.
+    pub(super) fn count_index_leaf_cells(&self, page_number: u32) -> Option<usize> {
+        let page = self.read_page(page_number)?;
+        (page.page_type == INDEX_LEAF_TYPE).then_some(page.cell_offsets.len())
+    }
+
     /// Like [`PageReader::list_cells`], with the location of each cell's record.
     pub(super) fn locate_cells(&self, page_number: u32) -> Vec<(Cell, RecordRanges)> {
         let Some(page) = self.read_page(page_number) else {

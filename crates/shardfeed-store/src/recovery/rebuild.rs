@@ -8,7 +8,7 @@ use rand::Rng;
 use rusqlite::{Connection, config::DbConfig};
 use shardfeed_core::SeededRng;
 
-use super::key_copy::{Values, find_owner, list_pages_after_key_copy, salvage_values};
+use super::key_copy::{Values, find_owner, salvage_values, select_pages_after_key_copy};
 use super::pages::PageReader;
 use super::source::DamagedDatabase;
 use super::{DAMAGED_DIRECTORY_NAME, REBUILD_NAMESPACE, read_wal_past_errors};
@@ -70,14 +70,16 @@ impl Store {
     ) -> Result<Self, StoreError> {
         let damaged_directory = directory.join(DAMAGED_DIRECTORY_NAME);
         let wal = read_wal_past_errors(directory, &damaged_directory)?;
+        let is_page_recent = select_pages_after_key_copy(directory, &wal);
         let pages = PageReader::open(&damaged_directory, &wal)
             .map_err(StoreError::from_io(&damaged_directory))?;
         let mut damaged =
-            DamagedDatabase::scan_pages(pages, list_pages_after_key_copy(directory, &wal))?;
+            DamagedDatabase::scan_pages(pages, is_page_recent.as_ref().map(|test| test as _))?;
         let previous = Self::open_damaged(&damaged_directory.join(DATABASE_FILE_NAME))?;
         let are_values_complete = wal.state != WalState::Damaged && previous.has_intact_values();
         let values = salvage_values(
             std::mem::take(&mut damaged.values),
+            &damaged.complete_ranges,
             are_values_complete,
             Some(directory),
         )?;
@@ -116,7 +118,7 @@ impl Store {
         .and_then(|wal| PageReader::from_files(database_file, wal_file, &wal.unwrap_or_default()))
         .map_err(StoreError::from_io(DATABASE_FILE_NAME))?;
         let mut damaged = DamagedDatabase::scan_pages(pages, None)?;
-        let values = salvage_values(std::mem::take(&mut damaged.values), false, None)?;
+        let values = salvage_values(std::mem::take(&mut damaged.values), &[], false, None)?;
         let mut store = Self::open_hosted(file_identity, rng)?;
         store.fill_from_damaged(damaged, values, None)?;
         Ok(store)

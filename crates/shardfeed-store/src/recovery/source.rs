@@ -10,7 +10,7 @@ use shardfeed_core::replica::Head;
 use shardfeed_core::tree::{Record, RootEntry, ShardDescriptor, compute_root_id};
 use shardfeed_core::{Hash, Topic, UserId};
 
-use super::key_copy::{VOLATILE_NAMESPACE_PREFIX, Values};
+use super::key_copy::{VOLATILE_NAMESPACE_PREFIX, ValueKey, Values};
 use super::pages::PageReader;
 use super::rows::Row;
 use crate::database::Database;
@@ -30,6 +30,8 @@ pub(super) enum Candidate {
 pub(super) struct DamagedDatabase {
     pub(super) pages: Arc<PageReader>,
     pub(super) values: Values,
+    /// The keys that intact pages after the key copy span. One that they lack has been deleted.
+    pub(super) complete_ranges: Vec<RangeInclusive<ValueKey>>,
     /// The flags of the table `authors`.
     pub(super) listed_users: Vec<(UserList, UserId)>,
     /// The `topics.key` values of each topic.
@@ -97,11 +99,24 @@ impl DamagedEntries {
     }
 }
 
+/// Returns the first and last key of a leaf page of `key_values` whose rows are all intact.
+fn find_complete_range(pages: &PageReader, page_number: u32) -> Option<RangeInclusive<ValueKey>> {
+    let mut keys = Vec::new();
+    for (_, cell) in pages.list_cells(page_number) {
+        let Row::Value { namespace, key, .. } = Row::from_cell(cell)? else {
+            return None;
+        };
+        keys.push((namespace, key));
+    }
+    let range = keys.first()?.clone()..=keys.last()?.clone();
+    (pages.count_index_leaf_cells(page_number)? == keys.len()).then_some(range)
+}
+
 impl DamagedDatabase {
-    /// Reads every page of `pages`. If there are `value_pages`, the values that the key copy has come only from them.
+    /// Reads every page of `pages`. The values that the key copy has come only from those that pass `is_page_recent`.
     pub(super) fn scan_pages(
         pages: PageReader,
-        value_pages: Option<BTreeSet<u32>>,
+        is_page_recent: Option<&dyn Fn(u32) -> bool>,
     ) -> Result<Self, StoreError> {
         let connection = Connection::open_in_memory()?;
         connection.execute_batch(SCHEMA)?;
@@ -111,6 +126,7 @@ impl DamagedDatabase {
         let mut damaged = Self {
             pages: pages.clone(),
             values: Values::new(),
+            complete_ranges: Vec::new(),
             listed_users: Vec::new(),
             topic_keys: BTreeMap::new(),
             authors: BTreeMap::new(),
@@ -120,16 +136,23 @@ impl DamagedDatabase {
             has_other_candidate: false,
         };
         for page_number in 1..=pages.page_count {
+            let is_recent = is_page_recent.map(|is_page_recent| is_page_recent(page_number));
+            let mut has_values = false;
             for row in pages
                 .list_cells(page_number)
                 .filter_map(|(_, cell)| Row::from_cell(cell))
             {
-                let is_outdated = matches!(&row, Row::Value { namespace, .. } if !namespace.starts_with(VOLATILE_NAMESPACE_PREFIX))
-                    && (value_pages.as_ref())
-                        .is_some_and(|numbers| !numbers.contains(&page_number));
-                if !is_outdated {
+                let is_copied = matches!(&row, Row::Value { namespace, .. }
+                    if !namespace.starts_with(VOLATILE_NAMESPACE_PREFIX));
+                has_values |= is_copied;
+                if !is_copied || is_recent != Some(false) {
                     damaged.index_row(page_number, row);
                 }
+            }
+            if has_values && is_recent == Some(true) {
+                damaged
+                    .complete_ranges
+                    .extend(find_complete_range(&pages, page_number));
             }
         }
         Ok(damaged)

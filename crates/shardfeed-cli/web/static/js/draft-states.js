@@ -10,8 +10,10 @@ import { chacha20 } from "./vendor/chacha.js";
 const STATE_SUFFIX = ".state";
 const BACKUP_SUFFIX = ".backup";
 const REVISION = ".revision";
+/** The checksum of the last state without a revision that was taken from local storage. */
+const LEGACY_CHECKSUM = ".legacyChecksum";
 /** Earlier releases appended these to a draft's key in local storage. The empty one names the text. */
-const FIELD_NAMES = /** @type {const} */ (["", ".id", ".submission", REVISION]);
+const FIELD_NAMES = /** @type {const} */ (["", ".id", ".submission", REVISION, LEGACY_CHECKSUM]);
 const ENCRYPTION_KEY_NAME = "shardfeed.draftEncryptionKey";
 const KEY_BYTES = 32;
 const NONCE_BYTES = 12;
@@ -132,15 +134,21 @@ function readBackup(key) {
 }
 
 /**
- * Returns the state that an earlier release left in local storage.
+ * Returns the state that an earlier release left in local storage. A killed browser restores one that
+ * `record` has replaced, which then gets the lowest revision.
  * @param {string} key
+ * @param {DraftState | null | undefined} record
  * @returns {DraftState | undefined}
  */
-function readLegacyState(key) {
+function readLegacyState(key, record) {
   const values = FIELD_NAMES.map((name) => localStorage.getItem(key + name));
   if (values.every((value) => value === null)) return undefined;
   const state = Object.fromEntries(FIELD_NAMES.map((name, index) => [name, values[index]]));
-  state[REVISION] ??= String(state[""] || state[".submission"] ? Date.now() : 0);
+  if (state[REVISION] !== null) return state;
+  const bytes = new TextEncoder().encode(JSON.stringify(values));
+  state[LEGACY_CHECKSUM] = String(bytes.reduce((sum, byte) => (Math.imul(sum, 31) + byte) | 0, 0));
+  const isNew = state[LEGACY_CHECKSUM] !== record?.[LEGACY_CHECKSUM];
+  state[REVISION] = String(isNew && (state[""] || state[".submission"]) ? Date.now() : 0);
   return state;
 }
 
@@ -175,7 +183,7 @@ function removeSuffix(storageKey) {
  */
 export async function loadDraftState(key) {
   const record = await readRecord(key + STATE_SUFFIX);
-  const localStates = [readLegacyState(key), readBackup(key)];
+  const localStates = [readLegacyState(key, record), readBackup(key)];
   for (const state of [...localStates, record]) mergeState(key, state);
   if (localStates.some(Boolean)) await saveState(key);
 }
