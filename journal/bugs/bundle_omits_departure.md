@@ -1,6 +1,6 @@
 # A bundle omitted a departure
 
-**Status:** fixed.
+**Status:** fixed for a user who never had another device, on a store that was never restored.
 
 **Found by** an independent check of the clients at 7a91121, by a model that wrote none of the code.
 
@@ -8,6 +8,6 @@
 
 **Cause.** A departure was appended only in a control session.
 
-**Fix.** An export appends the pending departures of its groups first. For a user with several devices, it starts the wait for the settings, and an export after that wait has the departure. A device that was restored since its start appends none, because it may lack its own operations.
+**Fix.** An export appends the pending departures of its groups first. Doing so on every device was built and undone: [bundle_export_of_leaver_expels_member](bundle_export_of_leaver_expels_member.md).
 
-**Test.** `tests/reproductions/fixed/bundle_omits_departure.py`.
+**Test.** `tests/reproductions/fixed/bundle_omits_departure.py`. `tests/reproductions/open/bundle_omits_departure_of_linked_device.py` is expected to fail.

@@ -1,6 +1,6 @@
 # A departure was lost with a replaced phone
 
-**Status:** fixed, except for an admin whose only device left with an earlier release.
+**Status:** fixed, except for a user that left with an earlier release, or on a device that had not joined.
 
 **Found by** an independent check of groups at 7a91121, by a model that wrote none of the code.
 
@@ -9,7 +9,7 @@
 **Cause.** Only a device with epoch keys appended another device's departure, and no member accepts a removed device.
 
 **Fix.** The primary appends a departure that a removed device shared, unless a member answers with its notice. A user's only device publishes its announced heads when it leaves,
-so that a stale member's view voids no addition. An admin that never used its rights has no head, and shares its departure as that of a member.
+so that a stale member's view voids no addition. A report follows them, also if there are none, and the primary waits for it.
 An earlier release published neither, and nothing else shows which additions a stale member lacks, so the primary appends no such departure.
 
 Cost: one keyring entry per such departure, and after the removal of a device the primary asks once about each group that this device left.

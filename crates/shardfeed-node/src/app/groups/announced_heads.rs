@@ -67,29 +67,17 @@ impl App {
         (registers.iter()).try_for_each(|register| self.merge_register(register).map(drop))
     }
 
-    /// Publishes the heads that the user's only device has merely stored. Called when the user
-    /// leaves, because a recovered device may have to append that departure.
+    /// Publishes every known head, also those that the user's only device has merely stored. Called
+    /// when the user leaves, because a recovered device may have to append that departure.
     pub(super) fn publish_heads_for_recovery(&mut self, group_id: GroupId) -> Result<()> {
+        let ledger = self.load_ledger(group_id)?;
+        self.announce_membership_heads(group_id, &ledger)?;
         let heads = self.read_announced_heads(group_id)?;
-        if heads.is_empty() || self.has_other_live_device() {
-            return Ok(());
-        }
         let registers = heads.into_iter().map(|(author, head)| Register {
             version: head.sequence,
             setting: Setting::MembershipHead(group_id, author, head),
         });
         self.publish_settings(Settings(registers.collect()))
-    }
-
-    /// Whether this device has joined, and knows of no operation that used the rights of the user's
-    /// present membership.
-    pub(super) fn are_rights_unused(&mut self, group_id: GroupId) -> Result<bool> {
-        let (ledger, record) = (self.load_ledger(group_id)?, self.get_record(group_id)?);
-        let membership = record.membership;
-        let heads = ledger.list_rights_heads(|source| source.author.membership == membership);
-        Ok(!record.keys.is_empty()
-            && heads.is_empty()
-            && self.list_announced_heads(group_id, membership)?.is_empty())
     }
 
     /// Stores the cut-offs in the `notice` of a departure by `leaver`, a device of this user.

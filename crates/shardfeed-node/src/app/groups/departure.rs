@@ -82,7 +82,7 @@ impl App {
             }
             self.start_departure_wait(group_id)?;
             self.mark_departure_pending(group_id)?;
-            self.publish_heads_for_recovery(group_id)?;
+            self.publish_device_departure(group_id)?;
         }
         if state == GroupState::Invited {
             self.share_decline(group_id)?;
@@ -138,15 +138,14 @@ impl App {
         {
             return Ok(());
         }
-        let inactive_ids = self.list_inactive_device_ids();
-        // Without the heads, the cut-offs from a stale member would void the admin's additions.
-        if (self.list_sharer_ids(group_id)?.iter()).any(|id| inactive_ids.contains(id))
-            && (record.role != Role::Admin
-                || self.is_declined(group_id)?
-                || !self
-                    .list_announced_heads(group_id, record.membership)?
-                    .is_empty())
-        {
+        let (inactive_ids, mut is_adopted) = (self.list_inactive_device_ids(), false);
+        for device_id in self.list_sharer_ids(group_id)? {
+            // Without that device's heads, the cut-offs from a stale member would void its additions.
+            is_adopted |= inactive_ids.contains(&device_id)
+                && (self.is_declined(group_id)?
+                    || self.has_device_departure(group_id, device_id)?);
+        }
+        if is_adopted {
             self.mark_departure_pending(group_id)?;
             self.review_group(group_id)?;
         }
@@ -160,12 +159,16 @@ impl App {
     }
 
     /// Appends the pending departures from the groups that `is_exported` to a bundle, which may be
-    /// their only way to a member. A restored device may lack operations of its own, and waits.
+    /// their only way to a member. No member's operations precede that, so a device that may lack
+    /// any of its user's waits: one that was ever restored, or whose user ever had another device.
     pub(crate) fn append_exported_departures(
         &mut self,
         is_exported: impl Fn(GroupId) -> bool,
     ) -> Result<()> {
-        if self.is_rolled_back() || !self.is_device_linked() {
+        if !self.is_device_linked()
+            || self.list_devices()?.len() > 1
+            || !self.is_only_generation()?
+        {
             return Ok(());
         }
         for group_id in self.groups.registry.list_ids() {
@@ -177,7 +180,6 @@ impl App {
                     .into_iter()
                     .any(&is_exported)
             {
-                self.review_departure_wait(group_id)?;
                 self.append_pending_departure(group_id)?;
                 self.review_group(group_id)?;
             }

@@ -150,11 +150,6 @@ impl App {
         } else {
             state
         };
-        // A device that adopts the departure of an admin needs its heads, unless there are none.
-        let role = match (state, role) {
-            (GroupState::Left, Role::Admin) if self.are_rights_unused(group_id)? => Role::Member,
-            _ => role,
-        };
         let group = SharedGroup {
             descriptor,
             membership,

@@ -45,6 +45,18 @@ impl App {
         self.identity.is_rolled_back
     }
 
+    /// Whether the user's public logs, among them the keyring, are all of the current generation of this
+    /// device. They are not after a restore, or if another device has written.
+    pub(crate) fn is_only_generation(&self) -> Result<bool> {
+        let topic = Topic::User(self.get_user_id());
+        for log in self.store.list_logs_of_kind(&topic, LogKind::Public)? {
+            if !self.is_in_current_generation(&log)? {
+                return Ok(false);
+            }
+        }
+        Ok(!self.is_rolled_back())
+    }
+
     /// Remembers the logs of `topic` that this device wrote, before they are deleted. Peers keep
     /// them, so writing one again from its start would fork it.
     pub(crate) fn mark_own_logs_deleted(&mut self, topic: &Topic) -> Result<()> {

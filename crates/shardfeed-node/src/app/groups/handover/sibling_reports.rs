@@ -6,8 +6,8 @@
 
 use std::collections::BTreeSet;
 
-use shardfeed_core::group::{Change, Role};
-use shardfeed_core::{GroupId, UserId};
+use shardfeed_core::group::{Author, Change, Role};
+use shardfeed_core::{DeviceId, GroupId, UserId};
 
 use super::empty_groups::build_reporter_name;
 use super::iter_remaining_members;
@@ -53,12 +53,39 @@ impl App {
     /// Tells the user's other devices that this one has left, and names its last additions while
     /// its roster has members.
     pub(super) fn share_device_departure(&mut self, group_id: GroupId) -> Result<()> {
+        if self.get_record(group_id)?.get_partner().is_some() || !self.has_other_live_device() {
+            return Ok(());
+        }
+        self.publish_device_departure(group_id)
+    }
+
+    /// Whether the settings hold the report of `device_id` for the present membership, and with it
+    /// the heads that this report follows.
+    pub(in crate::app::groups) fn has_device_departure(
+        &self,
+        group_id: GroupId,
+        device_id: DeviceId,
+    ) -> Result<bool> {
+        let expected = Author {
+            device_id,
+            ..self.get_own_author(group_id)?
+        };
+        let register =
+            self.read_register(&Setting::DeviceDeparture(group_id, expected, Vec::new()))?;
+        Ok(register.is_some_and(|register| {
+            matches!(register.setting, Setting::DeviceDeparture(_, author, _) if author == expected)
+        }))
+    }
+
+    /// Like [`Self::share_device_departure`], and also for a later recovery of the user's only device.
+    pub(in crate::app::groups) fn publish_device_departure(
+        &mut self,
+        group_id: GroupId,
+    ) -> Result<()> {
         let record = self.get_record(group_id)?;
         if record.state != GroupState::Left
             || record.role == Role::Mirror
-            || record.get_partner().is_some()
             || record.keys.is_empty()
-            || !self.has_other_live_device()
             || self.require_active_device().is_err()
         {
             return Ok(());
@@ -82,6 +109,7 @@ impl App {
         if is_shared {
             return Ok(());
         }
+        self.publish_heads_for_recovery(group_id)?;
         self.share_setting(setting)
     }
 
