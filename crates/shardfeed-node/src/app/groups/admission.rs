@@ -204,11 +204,17 @@ impl App {
                 });
                 removed_devices.extend(devices.map(|device| (user_id, device.device_id)));
             }
+            // The last leaver's other device may bring the additions that continue the group.
+            let record = self.get_record(group_id)?;
+            let is_departed_sibling = record.state == GroupState::Left
+                && peer.membership == record.membership
+                && (previous.roster.iter_members()).all(|(_, role)| role == Role::Mirror);
             let is_kept = |(is_member, ledger): &(bool, Arc<Ledger>)| {
                 was_member
                     || (*is_member
                         || is_small && ledger.has_new_void_addition(&previous)
                         || is_handover && ledger.has_new_uncut_operation(&previous)
+                        || is_departed_sibling && count_members(ledger) > count_members(&previous)
                         || count_members(ledger) < count_members(&previous))
                         && (*is_member || !is_suspended(ledger))
                         && !ledger.has_backdated_departure(&previous)
@@ -227,8 +233,9 @@ impl App {
             };
             self.store.release_savepoint(savepoint)?;
         }
-        let is_trusted =
-            is_member || was_member && !self.is_reported_removed(group_id, peer, &ledger)?;
+        let is_trusted = is_member
+            || was_member && !self.is_reported_removed(group_id, peer, &ledger)?
+            || self.depends_on_departed_inviter(group_id, peer, &ledger)?;
         if is_trusted {
             self.review_pending_decline(group_id, &ledger)?;
             self.review_departure_wait(group_id)?;
@@ -245,6 +252,31 @@ impl App {
             self.review_changed_roster(group_id)?;
         }
         Ok(ledger)
+    }
+
+    /// Whether this device is joining, `peer` is of the user that invited it and has left, and no
+    /// other member has joined, so that nobody else can admit it.
+    fn depends_on_departed_inviter(
+        &self,
+        group_id: GroupId,
+        peer: &Author,
+        ledger: &Ledger,
+    ) -> Result<bool> {
+        let (record, roster) = (self.get_record(group_id)?, &ledger.roster);
+        let inviter = (record.invitation.as_ref()).map(|invitation| invitation.get_signer());
+        let mut is_dependent = record.state == GroupState::Joining
+            && inviter == Some(peer.membership)
+            && ledger.has_left(peer.membership)
+            && !roster.is_device_barred(peer)
+            && roster.get_role(&record.membership) >= Some(Role::Member)
+            && !roster.is_removed(&record.membership);
+        for (member, role) in roster.iter_members() {
+            is_dependent = is_dependent
+                && (member == record.membership
+                    || role == Role::Mirror
+                    || !self.has_any_log(group_id, member)?);
+        }
+        Ok(is_dependent)
     }
 
     /// Makes this device a member if it now holds its own addition and a key.

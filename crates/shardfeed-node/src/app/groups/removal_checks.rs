@@ -205,6 +205,10 @@ impl App {
                 record.state = GroupState::Joining;
             }
         })?;
+        // The state decides whether the roster is the fallback.
+        if is_resumed {
+            self.groups.registry.set_cached_ledger(group_id, None);
+        }
         self.update_group_channels(group_id)
     }
 

@@ -1,5 +1,7 @@
 //! Handovers by devices whose roster lacks a member.
 
+use std::time::Duration;
+
 use shardfeed_node::App;
 use shardfeed_node::app::groups::GroupState;
 use shardfeed_node::app::identity::IdentitySource;
@@ -239,4 +241,47 @@ fn invitee_of_a_stale_device_gets_a_message_that_only_the_mirror_holds() {
 #[should_panic(expected = "the invitee lacks the other leaver's message")]
 fn invitee_of_a_stale_device_gets_a_message_that_only_another_leaver_holds() {
     check_invitee_gets_message_of_other_leaver(false);
+}
+
+#[test]
+fn invitee_joins_after_the_last_members_devices_took_turns_at_the_mirror() {
+    for seed in 0..8 {
+        let mut fixture = Fixture::new(seed);
+        let tablet = fixture.link_device(FOUNDER, LEFT_RELAY);
+        let member = fixture.add_member(LEFT_RELAY);
+        let invitee = fixture.add_device(LEFT_RELAY, IdentitySource::NewUser);
+        fixture.add_left_mirror();
+        fixture.send_message(FOUNDER, "history");
+        fixture.wait_for_texts(tablet, &["history"]);
+        fixture.call(member, App::leave_group);
+        fixture.network.run_for(Duration::from_secs(4));
+        fixture.network.disconnect(tablet, LEFT_RELAY);
+        let invite_code = fixture.call_with_user(tablet, App::invite_member, invitee);
+        fixture.call(FOUNDER, App::leave_group);
+        for (offline, online) in [(FOUNDER, tablet), (tablet, FOUNDER)].repeat(2) {
+            fixture.network.run_for(Duration::from_secs(8));
+            fixture.network.disconnect(offline, LEFT_RELAY);
+            fixture.network.connect(online, LEFT_RELAY);
+        }
+        fixture.network.run_for(Duration::from_secs(8));
+        // The invitee first reaches the device that did not invite it.
+        let have_devices_met = seed % 2 == 0;
+        if have_devices_met {
+            fixture.reconnect_nodes(&[tablet]);
+            fixture.network.disconnect(tablet, LEFT_RELAY);
+        }
+        fixture.call(invitee, |app, _| app.join_group_by_code(&invite_code));
+        fixture.network.run_for(Duration::from_secs(5));
+        if !have_devices_met {
+            fixture.network.connect(tablet, LEFT_RELAY);
+        }
+        fixture.wait_for_value((seed, GroupState::Member), |fixture| {
+            (seed, fixture.get_view(invitee).unwrap().state)
+        });
+        fixture.network.connect(tablet, LEFT_RELAY);
+        fixture.wait_for_texts(invitee, &["history"]);
+        for node in [FOUNDER, tablet] {
+            fixture.wait_until_purged(node);
+        }
+    }
 }
