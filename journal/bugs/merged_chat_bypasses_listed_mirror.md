@@ -8,7 +8,7 @@
 
 **Cause:** views merged the mirrors, and writes did not.
 
-**Fix:** a write first gives its group the mirrors of the other groups in use, except those that it has removed before. A write that races with the
-removal of such a mirror keeps it listed, until a user removes it again.
+**Fix:** a write first gives its group the mirrors of the other groups in use, except those that it has removed before.
+That caused `stale_write_restores_removed_mirror_of_merged_chat`.
 
 **Test:** `message_to_a_twin_without_a_mirror_reaches_the_listed_one`.

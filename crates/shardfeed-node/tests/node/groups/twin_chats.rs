@@ -411,3 +411,34 @@ fn phone_that_starts_and_leaves_a_chat_twice_around_a_recovery_ends_its_handover
         }
     }
 }
+
+#[test]
+fn offline_write_does_not_restore_a_mirror_that_the_partner_removed() {
+    for (is_replaced, is_added_again) in [(false, false), (true, false), (false, true)] {
+        let mut fixture = Fixture::new(30);
+        let (partner, group_ids) = create_twins(&mut fixture, [&[LEFT_RELAY], &[]]);
+        fixture.network.disconnect(partner, RIGHT_RELAY);
+        let mut mirrors = Vec::from_iter(is_replaced.then_some(RIGHT_RELAY));
+        fixture.choose_mirrors(FOUNDER, &mirrors);
+        if is_added_again {
+            mirrors.push(LEFT_RELAY);
+            fixture.choose_mirrors(FOUNDER, &mirrors);
+        }
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        fixture.group_id = group_ids[1];
+        fixture.send_message(partner, "third");
+        let store = fixture.network.stop_node(partner);
+        fixture.network.start_node(partner, store).unwrap();
+        fixture.network.connect(partner, RIGHT_RELAY);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        fixture.send_message(partner, "fourth");
+        fixture.wait_for_texts(FOUNDER, &["first", "second", "third", "fourth"]);
+        let expected_ids = Vec::from_iter(mirrors.iter().map(|node| fixture.get_user_id(*node)));
+        for node in [FOUNDER, partner] {
+            assert_eq!(fixture.get_view(node).unwrap().mirror_ids, expected_ids);
+        }
+        fixture.wait_for_value(is_added_again, |fixture| {
+            fixture.count_ciphertexts(LEFT_RELAY) > 0
+        });
+    }
+}
