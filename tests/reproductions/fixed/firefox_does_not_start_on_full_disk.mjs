@@ -18,6 +18,7 @@ const diskDirectory = driver.mountSmallDisk(250);
 const relay = await driver.Node.createRelay("relay");
 const phone = await driver.createFirefoxDevice(relay.appUrl, join(diskDirectory, "profile"), {
   "dom.storageManager.prompt.testing.allow": true,
+  ...(process.env.WITH_LARGE_QUOTA && { "dom.quotaManager.temporaryStorage.fixedLimit": 10 << 20 }),
 });
 await phone.publish("saved");
 await driver.sleep(3000);

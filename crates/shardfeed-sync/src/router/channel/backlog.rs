@@ -21,6 +21,8 @@ const RETENTION_DURATION: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub(super) struct BacklogHold {
+    /// Whether this node has left the channel. Its key may have changed because of an exclusion.
+    pub(super) has_left: bool,
     /// When the current interval began, and when its last large update arrived.
     times: Option<(Instant, Instant)>,
 }
@@ -37,7 +39,7 @@ impl BacklogHold {
     fn get_retention_deadline(&self, now: Instant) -> Option<Instant> {
         let (started_at, updated_at) = self.times?;
         Some(updated_at.min(started_at + MAX_HOLD_DURATION) + RETENTION_DURATION)
-            .filter(|deadline| now < *deadline)
+            .filter(|deadline| now < *deadline && !self.has_left)
     }
 
     /// Returns until when circuits wait, if that is after `now`.

@@ -228,6 +228,7 @@ impl Channel {
             self.abandon_partner(index);
             self.ports.remove(index);
             self.deltas.fail_source(id);
+            self.backlog_hold.has_left |= id == PortId::Local;
         }
         if self.ports.is_empty() {
             *self = Self::default();

@@ -69,6 +69,12 @@ fn random_topologies_converge_after_churn_and_release_all_state() {
         while network.now < started_at + seconds(90) {
             network.run_for(seconds(1) / 10);
             let elapsed = network.now - started_at;
+            // No damping of these seeds ends around that time.
+            let must_be_stable = seed < 100 && elapsed == seconds(10);
+            assert!(
+                !must_be_stable || has_single_tree(&network),
+                "seed {seed}: several roots"
+            );
             if has_single_tree(&network) {
                 deadline = (network.now + seconds(5)).min(started_at + seconds(65));
             } else {
