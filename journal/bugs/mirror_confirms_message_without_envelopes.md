@@ -14,4 +14,7 @@ the audit that closes the gap came seconds after the receipt.
 the peer has not identified itself at that point. Withholding the receipt until the audit was rejected: the mark would stay away while a
 mirror is down. Cost: up to 256 certificates per rekey and mirror. In a group with more devices, the others still depend on the audit.
 
+The test still failed in 5 of 50 runs. In those the newcomer started its epoch during a session whose proofs the mirror had already compared, so the
+mirror named nobody. A device that has not synced now fails such a session, and the next one has the proof.
+
 **Test:** `tests/reproductions/fixed/mirror_confirms_message_without_envelopes.py`.

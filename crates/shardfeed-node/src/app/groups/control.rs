@@ -73,6 +73,8 @@ pub(super) struct ControlSession {
     /// The devices that the peer, a mirror, named as further recipients of key packages, or that
     /// a primary showed as removed.
     pub(super) named_recipients: Vec<DeviceCertificate>,
+    /// The epochs that this device proved when the session opened.
+    pub(super) opening_epochs: Vec<EpochId>,
     /// Whether this mirror holds back its hello until the peer's, to name recipients first.
     withholds_hello: bool,
     buffered_bytes: usize,
@@ -289,6 +291,7 @@ impl App {
             received_batches: Vec::new(),
             received_packages: Vec::new(),
             named_recipients: Vec::new(),
+            opening_epochs: Vec::new(),
             withholds_hello: false,
             buffered_bytes: 0,
             outgoing: VecDeque::new(),
@@ -302,6 +305,7 @@ impl App {
             has_refusal: false,
         };
         let (record, challenge) = (self.get_record(group_id)?, session.compute_own_challenge());
+        session.opening_epochs = record.keys.iter().map(|(epoch_id, _)| *epoch_id).collect();
         let proofs = record
             .keys
             .iter()

@@ -296,6 +296,22 @@ impl App {
     ) -> Result<()> {
         let remote_epochs: BTreeMap<_, _> = hello.epochs.iter().copied().collect();
         let certificates = session.named_recipients.clone();
+        // A mirror names the recipients only if the session's proofs showed a key that it lacks.
+        let record = self.get_record(session.group_id)?;
+        let has_later_epoch = record.keys.iter().any(|(epoch_id, _)| {
+            !session.opening_epochs.contains(epoch_id)
+                && !remote_epochs.contains_key(&blind_id(&session.handshake_hash, &epoch_id.0))
+        });
+        if has_later_epoch
+            && certificates.is_empty()
+            && (record.role != Role::Mirror && peer.1 == Role::Mirror)
+            && self.awaits_first_sync(session.group_id)
+        {
+            return Err(crate::Error::Forbidden(
+                "an epoch started during the session, so the mirror named no recipients for it"
+                    .into(),
+            ));
+        }
         let mut packages =
             self.list_key_packages(session.group_id, peer, certificates, |epoch_id| {
                 remote_epochs.get(&blind_id(&session.handshake_hash, &epoch_id.0)) == Some(&true)
