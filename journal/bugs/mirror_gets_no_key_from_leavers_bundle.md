@@ -10,6 +10,7 @@
 epochs' sync keys either.
 
 **Fix:** a leaver also seals the sync keys for mirrors, and authenticates the packages with that of a safe epoch.
-One that has already appended its departure has none, so its key still needs a connection, or a member that imports the bundle.
+The bug returned when an export began to append the departure, after which no epoch is safe. An epoch that was safe before the departures that no
+operation follows now counts too. Such a leaver can already give packages in a handover.
 
 **Test:** the script of this name in `tests/reproductions/fixed`.

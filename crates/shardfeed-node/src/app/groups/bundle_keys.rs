@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use shardfeed_core::codec::{decode_value, encode_value};
 use shardfeed_core::crypto::{open_stored, seal_deterministic};
-use shardfeed_core::group::{EpochKey, Role};
+use shardfeed_core::group::{EpochId, EpochKey, OperationGraph, Role, Roster};
 use shardfeed_core::{GroupId, Hash, Secret, Topic, UserId};
 use zeroize::Zeroizing;
 
@@ -244,8 +244,11 @@ impl App {
             return Ok(Vec::new());
         }
         let packages = self.list_bundle_packages(group_id)?;
-        let (ledger, record) = (self.load_ledger(group_id)?, self.get_record(group_id)?);
-        let leaver_key = (ledger.roster.get_safe_epochs().iter())
+        let (epoch_ids, record) = (
+            self.list_package_epochs(group_id)?,
+            self.get_record(group_id)?,
+        );
+        let leaver_key = (epoch_ids.iter())
             .find_map(|epoch_id| record.keys.get(epoch_id))
             .filter(|_| record.state == GroupState::Left)
             .map(EpochKey::derive_sync_key);
@@ -258,8 +261,32 @@ impl App {
         Ok(packages.iter().map(encode_package).collect())
     }
 
+    /// Lists the epochs whose sync keys authenticate a bundle's packages: the safe ones, and those that
+    /// were safe before the departures that no operation follows. A leaver's bundle carries its departure.
+    fn list_package_epochs(&mut self, group_id: GroupId) -> Result<Vec<EpochId>> {
+        let ledger = self.load_ledger(group_id)?;
+        let mut epoch_ids = ledger.roster.get_safe_epochs().to_vec();
+        let departure_ids = BTreeSet::from_iter(
+            (ledger
+                .iter_departures()
+                .map(|departure| departure.source.id))
+            .filter(|id| ledger.roster.get_frontier().contains(id)),
+        );
+        if !departure_ids.is_empty() {
+            let mut graph = OperationGraph::default();
+            for operation in ledger.graph.iter() {
+                if !departure_ids.contains(&operation.source.id) {
+                    graph.insert(operation.clone());
+                }
+            }
+            let roster = Roster::compute(&self.get_record(group_id)?.descriptor, &graph);
+            epoch_ids.extend(roster.get_safe_epochs());
+        }
+        Ok(epoch_ids)
+    }
+
     /// A member stores the keys in the encoded `package`. A mirror stores the package if it adds an
-    /// epoch and no removed party can have made it.
+    /// epoch and no removed party, except the last leavers, can have made it.
     pub(crate) fn accept_bundle_package(
         &mut self,
         group_id: GroupId,
@@ -280,12 +307,8 @@ impl App {
             self.review_group(group_id)?;
         }
         if let Some(epoch_id) = epoch_id
-            && self
-                .load_ledger(group_id)?
-                .roster
-                .get_safe_epochs()
-                .contains(&epoch_id)
             && self.has_unpackaged_epoch(group_id, &package)?
+            && self.list_package_epochs(group_id)?.contains(&epoch_id)
         {
             self.store_key_packages(group_id, vec![package])?;
         }
