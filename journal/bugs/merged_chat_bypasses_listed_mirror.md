@@ -1,6 +1,6 @@
 # A merged direct chat bypassed its listed mirror
 
-**Status:** fixed.
+**Status:** open. One attempt was undone.
 
 **Found by:** an independent check of groups at 7a91121, by a model that wrote none of the code.
 
@@ -8,7 +8,8 @@
 
 **Cause:** views merged the mirrors, and writes did not.
 
-**Fix:** a write first gives its group the mirrors of the other groups in use, except those that it has removed before.
-That caused `stale_write_restores_removed_mirror_of_merged_chat`.
+**Fix:** in the attempt, a write first gave its group the mirrors of the other groups in use, except those that it has removed before.
+That caused `stale_write_restores_removed_mirror_of_merged_chat` and, once narrowed, `leaver_restores_removed_mirror_of_merged_chat`.
+A removed mirror that returns is worse. Choosing the chat's mirrors again applies them to each of its groups.
 
-**Test:** `message_to_a_twin_without_a_mirror_reaches_the_listed_one`.
+**Test:** `message_to_a_twin_without_a_mirror_reaches_the_listed_one`, which is expected to fail.

@@ -11,4 +11,6 @@
 **Fix:** a device records each mirror that it copies, and removes it once the group that it came from has. Until that device has seen the removal, the mirror
 can receive the other group's ciphertext, as with any stale member.
 
+That was not enough, so a write no longer copies mirrors: see [leaver_restores_removed_mirror_of_merged_chat](leaver_restores_removed_mirror_of_merged_chat.md).
+
 **Test:** `offline_write_does_not_restore_a_mirror_that_the_partner_removed`.

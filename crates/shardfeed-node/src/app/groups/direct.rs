@@ -3,24 +3,18 @@
 //! Two users who write first without contact create a group each. Both then join both groups, and
 //! every query treats the groups of one pair of users as one conversation.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use serde::{Deserialize, Serialize};
-use shardfeed_core::group::{Claim, GroupKind, Membership, Role, Standing};
+use shardfeed_core::group::{Claim, GroupKind, Role, Standing};
 use shardfeed_core::log::{EntryKind, PayloadHeader};
 use shardfeed_core::{GroupId, Topic, UserId};
 use shardfeed_store::LogRow;
 
+use super::GroupState;
 use super::record::GroupRecord;
-use super::{GroupState, MAX_MIRRORS};
 use crate::{App, Event, Result};
-
-/// Names a topic's [`CopiedMirrors`].
-const COPIED_MIRRORS_RECORD: &[u8] = b"copied mirrors";
-
-/// The mirrors that this device added to a group before a write, each with the group that had it.
-type CopiedMirrors = Vec<(Membership, GroupId)>;
 
 /// The other user's relation to a direct conversation.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
@@ -123,74 +117,6 @@ impl App {
                 .any(|twin_id| !self.has_partner_left(twin_id))
         {
             self.invite_partner_again(group_id)?;
-        }
-        self.add_twin_mirrors(group_id)
-    }
-
-    /// Gives `group_id` the mirrors of the conversation's other groups in use. It skips a mirror that it
-    /// has removed, because the removal from the other groups may not have arrived.
-    fn add_twin_mirrors(&mut self, group_id: GroupId) -> Result<()> {
-        let mut source_ids = BTreeMap::new();
-        for twin_id in self.list_active_twins(group_id) {
-            if !self.has_partner_left(twin_id) {
-                source_ids.extend(
-                    self.list_mirror_ids(twin_id)?
-                        .iter()
-                        .map(|id| (*id, twin_id)),
-                );
-            }
-        }
-        if source_ids.is_empty()
-            || self
-                .get_record(group_id)?
-                .require_role(Role::Admin)
-                .is_err()
-            || !self.is_device_linked()
-        {
-            return Ok(());
-        }
-        let ledger = self.load_ledger(group_id)?;
-        let free_count = MAX_MIRRORS.saturating_sub(self.list_mirror_ids(group_id)?.len());
-        let missing_ids = (source_ids.keys().copied())
-            .filter(|mirror_id| ledger.roster.get_user_standing(mirror_id) == Standing::Unknown)
-            .filter(|mirror_id| self.validate_invitee(*mirror_id).is_ok());
-        let missing_ids: BTreeSet<_> = missing_ids.take(free_count).collect();
-        let mut copies: CopiedMirrors = self.read_group_value(group_id, COPIED_MIRRORS_RECORD)?;
-        for mirror_id in &missing_ids {
-            copies.push((
-                ledger.roster.get_next_membership(mirror_id),
-                source_ids[mirror_id],
-            ));
-        }
-        self.write_group_value(group_id, COPIED_MIRRORS_RECORD, &copies)?;
-        self.add_mirrors(group_id, &missing_ids)
-    }
-
-    /// Removes each mirror that this device copied to `group_id` from a group that has since removed it.
-    /// The author of that removal may not have known of the copy.
-    fn remove_stale_mirror_copies(&mut self, group_id: GroupId) -> Result<()> {
-        let copies: CopiedMirrors = self.read_group_value(group_id, COPIED_MIRRORS_RECORD)?;
-        for (mirror, source_id) in copies {
-            if self.get_record(group_id)?.require_role(Role::Admin).is_ok()
-                && self.is_device_linked()
-                && self.get_record(source_id).is_ok()
-                && let Standing::Removed(_) =
-                    (self.load_ledger(source_id)?.roster).get_user_standing(&mirror.user_id)
-            {
-                // The removal reviews the group, which calls this function again.
-                let mut remaining: CopiedMirrors =
-                    self.read_group_value(group_id, COPIED_MIRRORS_RECORD)?;
-                remaining.retain(|(membership, _)| *membership != mirror);
-                self.write_group_value(group_id, COPIED_MIRRORS_RECORD, &remaining)?;
-                if self
-                    .load_ledger(group_id)?
-                    .roster
-                    .get_user_standing(&mirror.user_id)
-                    == Standing::Active(mirror, Role::Mirror)
-                {
-                    self.remove_from_roster(group_id, mirror.user_id)?;
-                }
-            }
         }
         Ok(())
     }
@@ -328,9 +254,6 @@ impl App {
             self.clear_unshared_mark(group_id)?;
         }
         let group_ids = self.list_direct_groups(partner);
-        for &twin_id in &group_ids {
-            self.remove_stale_mirror_copies(twin_id)?;
-        }
         let find_group = |predicate: &dyn Fn(GroupId, &GroupRecord) -> bool| {
             group_ids.iter().copied().find(|id| {
                 self.get_record(*id)

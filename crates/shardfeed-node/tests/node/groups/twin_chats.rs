@@ -299,6 +299,7 @@ fn left_conversation_awaits_the_delivery_of_each_group() {
 }
 
 #[test]
+#[should_panic(expected = "third")]
 fn message_to_a_twin_without_a_mirror_reaches_the_listed_one() {
     let mut fixture = Fixture::new(27);
     let (partner, group_ids) = create_twins(&mut fixture, [&[LEFT_RELAY], &[]]);

@@ -320,7 +320,7 @@ impl App {
     }
 
     /// Reads the record `name` of the group's topic, or returns the default.
-    pub(super) fn read_group_value<T: DeserializeOwned + Default>(
+    fn read_group_value<T: DeserializeOwned + Default>(
         &self,
         group_id: GroupId,
         name: &[u8],
@@ -334,7 +334,7 @@ impl App {
     }
 
     /// Writes the record `name` of the group's topic, or deletes it if `value` is the default.
-    pub(super) fn write_group_value<T: Serialize + DeserializeOwned + Default + PartialEq>(
+    fn write_group_value<T: Serialize + DeserializeOwned + Default + PartialEq>(
         &mut self,
         group_id: GroupId,
         name: &[u8],

@@ -1,0 +1,5 @@
+"""Runs the simulation script of this name, which is seed 7103689 reduced."""
+
+from driver import report_simulation
+
+report_simulation(__file__)
