@@ -365,6 +365,10 @@ impl Session {
                 self.handle_prefetch_message(node, replica, bytes)?
             }
             (TopicFrame::Refusal(reason), Some(shared)) => {
+                // This node may have declined the peer's state, and would then never offer its own.
+                if reason.is_none() && self.kind == SessionKind::Mesh {
+                    self.advertisements.queue_topic(shared.target, false);
+                }
                 self.handle_refusal(node, shared.subscription.topic, reason)?
             }
             (TopicFrame::Times(times), Some(shared)) => self.handle_times(node, &shared, &times)?,
