@@ -1,9 +1,13 @@
-# A device does not flag a fork in one simulation
+# A device never got a fork proof after its disk was full
 
-**Status:** open; not traced.
+**Status:** fixed.
 
-**Found by:** simulation seed 7104672 at 9f83b5f3.
+**Found by:** simulation seed 7104672 at 9f83b5f3. 7a91121 fails the same seed.
 
-**Symptom:** A relay flags a fork of a user's public shard, and one of that user's devices does not. The device had a full disk, and the relay was wiped. 7a91121 fails the same seed, but not the reduced script.
+**Symptom:** a device refused the proof of a fork while its disk was full. It never flagged the fork afterwards, although its relay did.
 
-**Test:** `tests/reproductions/open/simulated_device_misses_fork.py`, which is expected to fail.
+**Cause:** that of [simulated_relay_misses_public_entry](simulated_relay_misses_public_entry.md), between a device and its relay.
+
+**Fix:** any neighbour advertises a topic when the other ends its refusal of it. That costs one advertisement per topic and link.
+
+**Test:** `crates/shardfeed-lab/tests/lab/scripts/simulated_device_misses_fork.ron`.

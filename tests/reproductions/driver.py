@@ -501,14 +501,3 @@ def shut_down(connection: socket.socket) -> None:
         connection.shutdown(socket.SHUT_RDWR)
     except OSError:
         pass
-
-
-def report_simulation(script_path: str) -> None:
-    """Reports whether the simulation script beside script_path has a violation."""
-    binary_path = Path(os.environ.get("SHARDFEED_BINARY", "target/release/shardfeed"))
-    command = [binary_path.with_name("shardfeed-lab"), "simulate", "--scripts"]
-    command.append(Path(script_path).with_suffix(".ron"))
-    result = subprocess.run(command, capture_output=True, text=True, check=False)
-    output = result.stdout + result.stderr
-    require("runs passed" in output, f"the simulation did not run: {output}")
-    report_figure("result", output.splitlines()[0], result.returncode == 0)

@@ -366,7 +366,7 @@ impl Session {
             }
             (TopicFrame::Refusal(reason), Some(shared)) => {
                 // This node may have declined the peer's state, and would then never offer its own.
-                if reason.is_none() && self.kind == SessionKind::Mesh {
+                if reason.is_none() && self.kind != SessionKind::Circuit {
                     self.advertisements.queue_topic(shared.target, false);
                 }
                 self.handle_refusal(node, shared.subscription.topic, reason)?
