@@ -180,3 +180,70 @@ The p99 of `valley-rejoin-1k` is 0.3 to 2.9% higher for the same seed, and the p
 `valley-rejoin-1k`, devices use more CPU time (6 to 15%) and circuits carry more bytes (0.9 to 1.6 MB). The slowest join is worse in two rounds
 of three, and live delivery during the catch-up in one. The median CPU time of a whole round is 14% higher. No cause was traced. The physical
 host has other tenants, and the newer commit's runs waited longer for it, which may account for a part of the differences.
+
+## The cost of the bug fixes: `fc745e9` and `9f83b5f`
+
+```sh
+cargo build --release --locked -p shardfeed-lab
+target/release/shardfeed-lab run scenarios/valley-rejoin-1k.toml --set seed=61201 --set topology.relay_valleys=4 \
+  --set run.lead_time_s=10 --set run.duration_s=170 --data-dir /dev/shm/lab --report valley-rejoin-1k.json
+rm -rf /dev/shm/lab
+target/release/shardfeed-lab run scenarios/short-outage.toml --set topology.relay_valleys=4 \
+  --set run.lead_time_s=10 --set run.duration_s=25 --data-dir /dev/shm/lab --report short-outage.json
+rm -rf /dev/shm/lab
+```
+
+The scenarios ran one at a time on all 32 cores of an AMD EPYC virtual machine with 125 GiB usable, with 8 relays, stores on tmpfs and
+no warm-up round. The tables have every run. None had a violation or an unfinished device, or saturated the machine.
+Each commit ran its own lab, and that of `9f83b5f` exempts fewer deliveries from the deadline during a rejoin.
+Commits after `9f83b5f` were not measured, and tmpfs hides the cost of any added fsync.
+
+`valley-rejoin-1k` had the seeds 61201 to 61203, one per round.
+
+| | `fc745e9` | `9f83b5f` |
+|---|---|---|
+| p50, s | 58.2, 65.8, 67.8 | 60.7, 63.8, 69.0 |
+| p99, s | 69.1, 75.7, 79.3 | 72.8, 75.4, 79.4 |
+| Maximum, s | 70.0, 78.0, 80.3 | 73.5, 77.0, 81.0 |
+| Bound, s | 48.4, 51.0, 55.2 | 48.4, 51.0, 55.2 |
+| From relays, MB | 108.2, 117.6, 121.1 | 113.9, 118.5, 125.8 |
+| Of those, circuits, MB | 2.2, 1.8, 2.5 | 6.1, 5.3, 7.2 |
+| To relays, MB | 11.4, 10.0, 12.8 | 15.6, 13.6, 17.3 |
+| All links, MB | 1,124, 1,023, 1,038 | 1,130, 1,067, 1,064 |
+| Slowest of 20 joins, first message, s | 7.1, 10.3, 24.0 | 21.4, 7.9, 25.1 |
+| The same, all announcements, s | 13.9, 27.7, 28.0 | 25.9, 27.7, 34.7 |
+| Live delivery during catch-up, p99, s | 19.2, 25.8, 22.9 | 23.4, 22.0, 25.8 |
+| Relay peak memory, MiB | 189, 194, 199 | 198, 205, 190 |
+| CPU of the busiest relay, s | 28.9, 28.1, 29.2 | 28.6, 26.8, 30.3 |
+| CPU per device, s | 0.844, 0.770, 0.766 | 0.873, 0.809, 0.865 |
+
+`short-outage` had seed 1 in every round. It has no joins, and only 8 to 23 live deliveries during the catch-up.
+
+| | `fc745e9` | `9f83b5f` |
+|---|---|---|
+| p50, s | 1.55, 1.53, 1.48 | 1.49, 1.62, 1.63 |
+| p99, s | 2.79, 2.63, 2.59 | 2.60, 2.77, 2.73 |
+| Maximum, s | 4.07, 3.04, 3.02 | 2.92, 3.14, 4.15 |
+| Bound, s | 1.89 | 1.89 |
+| From relays, MB | 7.8, 7.7, 7.5 | 7.5, 7.6, 7.9 |
+| To relays, MB | 1.9, 1.9, 1.9 | 1.8, 1.9, 1.9 |
+| All links, MB | 38, 41, 33 | 34, 36, 38 |
+| Live delivery during catch-up, p99, s | 0.66, 0.18, 0.37 | 0.36, 0.37, 0.39 |
+| Relay peak memory, MiB | 138, 136, 136 | 140, 141, 140 |
+| CPU of the busiest relay, s | 3.3, 3.6, 3.7 | 3.6, 3.4, 3.5 |
+| CPU per device, s | 0.132, 0.135, 0.132 | 0.137, 0.141, 0.142 |
+
+Both scenarios together, with their set-up and audit:
+
+| | `fc745e9` | `9f83b5f` |
+|---|---|---|
+| Wall time, s | 265, 264, 261 | 268, 263, 277 |
+| CPU time, s | 3,217, 2,932, 2,827 | 3,303, 3,110, 3,374 |
+| Virtual cores waiting for the physical host, s | 122, 56, 8 | 20, 11, 43 |
+
+For the same seed, the p99 of `valley-rejoin-1k` is 5.3% higher, 0.3% lower and 0.2% higher. The p99 ranges of `short-outage` overlap.
+In every round of `valley-rejoin-1k`, circuits carry 2.7 to 2.9 times the bytes (3.5 to 4.8 MB more), relays receive 35 to 37% more on access
+links (3.6 to 4.5 MB) and send 0.8 to 5.3% more to the devices, and devices use 3 to 13% more CPU time. The slowest join and live delivery during
+the catch-up are each worse in two rounds of three. In every round of `short-outage`, devices use 4 to 8% more CPU time and the relay peak memory
+is 2 to 5 MiB higher. The median CPU time of a whole round is 13% higher (3, 6 and 19% by round). No cause was traced. The physical host has
+other tenants: the older commit waited longer for it in the first two rounds and the newer in the third, which may affect the differences.
