@@ -390,8 +390,9 @@ No sweep of 20,000 fresh seeds has passed yet. These are all that followed the 2
 | `4d73fea` | 3200000 | 20,000 | 3206311, 3213352, 3217248 |
 | `27d2897` | 3220000 | 1,500 | 3220280 |
 | `9f83b5f` | 7100000 | 13,000 | 7101997, 7103689, 7103998, 7104672, 7105989, 7107666, 7110747, 7111817, 7111881, 7112348, 7112686 |
+| `592f0b0` | 7113000 | 7,000 | 7115753, in which a device stays `joining`; not reduced |
 
-Of the last row, 7103689, 7104672 and 7111881 pass at `592f0b0`, which [fixed](bugs/simulated_relay_misses_public_entry.md) the reduced scripts of the first two. 7112348 is
+Of the row of `9f83b5f`, 7103689, 7104672 and 7111881 pass at `592f0b0`, which [fixed](bugs/simulated_relay_misses_public_entry.md) the reduced scripts of the first two. 7112348 is
 [open](bugs/simulated_device_misses_group_message.md). The other seven reduce to [an admin that excludes the only other member and loses its disk](bugs/recovered_admin_never_joins.md).
 The seeds 3083057, 3213352, 3217248 and 3220280 pass at `592f0b0`; a seed's script changes with the code, so that proves no fix.
 
