@@ -72,7 +72,16 @@ impl Node {
                 Frame::Sealed(block) => {
                     ends_sequence = state.open_block(reader.take_block_id(), &block)?
                 }
-                Frame::End(_) => return Ok(self.store_items(state).await?.summary),
+                Frame::End(_) => {
+                    let summary = self.store_items(state).await?.summary;
+                    // The import is committed, and the next sync repeats the review.
+                    if summary.stored_count > 0
+                        && let Err(error) = self.call(|app| app.review_replaced_profiles()).await
+                    {
+                        tracing::warn!(%error, "cannot delete the replaced profiles");
+                    }
+                    return Ok(summary);
+                }
             }
             // A sealed sequence may supply the key of the next one.
             if ends_sequence || state.item_bytes >= STEP_BYTES {
