@@ -128,6 +128,7 @@ impl App {
         self.migrate_known_removals()?;
         self.migrate_void_deletions()?;
         self.migrate_blocks()?;
+        self.migrate_read_positions()?;
         self.start_attachments()
     }
 

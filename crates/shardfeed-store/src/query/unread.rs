@@ -111,6 +111,19 @@ impl Store {
         Ok(self.database.query_value(sql, parameters)?.unwrap_or(0))
     }
 
+    /// Returns the last sequence of `log` that a [`ReadState::position`] of `position` covers, or 0.
+    pub fn find_sequence_at_position(
+        &self,
+        log: &LogRow,
+        position: u64,
+    ) -> Result<u64, StoreError> {
+        let sql = "SELECT sequence FROM entries LEFT JOIN delayed_entries USING (log, sequence)
+                   WHERE log = ? AND sequence <= ? AND order_ms IS NOT NULL
+                       AND ifnull(delayed_entries.position, entries.position) <= ? ORDER BY sequence DESC";
+        let parameters = (log.key.0, self.find_sequence_through(log, None)?, position);
+        Ok(self.database.query_value(sql, parameters)?.unwrap_or(0))
+    }
+
     /// Calls `visit` with the sort keys and id of each visible application entry of `log`
     /// after `after_sequence`.
     fn visit_cursors(

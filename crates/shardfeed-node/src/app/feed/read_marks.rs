@@ -75,6 +75,21 @@ impl App {
         self.append_read_marks(group_id, &unshared)
     }
 
+    /// Advances the stored marks to the messages that were visible at `position`.
+    pub(super) fn derive_read_marks(&mut self, group_id: GroupId, position: u64) -> Result<()> {
+        let mut marks = Vec::new();
+        for log in (self.store).list_logs_of_kind(&Topic::Group(group_id), LogKind::Group)? {
+            if log.author != self.get_user_id() {
+                let sequence = self.store.find_sequence_at_position(&log, position)?;
+                marks.push((compute_prefix(&log), sequence));
+            }
+        }
+        if !self.merge_read_marks(group_id, marks)?.is_empty() {
+            self.store.delete_value(SHARED_NAMESPACE, &group_id.0)?;
+        }
+        Ok(())
+    }
+
     /// Publishes the marks of every group, for a device that was just linked.
     pub(crate) fn publish_read_marks(&mut self) -> Result<()> {
         for group_id in self.store.list_stored_groups()? {

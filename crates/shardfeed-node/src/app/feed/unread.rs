@@ -14,6 +14,8 @@ use crate::{App, Error, Event, Result};
 pub const MAX_UNREAD_COUNT: u64 = 999;
 /// Maps a group to the arrival position up to which it was read.
 const NAMESPACE: &str = "volatile/read_position";
+/// Set once the read marks cover those positions.
+const MIGRATED_NAMESPACE: &str = "volatile/migrated read positions";
 
 /// A group's unread messages.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, utoipa::ToSchema)]
@@ -70,6 +72,25 @@ impl App {
             )));
         }
         self.mark_messages(group_id, Some(item.cursor))
+    }
+
+    /// Derives read marks from the positions once. Release 0.1.0 had only those, and a rebuild drops them.
+    pub(crate) fn migrate_read_positions(&mut self) -> Result<()> {
+        if self.store.is_disk_full()
+            || (self.store.get_value::<()>(MIGRATED_NAMESPACE, &[])?).is_some()
+        {
+            return Ok(());
+        }
+        let positions = self.store.list_values(NAMESPACE, &[])?;
+        for (key, position) in &positions {
+            if let Ok(group_id) = key[..].try_into().map(GroupId) {
+                self.derive_read_marks(group_id, *position)?;
+            }
+        }
+        if !positions.is_empty() {
+            self.store.put_value(MIGRATED_NAMESPACE, &[], &())?;
+        }
+        Ok(())
     }
 
     fn mark_messages(&mut self, group_id: GroupId, through: Option<EntryCursor>) -> Result<()> {
