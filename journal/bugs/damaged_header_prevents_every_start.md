@@ -1,6 +1,6 @@
 # A flipped bit in the database header prevented every start
 
-**Status:** fixed for the write version; open for the schema version.
+**Status:** fixed.
 
 **Found by:** an independent check of the operator's tools at 7a91121, by a model that wrote none of the code.
 
@@ -8,7 +8,6 @@
 
 **Cause:** SQLite opens a file with an unknown write version read-only. A higher schema version is taken for that of a newer release.
 
-**Fix:** An unknown write version starts a rebuild. A higher schema version is still refused, with a message that names it: a newer release can raise the
-version without changing a table, so the two cases look the same, and a rebuild would drop what only that release reads. No data is changed.
+**Fix:** An unknown write version starts a rebuild. [The schema version](damaged_schema_version_prevents_every_start.md) has its own fix.
 
-**Test:** `damaged_store_is_kept_aside_and_refilled` in `crates/shardfeed-cli/tests/process/storage.rs`, and `tests/reproductions/open/damaged_schema_version_prevents_every_start.py`, which is expected to fail.
+**Test:** `damaged_store_is_kept_aside_and_refilled` in `crates/shardfeed-cli/tests/process/storage.rs`.

@@ -83,7 +83,8 @@ impl Progress {
 impl Store {
     /// Starts or continues the migration. It does nothing to a new or current database.
     pub(crate) fn migrate_schema(&mut self) -> Result<(), StoreError> {
-        match self.database.query_value("PRAGMA user_version", [])? {
+        let version = self.database.query_value("PRAGMA user_version", [])?;
+        match version.map(i32::cast_unsigned) {
             Some(version @ 1..SCHEMA_VERSION) => self.migrate_from_version(version)?,
             Some(SCHEMA_VERSION) => self.database.connection.execute_batch(ADDITIONS)?,
             _ => return Ok(()),
@@ -123,6 +124,7 @@ impl Store {
         self.mark_terms_outdated()?;
         self.settle_stored_forks()?;
         self.execute_script(&format!("PRAGMA user_version = {SCHEMA_VERSION}"))?;
+        self.write_version_copy()?;
         self.commit().map(drop)
     }
 

@@ -143,7 +143,7 @@ impl Store {
         let version = store
             .database
             .query_value("PRAGMA user_version", [])?
-            .unwrap_or(0);
+            .map_or(0, i32::cast_unsigned);
         match version {
             0 => {
                 let database = &store.database;

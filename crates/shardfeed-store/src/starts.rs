@@ -69,6 +69,7 @@ impl Store {
         let Some(start) = &self.pending_start else {
             return Ok(());
         };
+        self.write_version_copy()?;
         let incarnation = start.incarnation.cast_signed();
         self.database.execute(
             "UPDATE metadata SET open_count = open_count + 1, incarnation = ?, file_identity = ?",

@@ -199,11 +199,14 @@ fn damaged_store_is_kept_aside_and_refilled() {
     let group_query = format!("group_id={group_id}");
     member.wait_for_texts(&group_query, &["message"]);
     relay.wait_for_texts("purpose=posts", &["original post"]);
-    let damages: [fn(&mut Vec<u8>); 7] = [
+    let damages: [fn(&mut Vec<u8>); 9] = [
         // The schema format number in the file header.
         |content| content[47] = 99,
         // Its write version.
         |content| content[18] ^= 1,
+        // The lowest and the sign bit of its schema version.
+        |content| content[63] ^= 1,
+        |content| content[60] ^= 0x80,
         |content| flip_bit_in_text(content, "is_blocked INTEGER"),
         |content| flip_bit_in_text(content, "original post"),
         |content| content.truncate(content.len() / 2),

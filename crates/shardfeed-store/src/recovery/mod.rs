@@ -16,6 +16,7 @@ mod salvage;
 mod source;
 mod unreadable_wal;
 mod unsigned;
+mod version_copy;
 
 use std::fs;
 use std::path::Path;
@@ -130,6 +131,13 @@ impl Store {
                             }) =>
                     {
                         StoreError::Damaged(cause.to_string())
+                    }
+                    StoreError::UnsupportedVersion { actual, .. }
+                        if version_copy::is_version_damaged(directory, *actual) =>
+                    {
+                        StoreError::Damaged(format!(
+                            "the schema version {actual} differs from its copy"
+                        ))
                     }
                     _ => error,
                 }

@@ -80,6 +80,23 @@ fn newer_schema_is_refused() {
 }
 
 #[test]
+fn version_that_a_newer_release_or_another_program_wrote_is_refused() {
+    // The low byte of the version's copy, and of the version of SQLite that wrote the header.
+    for offset in [71, 99] {
+        let directory = tempdir().unwrap();
+        drop(Store::open(directory.path(), &mut create_rng(1)).unwrap());
+        let path = directory.path().join(DATABASE_FILE_NAME);
+        let mut content = fs::read(&path).unwrap();
+        content[63] += 1;
+        content[offset] ^= 1;
+        fs::write(&path, &content).unwrap();
+        let result = Store::open(directory.path(), &mut create_rng(2));
+        assert!(matches!(result, Err(StoreError::UnsupportedVersion { .. })));
+        assert!(fs::read(path).unwrap() == content);
+    }
+}
+
+#[test]
 fn full_disk_fails_the_whole_commit_and_recovers() {
     let mut store = create_store();
     let mut log = insert_log(&mut store, 0, AUTHOR, "posts");
