@@ -9,7 +9,7 @@
 **Cause:** the sender offered every durable copy in each session, and no receiver could confirm this one.
 
 **Fix:** the sender records the block at which an upload stopped. While that block is readable and invalid, it omits the file from offers to that receiver,
-and so deletes it with the rest. The first offer can still repair a copy of the receiver. A read error or a truncated file still keeps the handover open until the user
-discards the group: the store does not tell them from a temporary error.
+and so deletes it with the rest. The first offer can still repair a copy of the receiver. The other kinds of damage are
+[truncated_only_copy_blocks_handover](truncated_only_copy_blocks_handover.md) and [unreadable_only_copy_blocks_handover](unreadable_only_copy_blocks_handover.md).
 
 **Test:** `corrupt_only_copy_does_not_block_a_handover`; `corrupt_copy_repairs_another_block_of_the_receiver` guards the first offer.

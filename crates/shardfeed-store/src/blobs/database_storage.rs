@@ -225,23 +225,36 @@ fn encode_path((area, blob_id): BlobPath) -> (u8, [u8; 32]) {
     (area as u8, blob_id.0)
 }
 
-impl BlobStorage for DatabaseStorage {
-    fn read_range(&self, path: BlobPath, range: Range<u64>) -> Option<Vec<u8>> {
+impl DatabaseStorage {
+    /// Returns `None` if no extent holds all of `range`.
+    fn read_extent(
+        &self,
+        path: BlobPath,
+        range: Range<u64>,
+    ) -> Result<Option<Vec<u8>>, StoreError> {
         let (area, blob_id) = encode_path(path);
         let length = range.end - range.start;
         let sql = "SELECT substr(bytes, ?3 - start + 1, ?4) FROM extents
                    WHERE file = (SELECT key FROM files WHERE area = ?1 AND blob_id = ?2) AND start <= ?3
                    ORDER BY start DESC LIMIT 1";
-        let bytes: Option<Vec<u8>> = self
-            .run_query(|connection| {
-                let parameters = (area, blob_id, range.start, length);
-                connection
-                    .prepare_cached(sql)?
-                    .query_row(parameters, |row| row.get(0))
-                    .optional()
-            })
-            .ok()?;
-        bytes.filter(|bytes| bytes.len() as u64 == length)
+        let bytes: Option<Vec<u8>> = self.run_query(|connection| {
+            let parameters = (area, blob_id, range.start, length);
+            connection
+                .prepare_cached(sql)?
+                .query_row(parameters, |row| row.get(0))
+                .optional()
+        })?;
+        Ok(bytes.filter(|bytes| bytes.len() as u64 == length))
+    }
+}
+
+impl BlobStorage for DatabaseStorage {
+    fn read_range(&self, path: BlobPath, range: Range<u64>) -> Option<Vec<u8>> {
+        self.read_extent(path, range).ok()?
+    }
+
+    fn is_range_missing(&self, path: BlobPath, range: Range<u64>) -> bool {
+        matches!(self.read_extent(path, range), Ok(None))
     }
 
     fn write_range(&self, path: BlobPath, offset: u64, bytes: &[u8]) -> Result<u64, StoreError> {

@@ -122,6 +122,16 @@ impl BlobStorage for DirectoryStorage {
         file.read_exact(&mut bytes).ok().map(|()| bytes)
     }
 
+    fn is_range_missing(&self, path: BlobPath, range: Range<u64>) -> bool {
+        match fs::metadata(self.get_path(path)) {
+            Ok(metadata) => metadata.is_file() && metadata.len() < range.end,
+            // Without the area's directory, its volume may be unmounted.
+            Err(error) => {
+                error.kind() == io::ErrorKind::NotFound && self.get_area_path(path.0).is_dir()
+            }
+        }
+    }
+
     fn write_range(&self, path: BlobPath, offset: u64, bytes: &[u8]) -> Result<u64, StoreError> {
         let _lock = self.hold_lock()?;
         let path = self.prepare_path(path)?;

@@ -58,6 +58,11 @@ pub trait BlobStorage: Send + Sync {
     /// written yield `None` or zeros.
     fn read_range(&self, path: BlobPath, range: Range<u64>) -> Option<Vec<u8>>;
 
+    /// Whether bytes of `range` are certainly absent from the file. It is `false` after a read error.
+    fn is_range_missing(&self, _path: BlobPath, _range: Range<u64>) -> bool {
+        false
+    }
+
     /// Writes `bytes`, creating the file if needed, and returns the space that the file uses.
     fn write_range(&self, path: BlobPath, offset: u64, bytes: &[u8]) -> Result<u64, StoreError>;
 
@@ -208,6 +213,11 @@ impl BlobStore {
         }
         drop(index);
         self.storage.read_range(path, range)
+    }
+
+    /// See [`BlobStorage::is_range_missing`].
+    pub fn is_range_missing(&self, path: BlobPath, range: Range<u64>) -> bool {
+        self.storage.is_range_missing(path, range)
     }
 
     /// Writes bytes of a file's stored form. A write to the cache then enforces its quota.

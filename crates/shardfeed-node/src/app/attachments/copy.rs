@@ -117,7 +117,7 @@ impl LocalCopy {
     }
 
     /// Whether no area has a valid `block`, although its ancestors are valid and each durable copy
-    /// returns bytes for it. A read error may be temporary, so it does not count.
+    /// returns bytes for it or lacks them. A read error may be temporary, so it does not count.
     pub(crate) fn is_block_corrupt(&mut self, block: Block) -> bool {
         self.read_block(block) == Err(block)
             && self.verifier.locate_block(block).is_some_and(|range| {
@@ -125,7 +125,10 @@ impl LocalCopy {
                 let mut paths =
                     (paths.into_iter().filter(|path| self.store.contains(*path))).peekable();
                 paths.peek().is_some()
-                    && paths.all(|path| self.store.read_range(path, range.clone()).is_some())
+                    && paths.all(|path| {
+                        self.store.read_range(path, range.clone()).is_some()
+                            || self.store.is_range_missing(path, range.clone())
+                    })
             })
     }
 

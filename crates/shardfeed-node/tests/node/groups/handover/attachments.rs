@@ -237,3 +237,21 @@ fn corrupt_copy_repairs_another_block_of_the_receiver() {
     fixture.wait_until_files_deleted(&[leaver]);
     fixture.assert_readable(FOUNDER, &file);
 }
+
+#[test]
+fn only_copy_with_missing_bytes_does_not_block_a_handover() {
+    let mut fixture = Fixture::new(11);
+    let author = fixture.add_member(LEFT_RELAY);
+    fixture.disconnect_founder();
+    let [truncated, intact] =
+        [0, 1].map(|index| fixture.attach_file(author, Visibility::Group, PHOTO_BYTES << index));
+    let blobs = fixture.network.get_store(author).get_blobs();
+    let offset = BlobHasher::DATA_OFFSET + BLOCK_BYTES as u64;
+    // The storage of a simulated node replaces the whole extent.
+    (blobs.write_range((BlobArea::Own, truncated.blob_id), offset, &[1])).unwrap();
+    fixture.call(author, App::leave_group);
+    fixture.reconnect_nodes(&[FOUNDER]);
+    fixture.wait_until_purged(author);
+    assert_eq!(fixture.list_entries(FOUNDER).len(), 2);
+    fixture.assert_readable(FOUNDER, &intact);
+}

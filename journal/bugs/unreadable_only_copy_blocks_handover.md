@@ -1,0 +1,14 @@
+# An unreadable only copy of a file keeps a handover open
+
+**Status:** open. No rule can end the wait without a loss.
+
+**Found by:** the developers, as the remainder of [corrupt_only_copy_blocks_handover](corrupt_only_copy_blocks_handover.md).
+
+**Symptom:** While every read of a file that no other node has fails, a leaver stays at `waiting_for: delivery`. The receiver gets everything else.
+`group discard` ends the wait.
+
+**Cause:** The end of a handover deletes the sender's files, and an error that will end looks the same as one that will not.
+
+**Fix:** none.
+
+**Test:** `tests/reproductions/open/unreadable_only_copy_blocks_handover.py`, which is expected to fail.
