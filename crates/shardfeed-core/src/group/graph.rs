@@ -398,6 +398,13 @@ impl OperationGraph {
         self.operations.values()
     }
 
+    /// Collects the ids of the membership logs that hold an operation.
+    pub fn collect_log_ids(&self) -> BTreeSet<LogId> {
+        self.iter()
+            .map(|operation| operation.source.log_id)
+            .collect()
+    }
+
     /// Lists who added `membership`, with or without authority, then who added those of them that
     /// pass `is_followed`, and so on.
     pub fn list_inviters(

@@ -24,7 +24,8 @@ pub struct RemovalNotice {
     /// The demotions of the removed member, and those through which that appointer may have succeeded.
     demotions: Vec<Attestation>,
     removal: Attestation,
-    /// Unsigned. For a leaver, the cut-offs of its membership logs in the departure.
+    /// Unsigned. For a leaver, the cut-offs of its membership logs in the departure. For an excluded
+    /// member, those of its message logs in the exclusion.
     cut_offs: Vec<CutOff>,
 }
 
@@ -151,8 +152,7 @@ impl RemovalNotice {
             departures.find(|operation| operation.attestation.as_deref() == Some(&self.removal))
             && let Change::Remove { cut_offs, .. } = &departure.change
         {
-            let log_ids =
-                BTreeSet::from_iter(graph.iter().map(|operation| operation.source.log_id));
+            let log_ids = graph.collect_log_ids();
             let cut_offs = cut_offs
                 .iter()
                 .filter(|cut_off| log_ids.contains(&cut_off.log_id));
@@ -161,7 +161,32 @@ impl RemovalNotice {
         self
     }
 
-    /// Iterates over what [`Self::with_departure_cut_offs`] added.
+    /// Adds the cut-offs of message logs in a valid exclusion of `membership`, unless the notice is a departure.
+    pub fn with_exclusion_cut_offs(
+        mut self,
+        roster: &Roster,
+        graph: &OperationGraph,
+        membership: Membership,
+    ) -> Self {
+        let mut removals = roster
+            .iter_valid_operations(graph)
+            .filter(|operation| !operation.is_departure());
+        let cut_offs = removals.find_map(|operation| match &operation.change {
+            Change::Remove {
+                membership: removed,
+                cut_offs,
+            } if *removed == membership => Some(cut_offs),
+            _ => None,
+        });
+        if let Some(cut_offs) = cut_offs.filter(|_| self.removal.get_signer() != membership) {
+            let log_ids = graph.collect_log_ids();
+            let cut_offs = (cut_offs.iter()).filter(|cut_off| !log_ids.contains(&cut_off.log_id));
+            self.cut_offs = cut_offs.take(MAX_NOTICE_CUT_OFFS).copied().collect();
+        }
+        self
+    }
+
+    /// Iterates over what [`Self::with_departure_cut_offs`] or [`Self::with_exclusion_cut_offs`] added.
     pub fn iter_cut_offs(&self) -> impl Iterator<Item = CutOff> {
         self.cut_offs.iter().take(MAX_NOTICE_CUT_OFFS).copied()
     }

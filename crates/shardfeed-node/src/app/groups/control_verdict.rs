@@ -82,13 +82,15 @@ impl App {
                 RemovalNotice::build(&ledger.roster, &ledger.graph, author.membership)
             {
                 let notice = match author == peer {
-                    true => self.strengthen_notice(
-                        group_id,
-                        ledger,
-                        merged_graph,
-                        peer.membership,
-                        notice.with_departure_cut_offs(&ledger.graph),
-                    )?,
+                    true => self
+                        .strengthen_notice(
+                            group_id,
+                            ledger,
+                            merged_graph,
+                            peer.membership,
+                            notice.with_departure_cut_offs(&ledger.graph),
+                        )?
+                        .with_exclusion_cut_offs(&ledger.roster, &ledger.graph, peer.membership),
                     false => RemovalNotice::build_filtered(
                         &ledger.roster,
                         &ledger.graph,

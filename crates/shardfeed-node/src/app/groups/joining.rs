@@ -1,5 +1,7 @@
 //! The invitee's side of an invitation.
 
+use std::cmp::Ordering;
+
 use shardfeed_core::group::{
     Envelope, EpochKey, GroupLink, Invitation, InviteCodeError, JoinRefusal, Role,
 };
@@ -13,6 +15,9 @@ use crate::{Error, Reason, Result};
 
 /// Envelopes for further groups are ignored while this many invitations are unanswered.
 pub(super) const MAX_UNANSWERED_INVITATIONS: usize = 1000;
+
+/// The groups for which the inbox holds an invitation that arrived before the end of the present admission.
+const DEFERRED_NAMESPACE: &str = "deferred invitations/v1";
 
 impl App {
     /// Accepts an invitation that arrived in the inbox. The state becomes `member` once this device
@@ -167,13 +172,50 @@ impl App {
 
     /// Handles the invitations by `user_id` that arrived during a block.
     pub(crate) fn resume_invitations(&mut self, user_id: UserId) -> Result<()> {
+        self.reopen_invitations(|invitation| invitation.attestation.get_signer().user_id == user_id)
+    }
+
+    /// Handles the invitations that preceded the end of the present admission, once another device
+    /// has ended it. Returns whether the admission changed.
+    pub(super) fn review_deferred_invitations(&mut self, group_id: GroupId) -> Result<bool> {
+        let record = self.get_record(group_id)?;
+        let (state, membership, remover) = (record.state, record.membership, record.remover);
+        if !record.has_ended()
+            || record.role == Role::Mirror
+            || self.require_active_device().is_err()
+            || (self
+                .store
+                .get_value::<()>(DEFERRED_NAMESPACE, &group_id.0)?)
+            .is_none()
+        {
+            return Ok(false);
+        }
+        // A former member's invitation must not cancel a departure that this device has to deliver.
+        let leaver = (self.load_ledger(group_id)?.find_leaver(membership)).or(remover);
+        if state == GroupState::Left
+            && leaver.is_none_or(|leaver| leaver.device_id == self.get_device_id())
+        {
+            return Ok(false);
+        }
+        self.delete_deferred_invitations(group_id)?;
+        self.reopen_invitations(|invitation| invitation.descriptor.compute_group_id() == group_id)?;
+        Ok(self.get_record(group_id)?.membership != membership)
+    }
+
+    pub(super) fn delete_deferred_invitations(&mut self, group_id: GroupId) -> Result<()> {
+        self.store.delete_value(DEFERRED_NAMESPACE, &group_id.0)?;
+        Ok(())
+    }
+
+    /// Receives again each stored invitation to a new admission that `is_selected`.
+    fn reopen_invitations(&mut self, is_selected: impl Fn(&Invitation) -> bool) -> Result<()> {
         let (own_id, keys) = (self.get_user_id(), self.list_decryption_keys()?);
         for (_, sealed) in self.store.list_envelopes(&own_id)? {
             // An invitation to a known admission would reopen it after an exclusion.
             if let Some(envelope) = keys
                 .iter()
                 .find_map(|key| Envelope::open(&own_id, key, &sealed))
-                && envelope.invitation.attestation.get_signer().user_id == user_id
+                && is_selected(&envelope.invitation)
                 && let Some((membership, _)) = envelope.invitation.verify_invitee()
                 && !(self.get_record(envelope.invitation.descriptor.compute_group_id()))
                     .is_ok_and(|record| record.membership >= membership)
@@ -229,8 +271,10 @@ impl App {
         }
         let membership = group.membership;
         let has_advanced = self.advance_membership(group)?;
-        if self.get_record(group_id)?.membership == membership {
-            self.share_removed_parties(group_id, removed_parties)?;
+        match self.get_record(group_id)?.membership.cmp(&membership) {
+            Ordering::Less => self.store.put_value(DEFERRED_NAMESPACE, &group_id.0, &())?,
+            Ordering::Equal => self.share_removed_parties(group_id, removed_parties)?,
+            Ordering::Greater => {}
         }
         if has_advanced {
             // The inviter may not have known all of this user's devices.

@@ -10,16 +10,19 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shardfeed_core::crypto::{DecryptionKey, EncryptionKey};
 use shardfeed_core::group::{
-    Attestation, Author, Claim, MAX_ENVELOPE_RECIPIENTS, Membership, OperationBody, RemovedParties,
-    Role, Standing, open_envelope, seal_envelope,
+    Attestation, Author, Claim, CutOff, MAX_ENVELOPE_RECIPIENTS, Membership, OperationBody,
+    RemovalNotice, RemovedParties, Role, Standing, open_envelope, seal_envelope,
 };
 use shardfeed_core::{GroupId, UserId};
 
 use super::GroupState;
+use super::ledger::MAX_CUT_OFFS;
 use crate::{App, Result};
 
 /// Maps a group to the attestation in the notice that excluded this user.
 const NOTICE_NAMESPACE: &str = "exclusion notices/v1";
+/// Maps a group to the cut-offs in that notice, and the heads of the user's logs when it arrived.
+const NOTICE_HEADS_NAMESPACE: &str = "exclusion notice heads/v1";
 /// Starts an envelope that holds a group id, and asks a former member to check its removal.
 const CHECK_REQUEST_TAG: u8 = 0x42;
 const SOURCE_NAMESPACE: &str = "refusal sources/v1";
@@ -68,17 +71,47 @@ impl App {
     pub(super) fn delete_refusal_source(&mut self, group_id: GroupId) -> Result<()> {
         self.store.delete_value(SOURCE_NAMESPACE, &group_id.0)?;
         self.store.delete_value(NOTICE_NAMESPACE, &group_id.0)?;
+        self.store
+            .delete_value(NOTICE_HEADS_NAMESPACE, &group_id.0)?;
         Ok(())
     }
 
     pub(super) fn save_exclusion_notice(
         &mut self,
         group_id: GroupId,
-        removal: &Attestation,
+        notice: &RemovalNotice,
     ) -> Result<()> {
+        let mut heads = self.list_own_cut_offs(group_id, self.get_record(group_id)?.membership)?;
+        heads.extend(notice.iter_cut_offs());
+        self.store
+            .put_value(NOTICE_HEADS_NAMESPACE, &group_id.0, &heads)?;
         Ok(self
             .store
-            .put_value(NOTICE_NAMESPACE, &group_id.0, removal)?)
+            .put_value(NOTICE_NAMESPACE, &group_id.0, notice.get_removal())?)
+    }
+
+    /// Lists the cut-offs for a record of the exclusion of `membership`. They also cover the messages
+    /// that this device has purged since the notice, or never held.
+    fn list_record_cut_offs(
+        &mut self,
+        group_id: GroupId,
+        membership: Membership,
+    ) -> Result<Vec<CutOff>> {
+        let mut cut_offs = self.list_own_cut_offs(group_id, membership)?;
+        let heads: Option<Vec<CutOff>> =
+            self.store.get_value(NOTICE_HEADS_NAMESPACE, &group_id.0)?;
+        // The cut-offs in a notice are unsigned, so they do not apply to operations.
+        let membership_log_ids = self.load_ledger(group_id)?.graph.collect_log_ids();
+        for head in heads.into_iter().flatten() {
+            match cut_offs.iter_mut().find(|held| held.log_id == head.log_id) {
+                _ if membership_log_ids.contains(&head.log_id) => {}
+                Some(held) if held.sequence < head.sequence => *held = head,
+                Some(_) => {}
+                None => cut_offs.push(head),
+            }
+        }
+        cut_offs.truncate(MAX_CUT_OFFS);
+        Ok(cut_offs)
     }
 
     /// Appends the notice that excluded this user, if no held operation decides the matter. Returns
@@ -110,7 +143,7 @@ impl App {
         {
             return Ok(false);
         }
-        let cut_offs = self.list_own_cut_offs(group_id, source.membership)?;
+        let cut_offs = self.list_record_cut_offs(group_id, source.membership)?;
         self.append_admission_operation(
             group_id,
             source.membership.admission,

@@ -337,7 +337,7 @@ impl App {
             details.is_invitation_void = excluder.is_none()
         })?;
         if let (Verdict::Removed(notice), Some(_)) = (refusal, excluder) {
-            self.save_exclusion_notice(group_id, notice.get_removal())?;
+            self.save_exclusion_notice(group_id, notice)?;
         }
         if let Some(signer) = signer {
             self.save_refusal_source(group_id, remover, signer)?;

@@ -125,7 +125,7 @@ impl App {
                 record.state == GroupState::Member && record.membership > previous,
             )
         })?;
-        if self.review_later_admission(group_id)? {
+        if self.review_later_admission(group_id)? || self.review_deferred_invitations(group_id)? {
             return Ok(());
         }
         // This device missed a removal and the addition after it. The user's others follow it.

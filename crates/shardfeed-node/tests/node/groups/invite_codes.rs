@@ -194,3 +194,108 @@ fn signer_of_a_repeated_invitation_reports_a_void_addition() {
         }
     }
 }
+
+#[test]
+fn rejoin_after_a_purge_marks_no_earlier_message_as_late() {
+    for is_restarted in [false, true] {
+        let mut fixture = Fixture::new(9);
+        let [member, user] = [LEFT_RELAY; 2].map(|relay| fixture.add_member(relay));
+        fixture.send_message(user, "early");
+        fixture.disconnect_nodes(&[member]);
+        fixture.call_with_user(FOUNDER, App::exclude_member, user);
+        fixture.wait_for_state(user, GroupState::Excluded);
+        fixture.call(user, App::leave_group);
+        fixture.wait_for_value(0, |fixture| fixture.count_ciphertexts(user));
+        fixture.disconnect_nodes(&[FOUNDER]);
+        if is_restarted {
+            restart_node(&mut fixture, user);
+        }
+        enter_new_code(&mut fixture, FOUNDER, user);
+        fixture.reconnect_nodes(&[member]);
+        fixture.wait_for_state(user, GroupState::Member);
+        for node in [member, user] {
+            fixture.wait_for_texts(node, &["early"]);
+            assert_eq!(fixture.list_late_texts(node), [""; 0]);
+        }
+    }
+}
+
+#[test]
+fn record_of_an_exclusion_keeps_the_messages_that_its_device_lacks() {
+    let mut fixture = Fixture::new(10);
+    let [member, phone] = [LEFT_RELAY; 2].map(|relay| fixture.add_member(relay));
+    let tablet = fixture.link_device(phone, LEFT_RELAY);
+    fixture.disconnect_nodes(&[tablet]);
+    fixture.send_message(phone, "early");
+    fixture.disconnect_nodes(&[phone, member]);
+    fixture.call_with_user(FOUNDER, App::exclude_member, phone);
+    fixture.reconnect_nodes(&[tablet]);
+    fixture.wait_for_state(tablet, GroupState::Excluded);
+    fixture.disconnect_nodes(&[FOUNDER]);
+    fixture.reconnect_nodes(&[member]);
+    fixture.network.run_for(4 * DELIVERY_TIMEOUT);
+    assert_eq!(fixture.list_user_ids(member).len(), 2);
+    assert_eq!(fixture.list_late_texts(member), [""; 0]);
+}
+
+/// Returns an offline member that holds only the exclusion of a user, and that user, which holds
+/// only the envelope of its next invitation. The founder is offline.
+fn deliver_envelope_before_notice(fixture: &mut Fixture) -> [NodeIndex; 2] {
+    let [member, user] = [LEFT_RELAY; 2].map(|relay| fixture.add_member(relay));
+    fixture.disconnect_nodes(&[user]);
+    fixture.call_with_user(FOUNDER, App::exclude_member, user);
+    fixture.disconnect_nodes(&[member]);
+    fixture.call_with_user(FOUNDER, App::invite_member, user);
+    fixture.disconnect_nodes(&[FOUNDER]);
+    fixture.reconnect_nodes(&[user]);
+    assert_eq!(fixture.get_view(user).unwrap().state, GroupState::Member);
+    [member, user]
+}
+
+#[test]
+fn envelope_that_precedes_the_exclusion_notice_invites() {
+    for is_restarted in [false, true] {
+        let mut fixture = Fixture::new(11);
+        let [member, user] = deliver_envelope_before_notice(&mut fixture);
+        if is_restarted {
+            restart_node(&mut fixture, user);
+        }
+        fixture.reconnect_nodes(&[member]);
+        fixture.accept_invitation(user);
+        assert_admission(&mut fixture, member, user);
+    }
+}
+
+#[test]
+fn departure_dismisses_an_envelope_that_precedes_the_exclusion_notice() {
+    let mut fixture = Fixture::new(12);
+    let [member, user] = deliver_envelope_before_notice(&mut fixture);
+    fixture.call(user, App::leave_group);
+    fixture.reconnect_nodes(&[member]);
+    assert_eq!(fixture.get_view(user).unwrap().state, GroupState::Left);
+}
+
+#[test]
+fn envelope_that_precedes_the_departure_of_another_device_invites() {
+    for has_setting in [false, true] {
+        let mut fixture = Fixture::new(13);
+        let [member, phone] = [LEFT_RELAY; 2].map(|relay| fixture.add_member(relay));
+        let tablet = fixture.link_device(phone, LEFT_RELAY);
+        fixture.disconnect_nodes(&[tablet]);
+        fixture.call(phone, App::leave_group);
+        fixture.disconnect_nodes(&[phone]);
+        fixture.call_with_user(FOUNDER, App::invite_member, phone);
+        fixture.disconnect_nodes(&[FOUNDER, member]);
+        fixture.reconnect_nodes(&[tablet]);
+        if has_setting {
+            fixture.network.disconnect(tablet, LEFT_RELAY);
+            fixture.network.connect(tablet, phone);
+            fixture.network.run_for(DELIVERY_TIMEOUT);
+            fixture.network.disconnect(tablet, phone);
+            fixture.network.connect(tablet, LEFT_RELAY);
+        }
+        fixture.reconnect_nodes(&[member]);
+        fixture.accept_invitation(tablet);
+        assert_admission(&mut fixture, member, tablet);
+    }
+}

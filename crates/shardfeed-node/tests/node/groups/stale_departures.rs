@@ -146,7 +146,8 @@ fn device_that_missed_a_departure_accepts_no_later_invitation() {
     fixture.call_with_user(FOUNDER, App::invite_member, phone);
     fixture.disconnect_nodes(&[FOUNDER]);
     fixture.network.connect(laptop, FOUNDER);
-    fixture.wait_for_state(laptop, GroupState::Left);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    assert_eq!(fixture.get_view(laptop).unwrap().state, GroupState::Invited);
     fixture.reconnect_nodes(&[FOUNDER, laptop]);
     fixture.wait_for_state(phone, GroupState::Invited);
     fixture.accept_invitation(laptop);
