@@ -9,6 +9,6 @@
 **Cause:** For a lost frame the rebuild read an earlier version of the page. Its rows have valid checksums, and overrode the copy.
 
 **Fix:** `store.keys` ends with the salts and length of the log at its writing. If the log has lost frames, only pages written after that point override the copy.
-A browser's key copy has no such mark yet.
+[A browser's key copy](browser_rebuild_prefers_outdated_values.md) got the mark later.
 
 **Test:** `tests/reproductions/fixed/rebuild_prefers_outdated_values_to_key_copy.py`.

@@ -21,6 +21,8 @@ pub(crate) struct Database {
     failure: RefCell<Option<StoreError>>,
     /// The data directory of a database in a file.
     directory: Option<PathBuf>,
+    /// Returns the header of a hosted database's WAL, or fewer bytes if that is unreadable.
+    pub(crate) read_wal_header: Option<fn() -> Vec<u8>>,
     /// Whether each commit of a transaction fails with [`StoreError::DiskFull`].
     #[cfg(feature = "testing")]
     pub(crate) is_wal_full: bool,
@@ -34,6 +36,7 @@ impl Database {
             read_row_count: Cell::new(0),
             failure: RefCell::new(None),
             directory,
+            read_wal_header: None,
             #[cfg(feature = "testing")]
             is_wal_full: false,
         }

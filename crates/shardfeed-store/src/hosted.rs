@@ -77,8 +77,14 @@ impl Store {
     /// Opens or creates the store in the default virtual file system that the host has registered
     /// with SQLite. The host must keep every other store out of it, and replace a damaged one with
     /// [`Store::rebuild_hosted`]. A changed `file_identity` marks the store as a restored copy.
-    pub fn open_hosted(file_identity: &[u8], rng: &mut SeededRng) -> Result<Self, StoreError> {
-        let database = Database::new(Connection::open(DATABASE_FILE_NAME)?, None);
+    /// `read_wal_header` returns the first 32 bytes of the WAL, which SQLite has open.
+    pub fn open_hosted(
+        file_identity: &[u8],
+        read_wal_header: fn() -> Vec<u8>,
+        rng: &mut SeededRng,
+    ) -> Result<Self, StoreError> {
+        let mut database = Database::new(Connection::open(DATABASE_FILE_NAME)?, None);
+        database.read_wal_header = Some(read_wal_header);
         let mut store = Self::initialize(
             database,
             crate::open::PAGE_BYTES,
@@ -100,9 +106,6 @@ pub(crate) fn read_hosted_key_copy() -> Option<Vec<u8>> {
 
 /// Atomically replaces a hosted store's key copy with `content`, and overwrites the previous bytes.
 pub(crate) fn write_hosted_key_copy(content: &[u8]) -> Result<(), StoreError> {
-    if read_hosted_key_copy().is_some_and(|saved| saved == content) {
-        return Ok(());
-    }
     let connection = Connection::open(KEY_COPY_DATABASE_NAME)?;
     let replace_content = || {
         connection.execute_batch("PRAGMA secure_delete = ON; PRAGMA synchronous = FULL")?;

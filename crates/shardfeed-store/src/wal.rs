@@ -259,12 +259,17 @@ pub(crate) fn check_wal(directory: &Path) -> Result<(), StoreError> {
 
 /// Returns the mark of the commit that ends at `length` in the WAL in `directory`. An empty WAL has no salts.
 pub(crate) fn read_wal_mark(directory: &Path, length: u64) -> Option<WalMark> {
+    create_wal_mark(length, || File::open(directory.join(WAL_FILE_NAME)).ok())
+}
+
+/// Like [`read_wal_mark`], for the WAL that `open_wal` reads from its start.
+pub(crate) fn create_wal_mark<R: Read>(
+    length: u64,
+    open_wal: impl FnOnce() -> Option<R>,
+) -> Option<WalMark> {
     let mut header = [0; HEADER_BYTES];
     if length > HEADER_BYTES as u64 {
-        (File::open(directory.join(WAL_FILE_NAME))
-            .ok()?
-            .read_exact(&mut header))
-        .ok()?;
+        open_wal()?.read_exact(&mut header).ok()?;
     }
     [&header[16..24], &length.to_be_bytes()]
         .concat()

@@ -29,6 +29,7 @@ const MAX_SLEEP: Duration = Duration::from_secs(60);
 #[wasm_bindgen]
 extern "C" {
     /// The worker's sockets and timer. `Host` in `types.d.ts` describes the methods.
+    #[derive(Clone)]
     pub type Host;
 
     #[wasm_bindgen(method, js_name = dialLink)]
@@ -51,6 +52,9 @@ extern "C" {
 
     #[wasm_bindgen(method, js_name = saveCommitRecord)]
     fn save_commit_record(this: &Host, record: &[u8]);
+
+    #[wasm_bindgen(method, js_name = readFilePrefix)]
+    pub(crate) fn read_file_prefix(this: &Host, name: &str, byte_count: usize) -> Vec<u8>;
 
     #[wasm_bindgen(js_namespace = performance, js_name = now)]
     fn read_elapsed_ms() -> f64;
@@ -79,7 +83,7 @@ pub async fn start_device(
     crate::console::initialize_logging();
     let mut rng = SeededRng::from_system();
     let confirmed = decode_cursor(&commit_record);
-    let mut store = open_store(file_identity.as_bytes(), confirmed, &mut rng).await?;
+    let mut store = open_store(host.clone(), file_identity.as_bytes(), confirmed, &mut rng).await?;
     store.set_cache_size(PAGE_CACHE_BYTES)?;
     store.get_blobs().set_cache_quota(FILE_CACHE_BYTES);
     let config = EngineConfig {

@@ -15,7 +15,10 @@ use sqlite_wasm_rs::vfs::transfer::{DbTransfer, ExportSource};
 use sqlite_wasm_vfs::sahpool::{self, OpfsSAHPoolCfg, OpfsSAHPoolUtil};
 use wasm_bindgen::JsError;
 
+use crate::driver::Host;
+
 const WAL_NAME: &str = "store.sqlite-wal";
+const WAL_HEADER_BYTES: usize = 32;
 const WAL_BUFFER_BYTES: usize = 1 << 20;
 const MARKER_NAME: &str = "damaged.marker";
 const DAMAGED_DATABASE_NAME: &str = "damaged.sqlite";
@@ -27,6 +30,8 @@ const FILE_COUNT: usize = 12;
 thread_local! {
     /// The pool is not `Send`, which a [`PoolFile`] must be.
     static POOL: OnceCell<Rc<OpfsSAHPoolUtil>> = const { OnceCell::new() };
+    /// Neither is the host, which a [`Store`] calls.
+    static HOST: OnceCell<Host> = const { OnceCell::new() };
 }
 
 /// Reads a file of the pool that SQLite does not have open.
@@ -38,10 +43,12 @@ struct PoolFile {
 
 /// Opens the store, and rebuilds it if it is damaged. `confirmed` is the cursor of its last known commit.
 pub(crate) async fn open_store(
+    host: Host,
     file_identity: &[u8],
     confirmed: Option<Cursor>,
     rng: &mut SeededRng,
 ) -> Result<Store, JsError> {
+    HOST.with(|cell| drop(cell.set(host)));
     let pool = sahpool::install::<sqlite_wasm_rs::WasmOsCallback>(&OpfsSAHPoolCfg::default(), true)
         .await?;
     let pool = POOL.with(|cell| cell.get_or_init(|| Rc::new(pool)).clone());
@@ -55,7 +62,7 @@ pub(crate) async fn open_store(
         if let Some(file) = wal_file {
             Store::check_hosted_wal(BufReader::with_capacity(WAL_BUFFER_BYTES, file))?;
         }
-        let mut store = Store::open_hosted(file_identity, rng)?;
+        let mut store = Store::open_hosted(file_identity, read_wal_header, rng)?;
         if let Some(cursor) = confirmed {
             store.check_last_commit(cursor, rng)?;
         }
@@ -69,6 +76,12 @@ pub(crate) async fn open_store(
         pool.remove(name)?;
     }
     Ok(store)
+}
+
+/// The pool exports no file that SQLite has open, so the host reads it.
+fn read_wal_header() -> Vec<u8> {
+    let read_header = |host: &Host| host.read_file_prefix(WAL_NAME, WAL_HEADER_BYTES);
+    HOST.with(|cell| cell.get().map(read_header).unwrap_or_default())
 }
 
 /// Makes the next [`open_store`] rebuild the store.
@@ -86,7 +99,13 @@ fn rebuild_store(
     move_database(pool)?;
     let [database_file, wal_file] =
         [DAMAGED_DATABASE_NAME, DAMAGED_WAL_NAME].map(|name| open_file(pool, name));
-    let result = Store::rebuild_hosted(database_file?, wal_file?, file_identity, rng);
+    let result = Store::rebuild_hosted(
+        database_file?,
+        wal_file?,
+        file_identity,
+        read_wal_header,
+        rng,
+    );
     Ok(result.inspect_err(|_| drop(move_database(pool)))?)
 }
 

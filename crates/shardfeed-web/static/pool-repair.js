@@ -3,7 +3,7 @@
  * whole pool for one invalid header, and truncates a file whose header is zeroed.
  */
 
-const HEADER_BYTES = 4096;
+export const HEADER_BYTES = 4096;
 const NAME_BYTES = 512;
 const SAMPLE_BYTES = 8192;
 const NAME_PATTERN =

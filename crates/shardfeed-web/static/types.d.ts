@@ -13,6 +13,8 @@ interface Host {
   reportFailure(message: string): void;
   /** Replaces the bytes that the next `startDevice` gets as `commitRecord`. */
   saveCommitRecord(record: Uint8Array): void;
+  /** Returns up to `byteCount` bytes of the pool's file `name`, or none if it is unreadable. */
+  readFilePrefix(name: string, byteCount: number): Uint8Array;
 }
 
 /** One request and its response. Headers are names and values in turn. */

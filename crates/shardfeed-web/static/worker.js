@@ -12,6 +12,7 @@ import {
 } from "./channels.js";
 import { openCommitRecord } from "./commit-record.js";
 import { readFileIdentity } from "./file-identity.js";
+import { readFilePrefix, recordAccessHandles } from "./pool-reader.js";
 import { repairPool } from "./pool-repair.js";
 
 const ENGINE_URL = "./engine.js";
@@ -76,6 +77,7 @@ function createHost(getDevice, saveCommitRecord) {
         finishTimer = () => resolve(clearTimeout(timer));
       });
     },
+    readFilePrefix,
     reportFailure,
     saveCommitRecord,
     yieldTask() {
@@ -207,6 +209,7 @@ async function runNode() {
   await Promise.all([reportProgress(binary.clone()), engine.default({ module_or_path: binary })]);
   await repairPool();
   const commitRecord = await openCommitRecord();
+  recordAccessHandles();
   const relayAddress = `${location.hostname}:${location.port || (isSecure ? 443 : 80)}`;
   /** @type {Device} */
   const device = await engine.startDevice(

@@ -1,10 +1,10 @@
 //! A second copy of the key-value table, which holds the keys that no peer can supply.
 //!
-//! In `store.keys` a [`WalMark`] can follow the checksum. It tells which pages are newer than the copy.
+//! A [`WalMark`] can follow the checksum. It tells which pages are newer than the copy.
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::io::Write;
+use std::io::{Cursor, Write};
 use std::ops::{ControlFlow, RangeInclusive};
 use std::path::Path;
 
@@ -15,7 +15,7 @@ use crate::database::{compute_checksum, verify_checksum};
 use crate::directory::replace_file;
 use crate::hosted::{read_hosted_key_copy, write_hosted_key_copy};
 use crate::records::decode_checked;
-use crate::wal::{Wal, WalMark, WalState, read_wal_mark};
+use crate::wal::{Wal, WalMark, WalState, create_wal_mark, read_wal_mark};
 use crate::{Store, StoreError};
 
 /// The namespace of the device's keys. A commit that changes it also updates the copy.
@@ -66,8 +66,7 @@ impl Store {
         if self.key_copy != KeyCopyState::Current && !self.has_uncommitted_writes() {
             let result = match self.get_directory() {
                 Some(directory) => self.write_key_copy(directory),
-                None if self.is_hosted => (self.encode_key_copy())
-                    .and_then(|content| content.as_deref().map_or(Ok(()), write_hosted_key_copy)),
+                None if self.is_hosted => self.update_hosted_key_copy(),
                 None => Ok(()),
             };
             self.key_copy = match result {
@@ -119,6 +118,23 @@ impl Store {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Also replaces a copy that has the current values but no mark.
+    fn update_hosted_key_copy(&self) -> Result<(), StoreError> {
+        let Some(mut content) = self.encode_key_copy()? else {
+            return Ok(());
+        };
+        if read_hosted_key_copy()
+            .is_some_and(|saved| saved.starts_with(&content) && saved.len() > content.len())
+        {
+            return Ok(());
+        }
+        let length = self.database.read_wal_length().ok();
+        let open_wal = || Some(Cursor::new(self.database.read_wal_header?()));
+        let mark = length.and_then(|length| create_wal_mark(length, open_wal));
+        content.extend(mark.iter().flatten());
+        write_hosted_key_copy(&content)
     }
 
     /// Returns the content of the copy, or `None` if the store has no identity yet.
@@ -210,15 +226,16 @@ pub(super) fn find_owner(values: &Values) -> Option<UserId> {
 }
 
 /// If `wal` has lost frames, any page may be an outdated version. This returns a test of whether one is
-/// as new as the copy in `directory`, or `None` if `wal` is intact or the copy has no mark.
+/// as new as the copy in `directory`, or else that of the hosted store. It returns `None` if `wal` is intact
+/// or the copy has no mark.
 pub(super) fn select_pages_after_key_copy(
-    directory: &Path,
+    directory: Option<&Path>,
     wal: &Wal,
 ) -> Option<impl Fn(u32) -> bool + use<>> {
     if wal.state != WalState::Damaged {
         return None;
     }
-    Some(wal.select_pages_after(&read_key_copy(Some(directory))?.1?))
+    Some(wal.select_pages_after(&read_key_copy(directory)?.1?))
 }
 
 fn read_key_copy(directory: Option<&Path>) -> Option<(Values, Option<WalMark>)> {

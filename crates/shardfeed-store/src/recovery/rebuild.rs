@@ -70,7 +70,7 @@ impl Store {
     ) -> Result<Self, StoreError> {
         let damaged_directory = directory.join(DAMAGED_DIRECTORY_NAME);
         let wal = read_wal_past_errors(directory, &damaged_directory)?;
-        let is_page_recent = select_pages_after_key_copy(directory, &wal);
+        let is_page_recent = select_pages_after_key_copy(Some(directory), &wal);
         let pages = PageReader::open(&damaged_directory, &wal)
             .map_err(StoreError::from_io(&damaged_directory))?;
         let mut damaged =
@@ -109,17 +109,22 @@ impl Store {
         database_file: Option<F>,
         mut wal_file: Option<F>,
         file_identity: &[u8],
+        read_wal_header: fn() -> Vec<u8>,
         rng: &mut SeededRng,
     ) -> Result<Self, StoreError> {
-        let pages = (wal_file
-            .as_mut()
+        let wal = (wal_file.as_mut())
             .map(|file| Wal::from_reader(file, || PAGE_BYTES as usize))
-            .transpose())
-        .and_then(|wal| PageReader::from_files(database_file, wal_file, &wal.unwrap_or_default()))
-        .map_err(StoreError::from_io(DATABASE_FILE_NAME))?;
-        let mut damaged = DamagedDatabase::scan_pages(pages, None)?;
-        let values = salvage_values(std::mem::take(&mut damaged.values), &[], false, None)?;
-        let mut store = Self::open_hosted(file_identity, rng)?;
+            .transpose()
+            .map_err(StoreError::from_io(WAL_FILE_NAME))?
+            .unwrap_or_default();
+        let is_page_recent = select_pages_after_key_copy(None, &wal);
+        let pages = PageReader::from_files(database_file, wal_file, &wal)
+            .map_err(StoreError::from_io(DATABASE_FILE_NAME))?;
+        let mut damaged =
+            DamagedDatabase::scan_pages(pages, is_page_recent.as_ref().map(|test| test as _))?;
+        let values = std::mem::take(&mut damaged.values);
+        let values = salvage_values(values, &damaged.complete_ranges, false, None)?;
+        let mut store = Self::open_hosted(file_identity, read_wal_header, rng)?;
         store.fill_from_damaged(damaged, values, None)?;
         Ok(store)
     }
