@@ -103,6 +103,11 @@ impl Simulation<'_> {
 
     /// Logs what each node holds, to explain a failure.
     fn log_stores(&mut self) -> Result<()> {
+        for (node, state) in &self.model.nodes {
+            for device in self.network.call(state.index, |app| app.list_devices())? {
+                tracing::debug!(node, ?device, "listed device");
+            }
+        }
         let users = (self.model.users.values()).map(|user| Topic::User(user.user_id));
         let groups = (self.model.groups.values()).map(|group| Topic::Group(group.group_id));
         for topic in users.chain(groups) {

@@ -161,7 +161,19 @@ impl App {
                 self.restore_removal(revocation)?;
             }
         }
-        Ok(())
+        self.restore_root_suspensions(ledger)
+    }
+
+    /// Copies into the user's root the suspensions that a primary on a losing branch put on the roster.
+    /// Only a confirmation ends them, and the user is asked only about devices that the root suspends.
+    fn restore_root_suspensions(&mut self, ledger: &Ledger) -> Result<()> {
+        if !self.is_successor_primary() {
+            return Ok(());
+        }
+        let user_id = self.get_user_id();
+        (ledger.roster.iter_revocations(&user_id))
+            .filter(|removal| removal.is_suspension)
+            .try_for_each(|suspension| self.restore_removal(suspension))
     }
 
     /// Ends the roster's removals of the devices that the user has confirmed since: all of them
@@ -294,6 +306,8 @@ impl App {
             if self.get_record(group_id)?.state == GroupState::Member {
                 self.confirm_own_device(group_id)?;
                 self.review_changed_roster(group_id)?;
+                let ledger = self.load_ledger(group_id)?;
+                self.restore_root_suspensions(&ledger)?;
             }
             self.update_group_channels(group_id)?;
             self.prioritize_pending_join(group_id)?;

@@ -154,20 +154,25 @@ impl App {
     }
 
     /// Repeats the `removal` on a group's roster, if the root lacks it. If its signer is revoked, it may
-    /// be a thief's, and only suspends a device that no later primary confirmed.
+    /// be a thief's. Like a suspension, it then only suspends a device that no later primary confirmed.
     pub(crate) fn restore_removal(&mut self, removal: &Revocation) -> Result<()> {
         let device_id = removal.device_id;
         let Some(record) = self.identity.root.get_device(&device_id) else {
             return Ok(());
         };
+        // No confirmation by this primary would end the suspension by a later one.
+        let is_superseded = (self.identity.root.delegation())
+            .is_some_and(|delegation| delegation.number < removal.certifier.delegation);
         if record.status.is_removed()
+            || removal.is_suspension && is_superseded
             || device_id == self.get_device_id()
             || self.require_current_root().is_err()
         {
             return Ok(());
         }
         let signer_state = self.get_device_state(removal.certifier.device_id).ok();
-        match (signer_state == Some(DeviceState::Revoked), &record.status) {
+        let needs_review = removal.is_suspension || signer_state == Some(DeviceState::Revoked);
+        match (needs_review, &record.status) {
             (false, _) if removal.is_retirement => self.retire_device(device_id),
             (false, _) => self.revoke_device(device_id),
             (true, DeviceStatus::Suspended(_)) => Ok(()),
