@@ -112,6 +112,10 @@ impl Channels {
         }
     }
 
+    pub(super) fn get_service_channel(&self, service: Service) -> Option<ChannelId> {
+        self.services.get(&service).copied()
+    }
+
     pub(super) fn find_service_channel(&self, key: &Secret) -> Option<ChannelId> {
         self.services_by_key.get(&hash_service_key(key)).copied()
     }

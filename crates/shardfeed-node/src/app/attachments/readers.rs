@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 
 use shardfeed_core::{DeviceId, Topic, UserId};
+use shardfeed_sync::files::Scope;
 
 use super::{Keeper, Reference, compute_tag};
 use crate::app::identity::DeviceState;
@@ -13,6 +14,8 @@ use crate::{App, Result};
 
 /// Keyed by a [`ReaderTag`] and the key of a reference that this reader has confirmed.
 const NAMESPACE: &str = "volatile/files/readers";
+/// Maps a [`ReaderTag`] to the tag of a channel to which that reader subscribes, whomever it follows.
+const CHANNEL_NAMESPACE: &str = "volatile/files/reader channels";
 
 /// Names one device of another user toward one author: a nonce of 4 bytes, and a hash of that and the device.
 pub(crate) type ReaderTag = [u8; 8];
@@ -99,6 +102,23 @@ impl App {
         self.handle_lost_copy(key, Keeper::Device)
     }
 
+    /// Returns the scope that reaches the reader with `tag` also after it has lost its follow.
+    pub(crate) fn get_reader_scope(&self, tag: ReaderTag) -> Result<Option<Scope>> {
+        let channel_tag = self.store.get_value(CHANNEL_NAMESPACE, &tag)?;
+        Ok(channel_tag.map(Scope::Channel))
+    }
+
+    /// Records the `channel_tag` that the reader with `tag` has named. Earlier releases send an empty one.
+    pub(crate) fn save_reader_scope(&mut self, tag: ReaderTag, channel_tag: &[u8]) -> Result<()> {
+        if let Ok(channel_tag) = <[u8; 32]>::try_from(channel_tag)
+            && self.get_reader_scope(tag)? != Some(Scope::Channel(channel_tag))
+        {
+            self.store
+                .put_value(CHANNEL_NAMESPACE, &tag, &channel_tag)?;
+        }
+        Ok(())
+    }
+
     pub(crate) fn list_reader_tags(&self) -> Result<BTreeSet<ReaderTag>> {
         let values = self.store.list_values::<()>(NAMESPACE, &[])?;
         Ok((values
@@ -123,6 +143,9 @@ impl App {
         }
         for key in obsolete_keys {
             self.store.delete_value(NAMESPACE, &key)?;
+        }
+        if references.is_empty() && self.get_reader_scope(tag)?.is_some() {
+            self.store.delete_value(CHANNEL_NAMESPACE, &tag)?;
         }
         Ok(references)
     }

@@ -218,6 +218,24 @@ impl Comparisons {
         self.schedule_comparison(target, now + delay.min(RETRY_DELAY_MAX), comparison);
     }
 
+    fn insert_attempt(
+        &mut self,
+        now: Instant,
+        (route, codec): (RouteId, Codec),
+        target: Target,
+        comparison: Comparison,
+    ) {
+        let attempt = Attempt {
+            target,
+            comparison,
+            codec,
+            offer_deadline: Some(now + OFFER_TIMEOUT),
+            progress: None,
+            is_incomplete: false,
+        };
+        self.attempts.insert(route, attempt);
+    }
+
     fn pop_due(&mut self, now: Instant) -> Option<(Target, Comparison)> {
         (self.schedule.first()).filter(|(due_at, _)| self.next_start_at.max(*due_at) <= now)?;
         self.next_start_at = now + START_INTERVAL;
@@ -339,7 +357,12 @@ impl Engine {
                 return Ok(true);
             }
             (RouteEvent::Message(body), Some((inventory, request))) => {
-                if let Some((page, _)) = attempt.codec.decode_body(&body) {
+                if let Some((page, channel_tag)) = attempt.codec.decode_body(&body) {
+                    if let TargetId::Reader(tag) = attempt.target.1
+                        && !self.app.store.is_disk_nearly_full()
+                    {
+                        self.app.save_reader_scope(tag, &channel_tag)?;
+                    }
                     (attempt.comparison.is_mutual, request.is_mutual) = (false, false);
                     let difference = inventory.compare_page(request, page);
                     attempt.is_incomplete |= self.apply_difference(attempt.target, &difference)?;
@@ -474,6 +497,13 @@ impl Engine {
             }
             query = Query::ReaderInventory(tag);
             // A reader that was restored to before its follow is in no author's scope.
+            if comparison.attempt_count > 0
+                && let Some(scope) = self.app.get_reader_scope(tag)?
+            {
+                let started = self.start_query(Audience::Public, scope, &query, &[])?;
+                (self.files.comparisons).insert_attempt(now, started, target, comparison);
+            }
+            // A reader of an earlier release names no scope of its own.
             let schedule = (self.files.comparisons.broadcasts.entry(tag))
                 .or_insert(BroadcastSchedule::new(now));
             if comparison.attempt_count > 0
@@ -524,16 +554,8 @@ impl Engine {
             }
             Audience::Public
         };
-        let (route, codec) = self.start_query(audience, scope, &query, &excluded_links)?;
-        let attempt = Attempt {
-            target,
-            comparison,
-            codec,
-            offer_deadline: Some(now + OFFER_TIMEOUT),
-            progress: None,
-            is_incomplete: false,
-        };
-        self.files.comparisons.attempts.insert(route, attempt);
+        let started = self.start_query(audience, scope, &query, &excluded_links)?;
+        (self.files.comparisons).insert_attempt(now, started, target, comparison);
         Ok(())
     }
 

@@ -10,6 +10,9 @@ use shardfeed_sync::files::RouteId;
 
 use crate::app::attachments::{Keeper, ReaderTag};
 
+/// Follows the value of the request after [`Query::Keep`], and asks a reader for its channel tag.
+pub(super) const CHANNEL_TAG_REQUEST: &[u8] = &[1];
+
 /// Who can read a route's bodies.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Audience {
@@ -32,7 +35,7 @@ impl Audience {
 pub(super) enum Query {
     /// Asks for a holder of `block` and of the file's last block. Requests then name blocks.
     Fetch { blob_id: BlobId, block: Block },
-    /// Asks for a node that will keep the file. One empty request follows, and its response names
+    /// Asks for a node that will keep the file. One request follows, and its response names
     /// the keeper once the copy is durable, or none if a mirror has no room for it.
     Keep(KeepQuery),
     /// Like `Fetch`, between mirrors. They know a sealed copy by its id and not by its alias.

@@ -12,9 +12,9 @@ use shardfeed_sync::files::{RouteEvent, RouteId, Scope};
 use shardfeed_sync::{LinkId, LinkKind, PeerInfo};
 
 use super::download::Source;
-use super::message::{Audience, Codec, KeepQuery, KeepTarget, Query};
+use super::message::{Audience, CHANNEL_TAG_REQUEST, Codec, KeepQuery, KeepTarget, Query};
 use super::tasks::{RETRY_DELAY_MIN, Task, TaskKey, Tasks};
-use crate::app::attachments::{Keeper, MAX_REPLICA_BYTES, ReaderTag, Reference};
+use crate::app::attachments::{Keeper, MAX_REPLICA_BYTES, Reference};
 use crate::engine::Engine;
 use crate::{Error, Result};
 
@@ -292,7 +292,7 @@ impl Engine {
             RouteEvent::Connected(_) => {
                 // The router closes the route if the keeper takes too long; the keeper goes on.
                 *offer_deadline = None;
-                let body = codec.encode_body(&(), &[]);
+                let body = codec.encode_body(&(), CHANNEL_TAG_REQUEST);
                 self.files
                     .routes
                     .router
@@ -302,10 +302,10 @@ impl Engine {
             RouteEvent::Message(body) => codec.decode_body::<Option<Keeper>>(&body),
             _ => None,
         };
-        let reader_tag = (response.as_ref())
+        let tags = (response.as_ref())
             .filter(|_| codec.audience == Audience::Public)
-            .and_then(|(_, bytes)| ReaderTag::try_from(&bytes[..]).ok());
-        let response = response.map(|(keeper, _)| keeper);
+            .and_then(|(_, bytes)| bytes.split_first_chunk());
+        let response = response.as_ref().map(|(keeper, _)| *keeper);
         let previous = self.app.get_reference(&key)?;
         let is_new = |keeper: &Keeper| {
             previous
@@ -328,9 +328,10 @@ impl Engine {
         if let Some((reference, keeper)) = previous.zip(keeper) {
             self.schedule_member_comparison(reference.entry.topic, keeper);
         }
-        match (keeper, reader_tag) {
-            (Some(Keeper::Device), Some(tag)) => {
+        match (keeper, tags) {
+            (Some(Keeper::Device), Some((&tag, channel_tag))) => {
                 self.schedule_reader_comparison(tag);
+                self.app.save_reader_scope(tag, channel_tag)?;
                 self.app.add_reader(&key, tag)
             }
             _ => keeper.map_or(Ok(()), |keeper| self.app.add_keeper(&key, keeper)),

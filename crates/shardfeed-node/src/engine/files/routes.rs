@@ -9,6 +9,7 @@ use shardfeed_sync::link::Protocol;
 use shardfeed_sync::{LinkId, PeerInfo, Priority, TokenBucket};
 
 use super::message::{Audience, Codec, Query};
+use crate::app::Service;
 use crate::engine::Engine;
 use crate::engine::channels::Content;
 use crate::{Error, Result};
@@ -128,6 +129,17 @@ impl Engine {
         Ok((route, codec))
     }
 
+    /// Returns the tag of the control channel of this user's own devices. It never changes, and a device
+    /// subscribes to it in every state to which it can be restored.
+    pub(super) fn get_own_channel_tag(&self) -> Option<[u8; 32]> {
+        let service = Service::GroupControl(self.app.get_own_devices_group_id()?);
+        let channel = self.channels.get_service_channel(service)?;
+        match self.router.get_channel_scope(channel)? {
+            Scope::Channel(tag) if !self.app.config.is_relay => Some(tag),
+            _ => None,
+        }
+    }
+
     /// Returns `None` if the query is malformed or this node lacks its key.
     pub(super) fn open_query(
         &mut self,
@@ -136,6 +148,11 @@ impl Engine {
         body: &[u8],
     ) -> Option<(Codec, Query)> {
         let audiences = match scope {
+            Scope::Channel(tag) if Some(tag) == self.get_own_channel_tag() => {
+                let codec = Codec::new(Audience::Public, None, route);
+                let (query, _) = codec.decode_body(body)?;
+                return matches!(query, Query::ReaderInventory(_)).then_some((codec, query));
+            }
             Scope::Channel(_) => {
                 let group_id = self.find_scope_group(scope)?;
                 vec![Audience::Members(group_id), Audience::Mirrors(group_id)]

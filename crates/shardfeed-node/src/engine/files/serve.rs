@@ -7,7 +7,7 @@ use shardfeed_sync::files::{RouteEvent, RouteId, Scope};
 
 use super::comparisons::InventoryScope;
 use super::download::Source;
-use super::message::{Audience, Codec, KeepQuery, KeepTarget, Query};
+use super::message::{Audience, CHANNEL_TAG_REQUEST, Codec, KeepQuery, KeepTarget, Query};
 use crate::Result;
 use crate::app::attachments::{
     EntryAddress, Keeper, LocalCopy, MAX_REPLICA_BYTES, ReaderRelation, ReaderTag, Reference,
@@ -34,7 +34,15 @@ enum Role {
     /// Offered to keep the file, and waits for the request.
     Candidate(KeepQuery, EntryAddress),
     /// Fetches the file, and responds once it is durable.
-    Keeper(Topic),
+    Keeper(Confirmation),
+}
+
+/// What a keeper's response is to contain.
+#[derive(Clone, Copy)]
+struct Confirmation {
+    topic: Topic,
+    /// Whether the requester accepts a channel tag after the reader's tag. Earlier releases do not.
+    include_channel_tag: bool,
 }
 
 impl Engine {
@@ -70,7 +78,9 @@ impl Engine {
         };
         for (route, served) in Vec::from_iter(self.files.served.extract_if(.., is_waiting)) {
             match served.role {
-                Role::Keeper(topic) if is_durable => self.confirm_copy(route, &served.codec, topic),
+                Role::Keeper(confirmation) if is_durable => {
+                    self.confirm_copy(route, &served.codec, confirmation)
+                }
                 _ => self.files.routes.router.close_route(route),
             }
         }
@@ -92,10 +102,10 @@ impl Engine {
             && let Some((request, _)) = codec.decode_body(&body)
             && let Ok(page) = self.answer_inventory_request(scope, &request)
         {
-            self.files
-                .routes
-                .router
-                .send_response(route, &codec.encode_body(&page, &[]));
+            let channel_tag = (self.get_own_channel_tag())
+                .filter(|_| matches!(scope, InventoryScope::Topic(Topic::User(_))));
+            let response = codec.encode_body(&page, channel_tag.as_slice().as_flattened());
+            self.files.routes.router.send_response(route, &response);
             self.files.served_inventories.insert(route, (codec, scope));
         } else {
             self.files.routes.router.close_route(route);
@@ -293,7 +303,12 @@ impl Engine {
                 (block, bytes)
             }
             &Role::Candidate(query, entry) => {
-                let result = self.start_keeping(route, &mut served, &query, entry);
+                let confirmation = Confirmation {
+                    topic: entry.topic,
+                    include_channel_tag: (served.codec.decode_body::<()>(body))
+                        .is_some_and(|((), flags)| flags == CHANNEL_TAG_REQUEST),
+                };
+                let result = self.start_keeping(route, &mut served, &query, entry, confirmation);
                 return result.is_ok_and(|is_started| is_started).then_some(served);
             }
             Role::Keeper(_) => return None,
@@ -309,6 +324,7 @@ impl Engine {
         served: &mut ServedRoute,
         query: &KeepQuery,
         entry: EntryAddress,
+        confirmation: Confirmation,
     ) -> Result<bool> {
         let audience = served.codec.audience;
         let Some(reference) = self.admit_copy(audience, query, entry, &mut served.copy)? else {
@@ -319,7 +335,7 @@ impl Engine {
             Some(size) if size > MAX_REPLICA_BYTES => Some(size),
             _ => served.copy.verify_durable_size(),
         };
-        served.role = Role::Keeper(entry.topic);
+        served.role = Role::Keeper(confirmation);
         if !matches!(audience, Audience::Mirrors(_)) {
             self.app
                 .charge_file(reference.clone(), Some(durable_size.unwrap_or(query.size)))?;
@@ -332,7 +348,7 @@ impl Engine {
             return Ok(true);
         }
         if durable_size.is_some() {
-            self.confirm_copy(route, &served.codec, entry.topic);
+            self.confirm_copy(route, &served.codec, confirmation);
             return Ok(true);
         }
         let author = match entry.topic {
@@ -356,17 +372,15 @@ impl Engine {
         Ok(true)
     }
 
-    fn confirm_copy(&mut self, route: RouteId, codec: &Codec, topic: Topic) {
-        let (keeper, tag) = (
-            self.app.get_local_keeper(topic),
-            self.app.get_local_reader_tag(topic),
-        );
-        self.send_keeper(
-            route,
-            codec,
-            Some(keeper),
-            tag.as_ref().map_or(&[], |tag| tag),
-        );
+    fn confirm_copy(&mut self, route: RouteId, codec: &Codec, confirmation: Confirmation) {
+        let mut tags = Vec::new();
+        if let Some(reader_tag) = self.app.get_local_reader_tag(confirmation.topic) {
+            let channel_tag =
+                (self.get_own_channel_tag()).filter(|_| confirmation.include_channel_tag);
+            tags = [&reader_tag[..], channel_tag.as_slice().as_flattened()].concat();
+        }
+        let keeper = self.app.get_local_keeper(confirmation.topic);
+        self.send_keeper(route, codec, Some(keeper), &tags);
     }
 
     fn has_room_to_keep(&self, reference: &Reference, size: u64) -> Result<bool> {
@@ -387,17 +401,11 @@ impl Engine {
             && log_count < LOG_RETENTION_COUNT_MAX
     }
 
-    fn send_keeper(
-        &mut self,
-        route: RouteId,
-        codec: &Codec,
-        keeper: Option<Keeper>,
-        reader_tag: &[u8],
-    ) {
+    fn send_keeper(&mut self, route: RouteId, codec: &Codec, keeper: Option<Keeper>, tags: &[u8]) {
         self.files
             .routes
             .router
-            .send_response(route, &codec.encode_body(&keeper, reader_tag));
+            .send_response(route, &codec.encode_body(&keeper, tags));
     }
 
     /// Returns the reference to save if this node is the query's target and has room for the file.

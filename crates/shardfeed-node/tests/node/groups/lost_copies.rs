@@ -1,5 +1,7 @@
 //! A node that confirmed a post or an attachment no longer holds it.
 
+use std::time::Duration;
+
 use rand::SeedableRng;
 use shardfeed_core::SeededRng;
 use shardfeed_node::testing::NodeIndex;
@@ -176,6 +178,47 @@ fn mark_follows_a_phone_that_has_lost_its_file_without_a_notice() {
             "{fault}"
         );
         assert!(is_held || fault != "rollback");
+    }
+}
+
+#[test]
+fn mark_clears_when_a_keeper_returns_behind_forwarders_without_its_follow() {
+    for fault in ["restore", "rollback", "restart of the author", "absence"] {
+        for (seed, offline_minutes) in [(6, 5), (7, 20), (8, 70)] {
+            let mut fixture = Fixture::new(seed);
+            fixture.network.disconnect(FOUNDER, LEFT_RELAY);
+            let [near, far, keeper] = [(); 3].map(|()| fixture.network.add_device());
+            for (first, second) in [(near, FOUNDER), (far, near), (keeper, far)] {
+                fixture.network.connect(first, second);
+            }
+            fixture.network.run_for(DELIVERY_TIMEOUT);
+            let backup = match fault {
+                "rollback" => fixture.network.get_store(keeper).copy_to_memory().unwrap(),
+                _ => create_backup(&mut fixture, keeper),
+            };
+            let author = fixture.get_user_id(FOUNDER);
+            fixture.call(keeper, |app, _| app.follow_user(author, None));
+            let file = fixture.attach_file(FOUNDER, Visibility::Public, PHOTO_BYTES);
+            fixture.wait_until_stored(FOUNDER, &file);
+            let store = fixture.network.stop_node(keeper);
+            if fault == "restart of the author" {
+                let store = fixture.network.stop_node(FOUNDER);
+                fixture.network.start_node(FOUNDER, store).unwrap();
+            }
+            (fixture.network).run_for(Duration::from_secs(60 * offline_minutes));
+            assert_eq!(fixture.read_stored_elsewhere(FOUNDER, &file), Some(true));
+
+            let is_held = fault == "absence";
+            let store = if is_held { store } else { backup };
+            fixture.network.start_node(keeper, store).unwrap();
+            fixture.network.run_for(DELIVERY_TIMEOUT);
+            assert_eq!(fixture.get_file_bytes(keeper) > 0, is_held);
+            assert_eq!(
+                fixture.read_stored_elsewhere(FOUNDER, &file),
+                Some(is_held),
+                "{fault} after {offline_minutes} minutes"
+            );
+        }
     }
 }
 
