@@ -7,7 +7,9 @@ use std::collections::BTreeSet;
 
 use shardfeed_core::codec::{decode_value, encode_value};
 use shardfeed_core::crypto::{open_stored, seal_deterministic};
-use shardfeed_core::group::{EpochId, EpochKey, OperationGraph, Role, Roster};
+use shardfeed_core::group::{
+    Change, EpochId, EpochKey, OperationGraph, Role, Roster, VerifiedOperation,
+};
 use shardfeed_core::{GroupId, Hash, Secret, Topic, UserId};
 use zeroize::Zeroizing;
 
@@ -15,6 +17,9 @@ use super::GroupState;
 use super::mirrors::KeyPackage;
 use super::record::GroupRecord;
 use crate::{App, Result};
+
+/// Bounds the rosters that the search for the last safe epoch computes.
+const MAX_IGNORED_DEPARTURES: usize = 32;
 
 fn build_sealing_context(group_id: GroupId) -> Vec<u8> {
     [b"shardfeed v1 bundle epoch key".as_slice(), &group_id.0].concat()
@@ -198,15 +203,12 @@ impl App {
         Ok(sealed_keys)
     }
 
-    /// Seals every held epoch key under that of `seal`, if the group has been rekeyed. A leaver has no
-    /// current key, but may be the only holder of the key of its last messages.
+    /// Seals every held epoch key under that of `seal`, if the group has been rekeyed. A leaver, or a mirror
+    /// after a departure, has no current key, but may be the only holder of the key of the last messages.
     pub(crate) fn seal_epoch_keys(&self, seal: &BundleSeal) -> Result<Vec<Vec<u8>>> {
         let (group_id, current_key) = (seal.group_id, &seal.epoch_key);
         let record = self.get_record(group_id)?;
-        let is_leaver = record.state == GroupState::Left
-            && record.uncopied_revocations.is_empty()
-            && record.keys.iter().count() > 1;
-        if !is_leaver && self.get_key_after_rekey(group_id)?.is_none() {
+        if record.keys.iter().count() <= 1 || !record.uncopied_revocations.is_empty() {
             return Ok(Vec::new());
         }
         let seal_key = |current_key: &EpochKey, key: &EpochKey| {
@@ -223,7 +225,8 @@ impl App {
             )
         };
         // A mirror gets only the sync form of the drawn key, which is that of no epoch.
-        let mirror_key = (is_leaver && record.mirror_count > 0).then(|| current_key.to_sync_only());
+        let is_drawn = record.keys.get(&current_key.compute_epoch_id()).is_none();
+        let mirror_key = (is_drawn && record.mirror_count > 0).then(|| current_key.to_sync_only());
         let sealed_keys = [current_key]
             .into_iter()
             .chain(&mirror_key)
@@ -234,7 +237,7 @@ impl App {
     }
 
     /// Encodes the key packages of a group that has been rekeyed, each with its MAC under `sync_key`. A
-    /// mirror does not know the key that a leaver draws, so a leaver uses that of a safe epoch.
+    /// mirror does not know a key that the exporter has drawn, so that of a safe epoch replaces it.
     pub(crate) fn encode_bundle_packages(
         &mut self,
         group_id: GroupId,
@@ -248,11 +251,12 @@ impl App {
             self.list_package_epochs(group_id)?,
             self.get_record(group_id)?,
         );
-        let leaver_key = (epoch_ids.iter())
+        let is_drawn = (record.keys.iter()).all(|(_, key)| key.derive_sync_key() != *sync_key);
+        let safe_key = (epoch_ids.iter())
             .find_map(|epoch_id| record.keys.get(epoch_id))
-            .filter(|_| record.state == GroupState::Left)
+            .filter(|_| is_drawn)
             .map(EpochKey::derive_sync_key);
-        let sync_key = leaver_key.as_ref().unwrap_or(sync_key);
+        let sync_key = safe_key.as_ref().unwrap_or(sync_key);
         let encode_package = |package| {
             let bytes = encode_value(package);
             let mac = compute_package_mac(sync_key, &bytes);
@@ -263,6 +267,7 @@ impl App {
 
     /// Lists the epochs whose sync keys authenticate a bundle's packages: the safe ones, and those that
     /// were safe before the departures that no operation follows. A leaver's bundle carries its departure.
+    /// If there are none, several users may have left in turn since the last epoch.
     fn list_package_epochs(&mut self, group_id: GroupId) -> Result<Vec<EpochId>> {
         let ledger = self.load_ledger(group_id)?;
         let mut epoch_ids = ledger.roster.get_safe_epochs().to_vec();
@@ -282,7 +287,24 @@ impl App {
             let roster = Roster::compute(&self.get_record(group_id)?.descriptor, &graph);
             epoch_ids.extend(roster.get_safe_epochs());
         }
-        Ok(epoch_ids)
+        if !epoch_ids.is_empty() {
+            return Ok(epoch_ids);
+        }
+        let (departures, mut graph) = (
+            Vec::from_iter(ledger.iter_departures()),
+            ledger.graph.clone(),
+        );
+        for departure in departures.into_iter().rev().take(MAX_IGNORED_DEPARTURES) {
+            graph.insert(VerifiedOperation {
+                change: Change::Superseded,
+                ..departure.clone()
+            });
+            let roster = Roster::compute(&self.get_record(group_id)?.descriptor, &graph);
+            if !roster.get_safe_epochs().is_empty() {
+                return Ok(roster.get_safe_epochs().to_vec());
+            }
+        }
+        Ok(Vec::new())
     }
 
     /// A member stores the keys in the encoded `package`. A mirror stores the package if it adds an
