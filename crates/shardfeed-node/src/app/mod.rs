@@ -125,6 +125,7 @@ impl App {
         if is_rebuilt {
             self.review_rebuilt_groups()?;
         }
+        self.migrate_unsafe_epochs()?;
         self.migrate_known_removals()?;
         self.migrate_void_deletions()?;
         self.migrate_blocks()?;

@@ -144,6 +144,12 @@ impl Registry {
         )
     }
 
+    /// Clears the record's `current_epoch` in memory only.
+    pub(super) fn clear_current_epoch(&mut self, group_id: GroupId) -> Result<()> {
+        self.get_group_mut(group_id)?.record.current_epoch = None;
+        Ok(())
+    }
+
     /// Returns the ledger that was last loaded, which may be outdated.
     pub(super) fn get_cached_ledger(&self, group_id: GroupId) -> Option<&Arc<Ledger>> {
         self.0.get(&group_id)?.ledger.as_ref()

@@ -24,6 +24,9 @@ const REKEY_JITTER_MAX: Duration = Duration::from_secs(3);
 /// How long a member waits for the key of another member's safe epoch before it starts its own.
 const EPOCH_KEY_TIMEOUT: Duration = Duration::from_secs(20);
 
+/// Its empty key shows that [`App::migrate_unsafe_epochs`] has covered every group.
+const EPOCH_MIGRATION_NAMESPACE: &str = "epoch migration/v1";
+
 /// Binds the `fingerprint` of the membership logs to the roster's rules. A group that an earlier
 /// release reviewed is therefore reviewed again before this device writes to it.
 fn compute_review_fingerprint(fingerprint: Hash) -> Hash {
@@ -91,12 +94,46 @@ impl App {
 
     /// Reviews the group if its membership logs changed since the last review.
     pub(super) fn review_changed_roster(&mut self, group_id: GroupId) -> Result<()> {
+        if self.is_review_outdated(group_id)? {
+            self.review_group(group_id)?;
+        }
+        Ok(())
+    }
+
+    fn is_review_outdated(&mut self, group_id: GroupId) -> Result<bool> {
         let reviewed = self.get_record(group_id)?.membership_fingerprint;
         let fingerprint = self
             .store
             .get_fingerprint(&get_membership_subscription(group_id))?;
-        if reviewed != compute_review_fingerprint(fingerprint) {
-            self.review_group(group_id)?;
+        Ok(reviewed != compute_review_fingerprint(fingerprint))
+    }
+
+    /// Ends each current epoch that was safe only under the rules of an earlier release. It runs before
+    /// any link is up, and on a full disk it writes nothing.
+    pub(in crate::app) fn migrate_unsafe_epochs(&mut self) -> Result<()> {
+        if (self.store.get_value::<()>(EPOCH_MIGRATION_NAMESPACE, &[])?).is_some() {
+            return Ok(());
+        }
+        let is_disk_full = self.store.is_disk_nearly_full();
+        for group_id in self.groups.registry.list_ids() {
+            let mut record = self.get_record(group_id)?.clone();
+            let previous_epoch = record.current_epoch;
+            if previous_epoch.is_none() || !self.is_review_outdated(group_id)? {
+                continue;
+            }
+            record.summarize_roster(&*self.load_ledger(group_id)?, &BTreeSet::new());
+            if record.current_epoch == previous_epoch {
+                // A relay has too many groups to keep every ledger in memory.
+                self.groups.registry.set_cached_ledger(group_id, None);
+            } else if is_disk_full {
+                self.groups.registry.clear_current_epoch(group_id)?;
+                self.update_group_channels(group_id)?;
+            } else {
+                self.review_group(group_id)?;
+            }
+        }
+        if !is_disk_full {
+            self.store.put_value(EPOCH_MIGRATION_NAMESPACE, &[], &())?;
         }
         Ok(())
     }
