@@ -1,5 +1,7 @@
 //! An excluded device and the members agree, although they hold different operations.
 
+use std::time::Duration;
+
 use shardfeed_node::App;
 use shardfeed_node::app::groups::{GroupEventKind, GroupState};
 use shardfeed_node::app::identity::IdentitySource;
@@ -117,6 +119,41 @@ fn device_learns_without_a_relay_that_a_restore_lost_its_old_exclusion() {
         GroupState::Member,
         "the listed user's device is still excluded"
     );
+}
+
+/// Restores the founder to before an exclusion that is `exclusion_age` old. No relay holds its
+/// keyring, and the devices are connected through a third one. Checks the state after `timeout`.
+fn check_return_behind_a_forwarder(exclusion_age: Duration, timeout: Duration) {
+    let mut fixture = Fixture::new(5);
+    let excluded = fixture.add_member(LEFT_RELAY);
+    let forwarder = fixture.add_device(LEFT_RELAY, IdentitySource::NewUser);
+    fixture.disconnect_nodes(&[FOUNDER, excluded, forwarder]);
+    fixture.network.connect(excluded, forwarder);
+    fixture.network.connect(forwarder, FOUNDER);
+    let backup = copy_store(&mut fixture, FOUNDER);
+    fixture.call_with_user(FOUNDER, App::exclude_member, excluded);
+    fixture.wait_for_state(excluded, GroupState::Excluded);
+    fixture.network.run_for(exclusion_age);
+    replace_store(&mut fixture, FOUNDER, backup);
+    fixture.network.run_for(timeout);
+    assert_eq!(fixture.list_user_ids(FOUNDER).len(), 2);
+    assert_eq!(
+        fixture.get_view(excluded).unwrap().state,
+        GroupState::Member,
+        "the listed user's device is still excluded"
+    );
+}
+
+#[test]
+fn device_behind_a_forwarder_learns_that_a_restore_lost_an_exclusion_of_a_week_ago() {
+    let day = 24 * 60 * DELIVERY_TIMEOUT;
+    check_return_behind_a_forwarder(7 * day, 3 * day);
+}
+
+#[test]
+#[should_panic(expected = "the listed user's device is still excluded")]
+fn device_behind_a_forwarder_learns_at_once_that_a_restore_lost_its_old_exclusion() {
+    check_return_behind_a_forwarder(80 * DELIVERY_TIMEOUT, DELIVERY_TIMEOUT);
 }
 
 /// The founder excludes `excluded`, which is offline, and loses its device. Returns the recovered one.

@@ -1,5 +1,7 @@
 //! Envelopes that a relay had stored.
 
+use std::ops::Range;
+
 use shardfeed_core::batch::{BatchWriter, Envelope, INITIAL_PRIORITY_CEILING};
 use shardfeed_core::replica::{Origin, Replica};
 
@@ -62,44 +64,66 @@ fn flood_from_one_link_evicts_no_invitation_of_another() {
     village.call(invitee, |app| app.get_group(group_ids[0]));
 }
 
+/// Imports one envelope per link in `links` into the relay's inbox of `user_id`.
+fn flood_inbox(village: &mut Village, user_id: UserId, links: Range<u64>, is_at_ceiling: bool) {
+    let inbox = shardfeed_core::Topic::Inbox(user_id).into();
+    for link in links {
+        let mut writer = BatchWriter::default();
+        writer.write_envelope(&Envelope {
+            priority: INITIAL_PRIORITY_CEILING - u64::from(!is_at_ceiling) * (100_000 - link * 10),
+            sealed: link.to_string().into_bytes(),
+        });
+        let batch = writer.into_bytes();
+        village.call(village.relay, |app| {
+            Ok((app.get_store()).import_batch(&inbox, &batch, Origin::Link(link))?)
+        });
+    }
+}
+
+/// Floods the inbox of an offline invitee after five invitations, and before them if
+/// `has_earlier_flood`. Checks that all five arrive while their sender is offline.
+fn check_invitations_after_flood(is_at_ceiling: bool, has_earlier_flood: bool) {
+    let mut village = Village::new();
+    let [invitee, admin] = ["Mei", "Lan"].map(|name| village.add_user(name));
+    let invitee_id = village.get_user_id(invitee);
+    village.settle();
+    village.network.disconnect(invitee, village.relay);
+    if has_earlier_flood {
+        flood_inbox(&mut village, invitee_id, 400..1_000, is_at_ceiling);
+    }
+    let group_ids = [(); 5].map(|()| {
+        village.call(admin, |app| {
+            let group_id = app.create_group(NewGroup {
+                name: "Market".into(),
+                ..NewGroup::default()
+            })?;
+            app.invite_member(group_id, invitee_id).map(|_| group_id)
+        })
+    });
+    village.settle();
+    village.network.stop_node(admin);
+    flood_inbox(&mut village, invitee_id, 1_000..1_600, is_at_ceiling);
+    let store = village.network.stop_node(village.relay);
+    village.network.start_node(village.relay, store).unwrap();
+    village.network.connect(invitee, village.relay);
+    village.settle();
+    for group_id in group_ids {
+        let is_listed = village.call(invitee, |app| Ok(app.get_group(group_id).is_ok()));
+        assert!(is_listed, "an invitation was evicted");
+    }
+}
+
 #[test]
 fn flood_over_many_links_evicts_no_earlier_invitation() {
     for is_at_ceiling in [false, true] {
-        let mut village = Village::new();
-        let [invitee, admin] = ["Mei", "Lan"].map(|name| village.add_user(name));
-        let invitee_id = village.get_user_id(invitee);
-        village.settle();
-        village.network.disconnect(invitee, village.relay);
-        let group_ids = [(); 5].map(|()| {
-            village.call(admin, |app| {
-                let group_id = app.create_group(NewGroup {
-                    name: "Market".into(),
-                    ..NewGroup::default()
-                })?;
-                app.invite_member(group_id, invitee_id).map(|_| group_id)
-            })
-        });
-        village.settle();
-        village.network.stop_node(admin);
-        let inbox = shardfeed_core::Topic::Inbox(invitee_id).into();
-        for link in 1_000..1_600 {
-            let mut writer = BatchWriter::default();
-            writer.write_envelope(&Envelope {
-                priority: INITIAL_PRIORITY_CEILING
-                    - u64::from(!is_at_ceiling) * (100_000 - link * 10),
-                sealed: link.to_string().into_bytes(),
-            });
-            let batch = writer.into_bytes();
-            village.call(village.relay, |app| {
-                Ok((app.get_store()).import_batch(&inbox, &batch, Origin::Link(link))?)
-            });
-        }
-        let store = village.network.stop_node(village.relay);
-        village.network.start_node(village.relay, store).unwrap();
-        village.network.connect(invitee, village.relay);
-        village.settle();
-        for group_id in group_ids {
-            village.call(invitee, |app| app.get_group(group_id));
-        }
+        check_invitations_after_flood(is_at_ceiling, false);
+    }
+}
+
+#[test]
+#[should_panic(expected = "an invitation was evicted")]
+fn second_flood_evicts_no_invitation_that_followed_the_first() {
+    for is_at_ceiling in [false, true] {
+        check_invitations_after_flood(is_at_ceiling, true);
     }
 }

@@ -330,6 +330,19 @@ fn a_holder_that_delivers_nothing_delays_a_phone_by_under_45_s_under_congestion(
 }
 
 #[test]
+#[should_panic(expected = "the phone still waits for the stalling holder")]
+fn a_holder_that_delivers_nothing_delays_a_large_claim_by_under_60_s_under_congestion() {
+    let (mut network, phones) = create_congested_chain(1, 400_000);
+    network.nodes[phones[0]].behaviour = Behaviour::Stalling;
+    network.run_for(seconds(60));
+    assert_eq!(
+        list_answers(&network, phones[4]),
+        [true],
+        "the phone still waits for the stalling holder"
+    );
+}
+
+#[test]
 fn deliveries_from_another_neighbour_do_not_extend_the_wait_for_a_stalling_holder() {
     let (mut network, phones) = create_congested_chain(1, 4_096);
     let relay = network.add_relay(&[]);

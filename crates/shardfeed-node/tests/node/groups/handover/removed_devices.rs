@@ -140,7 +140,7 @@ fn message_reaches_the_members_although_only_a_revoked_device_confirmed_it() {
 
 #[test]
 fn retired_device_refills_a_primary_that_was_rolled_back() {
-    for delay in [DELIVERY_TIMEOUT, 20 * DELIVERY_TIMEOUT] {
+    for delay in [1, 20, 7 * 24 * 60].map(|factor| factor * DELIVERY_TIMEOUT) {
         let mut fixture = Fixture::new(5);
         let laptop = fixture.link_device(FOUNDER, RIGHT_RELAY);
         let snapshot = copy_store(&mut fixture, FOUNDER);
