@@ -394,7 +394,7 @@ No sweep of 20,000 fresh seeds has passed yet. These are all that followed the 2
 
 Of the row of `9f83b5f`, 7103689, 7104672 and 7111881 pass at `592f0b0`, which [fixed](bugs/simulated_relay_misses_public_entry.md) the reduced scripts of the first two. 7112348 is
 [open](bugs/simulated_device_misses_group_message.md). The other seven reduce to [an admin that excludes the only other member and loses its disk](bugs/recovered_admin_never_joins.md).
-The seeds 3083057, 3213352, 3217248 and 3220280 pass at `592f0b0`; a seed's script changes with the code, so that proves no fix.
+The reduced scripts of 3213352, 3217248 and 3220280 fail with 60, 16 and 22 of 60 values of `seed` at `4d73fea`, and with none at `592f0b0`. They and that of 3083057 run with the tests.
 
 3206311 came with the mirrors' tombstones. A mirror confirmed a member's messages, deleted the group, and refused that member's first audit, which cleared
 no receipt. Its script failed with 34 of 40 values of `seed`, and with none after `27d2897`.
@@ -403,7 +403,7 @@ At `6a649cf`, every earlier failed seed passed except 3052418. With the last row
 3028213 takes 47 s, and 2 of 48 runs of its script with other values of `seed` failed before the fix for deltas in transit. The slowest of the 2,800 seeds took 42 s.
 `shardfeed-lab simulate --seed N --minimize DIR` writes a short script.
 
-| Seed | Check | What is known |
+| Seed | Check | What was known before its fix |
 |---|---|---|
 | Variants of 3052418 | Delivery | `large_write_during_concurrent_removals.ron` fails with 15 of the 100 values of `seed` from 3052418 on. In three failures of a similar build, the last key arrived over 20 s after healing, behind the author's upload. [What was tried](delivery-failures.md#key-changes-during-a-transfer). |
 | 3083057 | Roster | A restore loses an exclusion. The excluded device asks again only at doubling intervals, so it returns after more than 60 s. |
