@@ -43,7 +43,8 @@ impl App {
     ) -> Result<()> {
         let author = self.get_log_author(log)?;
         let roster = &self.load_ledger(group_id)?.roster;
-        let head = match roster.get_visibility(&author, &log.head.log_id) {
+        let visibility = roster.get_visibility(&author, &log.head.log_id);
+        let head = match visibility {
             Visibility::Until(CutOff {
                 log_id,
                 sequence,
@@ -59,6 +60,10 @@ impl App {
         let mut limit = self.accept_late_entries(group_id, roster, &author, log)?;
         if self.is_author_hidden(log)? {
             limit = Some(0);
+        } else if let (Some(limit), Visibility::Visible) = (limit, visibility) {
+            // A restriction on posting limits the messages of a member, and not its name.
+            let sequences = limit.max(reviewed_sequence) + 1..=log.head.sequence;
+            self.apply_entries(group_id, log, sequences)?;
         }
         let first_sequence = reviewed_sequence.min(log.get_visible_length()) + 1;
         let sequences = first_sequence..=limit.unwrap_or(u64::MAX).min(log.head.sequence);

@@ -159,3 +159,24 @@ fn poster_writes_in_a_restricted_group_without_being_an_admin() {
         assert_eq!(fixture.list_late_texts(reader), [""; 0]);
     }
 }
+
+#[test]
+fn name_changes_after_a_message_that_raced_with_a_restriction() {
+    let mut fixture = Fixture::new(2);
+    let author = fixture.add_member(RIGHT_RELAY);
+    fixture.start_partition();
+    restrict_posting(&mut fixture, true);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.send_message(author, "late");
+    fixture.end_partition();
+    fixture.wait_for_texts(FOUNDER, &["late"]);
+    let author_id = fixture.get_user_id(author);
+    for name in ["first", "second"] {
+        let profile = NewEntry::new(Audience::Public("profile".into()), &json!({"name": name}));
+        fixture.call(author, |app, _| app.publish_entry(&profile));
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        let members = fixture.call(FOUNDER, App::list_members);
+        let member = members.iter().find(|member| member.user_id == author_id);
+        assert_eq!(member.unwrap().name.as_deref(), Some(name));
+    }
+}
