@@ -1,6 +1,6 @@
 # A flood over many connections evicted an invitation
 
-**Status:** fixed.
+**Status:** fixed for one flood. Open for an invitation between two floods.
 
 **Found by:** reading the code at 5727263, by a model; it was a known shortfall.
 
@@ -14,3 +14,4 @@ Envelopes are anonymous, so an invitation that arrives within 14 days after one 
 a second one. Cost: up to 64 small records for each inbox, and 64 envelopes while it is full at the greatest priority.
 
 **Test:** `flood_over_many_links_evicts_no_earlier_invitation` in `crates/shardfeed-node/tests/node/social/lost_notices.rs`.
+`second_flood_evicts_no_invitation_that_followed_the_first` beside it is expected to fail.

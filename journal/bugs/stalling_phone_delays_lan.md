@@ -18,3 +18,4 @@ slow as the waiting phone, and its link delivers nothing else. That cost was not
 **Test:** `router::tests::lan::a_holder_that_delivers_nothing_delays_a_phone_by_under_45_s_under_congestion` and
 `deliveries_from_another_neighbour_do_not_extend_the_wait_for_a_stalling_holder`. `a_phone_waits_for_a_slow_holder_only_while_its_relay_is_congested` required
 the faulty wait for a claim of 4 KiB. That wait of 55 s cannot be restored, because the phone cannot tell it from a stalling holder. It now requires 20 s for 4 KiB and 55 s for 400 kB, and `a_phone_waits_under_congestion_while_the_holder_delivers_other_groups` covers small claims.
+`a_holder_that_delivers_nothing_delays_a_large_claim_by_under_60_s_under_congestion` is expected to fail.

@@ -16,8 +16,8 @@ use crate::Result;
 use crate::app::App;
 
 const FIRST_CHECK_DELAY: Duration = Duration::from_secs(30);
-/// The last check follows the removal by about six days.
-const MAX_REMOVAL_CHECKS: u32 = 14;
+/// The interval stays at about 34 hours after this many doublings.
+const MAX_DOUBLING_COUNT: u32 = 12;
 /// An exclusion has this many further checks at the first delay, while it may have only one copy.
 const EARLY_EXCLUSION_CHECKS: u32 = 3;
 
@@ -50,7 +50,7 @@ fn find_proof_signer(group_id: GroupId, refusal: &Verdict, remover: Author) -> O
 }
 
 impl App {
-    /// Sets the time of the next check, if the membership has ended and checks remain.
+    /// Sets the time of the next check, if the membership has ended.
     pub(super) fn schedule_removal_check(&mut self, group_id: GroupId) -> Result<()> {
         let record = self.get_record(group_id)?;
         let doubling_count = match record.state {
@@ -59,10 +59,8 @@ impl App {
                 .saturating_sub(EARLY_EXCLUSION_CHECKS),
             _ => record.removal_check_count,
         };
-        let has_ended = record.remover.is_some() || self.is_removed_holder(group_id)?;
-        let check_delay = (has_ended && doubling_count < MAX_REMOVAL_CHECKS)
-            .then(|| FIRST_CHECK_DELAY * (1 << doubling_count));
-        if let Some(delay) = check_delay {
+        if record.remover.is_some() || self.is_removed_holder(group_id)? {
+            let delay = FIRST_CHECK_DELAY * (1 << doubling_count.min(MAX_DOUBLING_COUNT));
             self.set_group_deadline(group_id, delay);
         }
         Ok(())

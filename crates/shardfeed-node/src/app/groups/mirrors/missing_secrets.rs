@@ -182,7 +182,7 @@ impl App {
     }
 
     /// Asks the former members that started a requested epoch, or have an envelope of it, for a removal
-    /// check. Their own checks are rare, and end after about six days.
+    /// check. Their own checks can be 34 hours apart.
     pub(super) fn notify_secret_holders(&mut self, group_id: GroupId) -> Result<()> {
         let mut records = self.read_requester_records(group_id, RECORD_PREFIX)?;
         records.retain(|record| !record.missing_ids.is_empty());

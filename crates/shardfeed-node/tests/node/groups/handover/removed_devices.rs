@@ -140,16 +140,16 @@ fn message_reaches_the_members_although_only_a_revoked_device_confirmed_it() {
 
 #[test]
 fn retired_device_refills_a_primary_that_was_rolled_back() {
-    for delay in [1, 20, 7 * 24 * 60].map(|factor| factor * DELIVERY_TIMEOUT) {
+    for (delay, timeout) in [(1, 2), (20, 40), (7 * 24 * 60, 35 * 60)] {
         let mut fixture = Fixture::new(5);
         let laptop = fixture.link_device(FOUNDER, RIGHT_RELAY);
         let snapshot = copy_store(&mut fixture, FOUNDER);
         fixture.send_message(laptop, "note");
         fixture.wait_for_texts(FOUNDER, &["note"]);
         retire_device(&mut fixture, laptop);
-        fixture.network.run_for(delay);
+        fixture.network.run_for(delay * DELIVERY_TIMEOUT);
         replace_store(&mut fixture, FOUNDER, snapshot);
-        fixture.network.run_for(2 * delay);
+        fixture.network.run_for(timeout * DELIVERY_TIMEOUT);
         fixture.wait_for_texts(FOUNDER, &["note"]);
     }
 }
