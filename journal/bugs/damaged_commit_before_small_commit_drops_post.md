@@ -1,16 +1,18 @@
-# A damaged commit before a small one drops a post
+# A damaged commit before a small one dropped a post
 
-**Status:** open if the page of the last commit is above all readable ones of the damaged commit.
+**Status:** fixed for data directories. A browser still drops both commits, and writes to new logs.
 
 **Found by:** an independent check of the fixes to storage and the API at 70783c6, by a model that wrote none of the code.
 
 **Symptom:** As in [damaged_commit_frame_drops_intact_last_commit](damaged_commit_frame_drops_intact_last_commit.md), with a last commit of one frame.
 
-**Cause:** Two commits were recognised only by a shared page, without the page of the commit frame.
+**Cause:** The write-ahead log alone does not tell a damaged commit from one that a power loss tore.
 
-**Fix:** A transaction that fits the page cache writes its pages in ascending order, so any other order now counts as two commits. That did not fix the script: its
-frames are 3, 4, 6, 7, 9, 14, 15, the zeroed one and 18, which one torn commit could have written too. Rebuilding in that case would be worse: if a power loss
-tears a page split, the new version of the page lacks confirmed rows that only the discarded view has. Untried: writing page 1 in every commit that leaves the
-metadata row unchanged, at one more frame each, or a rebuild that reads both versions of each page.
+**Fix:** After the fsync of each commit, `store.commit` records the salts and length of the log. An invalid frame within that length is damage, and starts a rebuild,
+also in the last commit. The file is not synced, so after a power loss it may be behind, and the order of the frames decides as before. It is never ahead.
+The cost is a read of 32 bytes and an unsynced write of about 22 per commit, and a rebuild where a damaged last commit was dropped.
 
-**Test:** `tests/reproductions/open/damaged_commit_before_small_commit_drops_post.py`, which is expected to fail.
+An earlier attempt counted frames that are not in ascending order as two commits. It stays, but the script's frames are ascending. Writing page 1 in every commit was rejected
+without a run: a sector of 4 KiB can erase both frame headers at the boundary.
+
+**Test:** `tests/reproductions/fixed/damaged_commit_before_small_commit_drops_post.py`.

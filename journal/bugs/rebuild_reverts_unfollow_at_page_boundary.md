@@ -1,13 +1,14 @@
-# A rebuild reverts an unfollow at a page boundary
+# A rebuild reverted an unfollow at a page boundary
 
-**Status:** open.
+**Status:** fixed for data directories after a kill. It remains in a browser, and if a power loss also reverts `store.commit`.
 
 **Found by:** an independent check of the last batch of fixes at 9f83b5f3, by a model that wrote none of the code.
 
-**Symptom:** After a kill and a zeroed sector in the write-ahead log, 4 to 8 of 30 unfollows of the last 12 s are undone.
+**Symptom:** After a kill and a zeroed sector in the write-ahead log, 4 to 8 of 30 unfollows of the last 12 s were undone.
 
-**Cause:** A key between two leaf pages cannot be told from a lost row, so the key copy supplies it.
+**Cause:** A key between two leaf pages cannot be told from a lost row, so the key copy supplied it.
 
-**Fix:** [The fix for keys within a page](rebuild_reverts_recent_unfollow.md) leaves these. Following the interior pages was not tried.
+**Fix:** [`store.commit`](damaged_commit_before_small_commit_drops_post.md) lists a hash of each key that was deleted since the key copy was written. A rebuild takes such
+a key neither from the copy nor from an earlier page. Rewriting the copy at each deletion was rejected, because every sent notice deletes a value.
 
-**Test:** `tests/reproductions/open/rebuild_reverts_unfollow_at_page_boundary.py`, which is expected to fail.
+**Test:** `tests/reproductions/fixed/rebuild_reverts_unfollow_at_page_boundary.py`.

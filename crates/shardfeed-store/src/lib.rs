@@ -74,6 +74,7 @@ pub struct Store {
     /// Whether [`Store::open_hosted`] opened the store.
     is_hosted: bool,
     key_copy: recovery::KeyCopyState,
+    commit_recorder: recovery::CommitRecorder,
     incarnation: u64,
     wall_clock: query::WallClock,
     new_topics: replica::new_topics::NewTopics,

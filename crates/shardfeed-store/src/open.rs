@@ -219,6 +219,7 @@ impl Store {
             pending_start: None,
             is_hosted: false,
             key_copy: KeyCopyState::Stale,
+            commit_recorder: Default::default(),
             needs_checkpoint: false,
             checkpoint_page_count: 0,
             page_bytes: PAGE_BYTES,

@@ -63,6 +63,7 @@ impl Store {
         value: &[u8],
     ) -> Result<(), StoreError> {
         self.invalidate_key_copy(namespace);
+        self.track_value_change(namespace, key, false);
         let parameters = (
             namespace,
             key,
@@ -79,7 +80,11 @@ impl Store {
     pub fn delete_value(&mut self, namespace: &str, key: &[u8]) -> Result<bool, StoreError> {
         self.invalidate_key_copy(namespace);
         let sql = "DELETE FROM key_values WHERE namespace = ? AND name = ?";
-        Ok(self.database.execute(sql, (namespace, key))? > 0)
+        let has_existed = self.database.execute(sql, (namespace, key))? > 0;
+        if has_existed {
+            self.track_value_change(namespace, key, true);
+        }
+        Ok(has_existed)
     }
 
     /// Deletes the values of every namespace that starts with none of `retained_prefixes`.

@@ -77,7 +77,7 @@ impl Store {
         self.flush_state()?;
         self.flush_peer_states()?;
         self.flush_start()?;
-        self.database.commit()?;
+        self.commit_with_record()?;
         self.pending_start = None;
         self.ensure_disk_reserve();
         Ok(())

@@ -9,6 +9,7 @@ use std::io::{self, BufReader, Read};
 use std::path::Path;
 
 use crate::directory::{WAL_FILE_NAME, change_file_identity, open_private_file, sync_directory};
+use crate::recovery::CommitRecord;
 use crate::{DATABASE_FILE_NAME, StoreError};
 
 const HEADER_BYTES: usize = 32;
@@ -31,7 +32,7 @@ pub(crate) enum WalState {
     Intact,
     /// One commit. A crash may have interrupted it, or it was durable and is damaged.
     InvalidLastCommit,
-    /// Several commits, so the first was complete.
+    /// A commit that was complete: another one follows, or a [`CommitRecord`] covers it.
     Damaged,
 }
 
@@ -57,6 +58,16 @@ pub(crate) struct Wal {
     frames: Vec<(u64, Frame)>,
     /// The indexes of the later frames that have one of the current salts.
     dropped_indexes: Vec<u64>,
+    /// The size of the database in pages after the last commit to keep.
+    page_count: Option<u32>,
+}
+
+/// One version of a page.
+#[derive(Clone, Copy)]
+pub(crate) struct PageVersion {
+    pub(crate) page_number: u32,
+    /// The offset of its content in the WAL, or `None` for the version in the database file.
+    pub(crate) wal_offset: Option<u64>,
 }
 
 impl Wal {
@@ -64,7 +75,11 @@ impl Wal {
     pub(crate) fn read_file(directory: &Path) -> io::Result<Self> {
         match File::open(directory.join(WAL_FILE_NAME)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Self::default()),
-            file => Self::from_reader(file?, || read_page_size(directory)),
+            file => Self::read_frames(
+                file?,
+                || read_page_size(directory),
+                &CommitRecord::read_file(directory),
+            ),
         }
     }
 
@@ -72,6 +87,14 @@ impl Wal {
     pub(crate) fn from_reader(
         reader: impl Read,
         get_page_size: impl FnOnce() -> usize,
+    ) -> io::Result<Self> {
+        Self::read_frames(reader, get_page_size, &CommitRecord::default())
+    }
+
+    fn read_frames(
+        reader: impl Read,
+        get_page_size: impl FnOnce() -> usize,
+        record: &CommitRecord,
     ) -> io::Result<Self> {
         let (mut reader, mut header) = (BufReader::new(reader), [0; HEADER_BYTES]);
         if !fill_buffer(&mut reader, &mut header)? {
@@ -109,6 +132,7 @@ impl Wal {
             frames,
             page_bytes,
             has_valid_header.then_some(header_salts),
+            record,
         ))
     }
 
@@ -117,6 +141,7 @@ impl Wal {
         mut frames: Vec<Frame>,
         page_bytes: usize,
         header_salts: Option<[u32; 2]>,
+        record: &CommitRecord,
     ) -> Self {
         let first_frame = frames.iter().find(|frame| frame.has_valid_checksum);
         let salts = header_salts
@@ -131,14 +156,26 @@ impl Wal {
             .filter(|frame| frame.page_count > 0 && !frame.is_padding)
             .filter(|frame| frame.salts[0] == salts[0] || frame.salts[1] == salts[1])
             .count();
+        let is_earlier =
+            |frame: &Frame| (1..=SALT_AGE_MAX).contains(&salts[0].wrapping_sub(frame.salts[0]));
+        let (record_salts, record_length) = decode_mark(&record.mark);
+        let synced_count = (1..=frames.len())
+            .take_while(|count| {
+                record_salts == salts
+                    && compute_wal_length(*count as u64, page_bytes as u64) <= record_length
+            })
+            .count();
+        // Earlier frames in that range belong to a copy of the file from before the record.
+        let has_damaged_synced_frame =
+            (frames[..synced_count].iter().skip(valid_count)).any(|frame| !is_earlier(frame));
         // A crash leaves the end of the file or an earlier frame after the start of a commit. Anything else
         // may be the damaged header of the frame that completed it.
         let has_damaged_end = matches!(
             frames.get(valid_count.saturating_sub(1)..=valid_count),
-            Some([last, next]) if last.page_count == 0
-                && !(1..=SALT_AGE_MAX).contains(&salts[0].wrapping_sub(next.salts[0]))
+            Some([last, next]) if last.page_count == 0 && !is_earlier(next)
         );
         let state = match lost_commit_count {
+            _ if has_damaged_synced_frame => WalState::Damaged,
             0 if has_damaged_end => WalState::InvalidLastCommit,
             0 => WalState::Intact,
             1 if !spans_two_commits(&frames, valid_count, salts) => WalState::InvalidLastCommit,
@@ -156,11 +193,19 @@ impl Wal {
         let last_index = frames
             .iter()
             .rposition(|frame| frame.page_count > 0 && is_valid(frame));
-        frames.truncate(last_index.map_or(0, |index| index + 1));
+        let (kept_count, page_count) = match last_index {
+            _ if has_damaged_synced_frame && last_index < Some(synced_count - 1) => {
+                (synced_count, Some(record.page_count))
+            }
+            Some(index) => (index + 1, Some(frames[index].page_count)),
+            None => (0, None),
+        };
+        frames.truncate(kept_count);
         dropped_indexes.retain(|index| *index >= frames.len() as u64);
         Self {
             state,
             dropped_indexes,
+            page_count,
             page_bytes,
             salts,
             frames: (0..)
@@ -172,23 +217,62 @@ impl Wal {
 
     /// Returns the size of the database in pages, or `None` if the WAL has no commit.
     pub(crate) fn get_page_count(&self) -> Option<u32> {
-        self.frames.last().map(|(_, frame)| frame.page_count)
+        self.page_count
     }
 
     /// Returns the file offsets of the pages with the current salts that follow the last commit to keep.
     pub(crate) fn list_dropped_offsets(&self) -> Vec<u64> {
-        let compute_offset = |index: &u64| {
-            compute_wal_length(*index, self.page_bytes as u64) + FRAME_HEADER_BYTES as u64
-        };
-        self.dropped_indexes.iter().map(compute_offset).collect()
+        (self.dropped_indexes.iter())
+            .map(|index| self.compute_page_offset(*index))
+            .collect()
     }
 
-    /// Returns a test of whether a page is at least as new as `mark`. All are if it is from an earlier WAL.
-    pub(crate) fn select_pages_after(&self, mark: &WalMark) -> impl Fn(u32) -> bool + use<> {
-        let [salts @ .., high_word, low_word] = decode_words::<4>(mark);
-        let length = u64::from(high_word) << 32 | u64::from(low_word);
-        let (is_earlier, offsets) = (salts != self.salts, self.list_page_offsets());
-        move |page_number| is_earlier || offsets.get(&page_number) > Some(&length)
+    /// Whether `version` is at least as new as `mark`. All are if that is from an earlier WAL.
+    pub(crate) fn is_version_after(&self, version: PageVersion, mark: &WalMark) -> bool {
+        let (salts, length) = decode_mark(mark);
+        salts != self.salts || version.wal_offset > Some(length)
+    }
+
+    /// Lists the versions that damaged commits replaced, newest first, for each page that no intact commit wrote
+    /// later. They have the earlier rows that the damage overwrote, or that the commit moved to a lost page.
+    pub(crate) fn list_replaced_versions(&self) -> Vec<PageVersion> {
+        let (mut intact_offsets, mut replaced_offsets) = (BTreeMap::new(), BTreeMap::new());
+        let mut next_index = 0;
+        let is_commit_end = |(_, frame): &(u64, Frame)| frame.page_count > 0;
+        for commit in self.frames.split_inclusive(is_commit_end) {
+            let is_intact = commit.last().is_some_and(is_commit_end)
+                && (commit.iter().zip(next_index..)).all(|((index, frame), expected)| {
+                    *index == expected && frame.has_valid_checksum
+                });
+            for (index, frame) in commit.iter().filter(|(_, frame)| frame.page_number > 0) {
+                let (page_number, offset) = (frame.page_number, self.compute_page_offset(*index));
+                if is_intact {
+                    intact_offsets.insert(page_number, offset);
+                    replaced_offsets.remove(&page_number);
+                } else {
+                    let offsets: &mut Vec<_> = (replaced_offsets.entry(page_number))
+                        .or_insert_with(|| vec![intact_offsets.get(&page_number).copied()]);
+                    offsets.push(Some(offset));
+                }
+            }
+            next_index = commit.last().map_or(next_index, |(index, _)| index + 1);
+        }
+        // The last offset of each page is that of its current version.
+        let list_versions = |(page_number, offsets): (u32, Vec<Option<u64>>)| {
+            (offsets.into_iter().rev().skip(1)).map(move |wal_offset| PageVersion {
+                page_number,
+                wal_offset,
+            })
+        };
+        replaced_offsets
+            .into_iter()
+            .flat_map(list_versions)
+            .collect()
+    }
+
+    /// Returns the file offset of the page in the frame with `index`.
+    fn compute_page_offset(&self, index: u64) -> u64 {
+        compute_wal_length(index, self.page_bytes as u64) + FRAME_HEADER_BYTES as u64
     }
 
     /// Returns the length in bytes up to the last commit.
@@ -198,11 +282,9 @@ impl Wal {
 
     /// Returns the file offset of the last version of each page.
     pub(crate) fn list_page_offsets(&self) -> BTreeMap<u32, u64> {
-        let offsets = self.frames.iter().map(|(index, frame)| {
-            let offset = compute_wal_length(*index, self.page_bytes as u64);
-            (frame.page_number, offset + FRAME_HEADER_BYTES as u64)
-        });
-        offsets.collect()
+        (self.frames.iter())
+            .map(|(index, frame)| (frame.page_number, self.compute_page_offset(*index)))
+            .collect()
     }
 }
 
@@ -240,7 +322,7 @@ pub(crate) fn check_wal(directory: &Path) -> Result<(), StoreError> {
         WalState::Intact => {}
         WalState::Damaged => {
             return Err(StoreError::Damaged(format!(
-                "{WAL_FILE_NAME} has commits after an invalid frame"
+                "{WAL_FILE_NAME} has an invalid frame in a completed commit"
             )));
         }
         // Peers may have the entries of that commit, so the store counts as restored.
@@ -275,6 +357,12 @@ pub(crate) fn create_wal_mark<R: Read>(
         .concat()
         .try_into()
         .ok()
+}
+
+/// Returns the salts and the length of `mark`.
+fn decode_mark(mark: &WalMark) -> ([u32; 2], u64) {
+    let [salts @ .., high_word, low_word] = decode_words::<4>(mark);
+    (salts, u64::from(high_word) << 32 | u64::from(low_word))
 }
 
 /// Returns the length in bytes of a WAL with `frame_count` frames.

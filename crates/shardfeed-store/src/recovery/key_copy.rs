@@ -11,11 +11,12 @@ use std::path::Path;
 use shardfeed_core::UserId;
 use shardfeed_core::codec::{decode_value, encode_value, write_bytes};
 
+use super::CommitRecord;
 use crate::database::{compute_checksum, verify_checksum};
 use crate::directory::replace_file;
 use crate::hosted::{read_hosted_key_copy, write_hosted_key_copy};
 use crate::records::decode_checked;
-use crate::wal::{Wal, WalMark, WalState, create_wal_mark, read_wal_mark};
+use crate::wal::{PageVersion, Wal, WalMark, WalState, create_wal_mark, read_wal_mark};
 use crate::{Store, StoreError};
 
 /// The namespace of the device's keys. A commit that changes it also updates the copy.
@@ -70,7 +71,10 @@ impl Store {
                 None => Ok(()),
             };
             self.key_copy = match result {
-                Ok(()) => KeyCopyState::Current,
+                Ok(()) => {
+                    self.commit_recorder.clear_deletions();
+                    KeyCopyState::Current
+                }
                 Err(error) => {
                     tracing::warn!(%error, "cannot update {FILE_NAME}");
                     KeyCopyState::Stale
@@ -103,9 +107,11 @@ impl Store {
 
     pub(crate) fn write_key_copy(&self, directory: &Path) -> Result<(), StoreError> {
         match self.encode_key_copy()? {
+            // Pages after the saved mark may have a value that was stored and deleted since.
             Some(mut content)
-                if !fs::read(directory.join(FILE_NAME))
-                    .is_ok_and(|saved| saved.starts_with(&content)) =>
+                if self.commit_recorder.has_deletions()
+                    || !fs::read(directory.join(FILE_NAME))
+                        .is_ok_and(|saved| saved.starts_with(&content)) =>
             {
                 let length = self.database.read_wal_length().ok();
                 content.extend(
@@ -186,10 +192,11 @@ impl Store {
 
 /// Returns those of the intact `values` of a damaged store that a rebuild keeps. Unless they
 /// `are_complete`, the copy in `directory`, or else that of the hosted store, supplies the missing ones
-/// outside `complete_ranges`.
+/// outside `complete_ranges` that `record` does not list as deleted.
 pub(super) fn salvage_values(
     mut values: Values,
     complete_ranges: &[RangeInclusive<ValueKey>],
+    record: &CommitRecord,
     are_complete: bool,
     directory: Option<&Path>,
 ) -> Result<Values, StoreError> {
@@ -200,6 +207,7 @@ pub(super) fn salvage_values(
     if !are_complete || find_owner(&values).is_none() {
         values = (read_key_copy(directory).unwrap_or_default().0.into_iter())
             .filter(|(key, _)| !complete_ranges.iter().any(|range| range.contains(key)))
+            .filter(|((namespace, key), _)| !record.is_deleted(namespace, key))
             .chain(values)
             .collect();
     }
@@ -225,17 +233,45 @@ pub(super) fn find_owner(values: &Values) -> Option<UserId> {
     identity.first_chunk().copied().map(UserId)
 }
 
-/// If `wal` has lost frames, any page may be an outdated version. This returns a test of whether one is
-/// as new as the copy in `directory`, or else that of the hosted store. It returns `None` if `wal` is intact
-/// or the copy has no mark.
-pub(super) fn select_pages_after_key_copy(
-    directory: Option<&Path>,
-    wal: &Wal,
-) -> Option<impl Fn(u32) -> bool + use<>> {
-    if wal.state != WalState::Damaged {
-        return None;
+/// If a WAL has lost frames, any page may be an outdated version. This tells which of its values are.
+pub(super) struct ValueFilter<'a> {
+    wal: &'a Wal,
+    key_copy_mark: Option<WalMark>,
+    record: &'a CommitRecord,
+}
+
+impl<'a> ValueFilter<'a> {
+    /// Returns `None` if `wal` is intact. The key copy is that in `directory`, or else that of the hosted store.
+    pub(super) fn new(
+        directory: Option<&Path>,
+        wal: &'a Wal,
+        record: &'a CommitRecord,
+    ) -> Option<Self> {
+        (wal.state == WalState::Damaged).then(|| Self {
+            wal,
+            key_copy_mark: read_key_copy(directory).and_then(|(_, mark)| mark),
+            record,
+        })
     }
-    Some(wal.select_pages_after(&read_key_copy(directory)?.1?))
+
+    /// Returns whether `version` is as new as the key copy, or `None` if that has no mark.
+    pub(super) fn is_after_key_copy(&self, version: PageVersion) -> Option<bool> {
+        Some(
+            self.wal
+                .is_version_after(version, self.key_copy_mark.as_ref()?),
+        )
+    }
+
+    /// Whether the value at `key` in `namespace` was deleted after `version` was written.
+    pub(super) fn is_deleted_after(
+        &self,
+        version: PageVersion,
+        namespace: &str,
+        key: &[u8],
+    ) -> bool {
+        !self.wal.is_version_after(version, &self.record.mark)
+            && self.record.is_deleted(namespace, key)
+    }
 }
 
 fn read_key_copy(directory: Option<&Path>) -> Option<(Values, Option<WalMark>)> {

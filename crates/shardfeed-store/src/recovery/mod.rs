@@ -4,6 +4,7 @@
 //! moves the database into it and builds a new one from what still verifies. The last step renames
 //! it to `damaged-N`, so a rebuild that is interrupted starts again.
 
+mod commit_record;
 mod detached;
 mod integrity;
 mod key_copy;
@@ -26,6 +27,7 @@ use rand::Rng;
 use rusqlite::Connection;
 use shardfeed_core::SeededRng;
 
+pub(crate) use self::commit_record::{CommitRecord, CommitRecorder};
 pub(crate) use self::key_copy::{FILE_NAME as KEY_COPY_FILE_NAME, KeyCopyState};
 pub use self::key_copy::{IDENTITY_KEY, IDENTITY_NAMESPACE, VOLATILE_NAMESPACE_PREFIX};
 pub(crate) use self::redaction::Redaction;
@@ -96,6 +98,7 @@ impl Store {
             result => result?,
         };
         store.blobs = BlobStore::new(DirectoryStorage::from_locked(&directory));
+        store.commit_recorder = CommitRecorder::from_directory(&directory.path);
         store.directory = Some(directory);
         Ok(store)
     }

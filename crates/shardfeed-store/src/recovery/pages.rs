@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::path::Path;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
@@ -17,7 +17,7 @@ use rusqlite::types::Value;
 use crate::DATABASE_FILE_NAME;
 use crate::directory::WAL_FILE_NAME;
 use crate::open::{PAGE_BYTES, RELAY_PAGE_BYTES};
-use crate::wal::Wal;
+use crate::wal::{PageVersion, Wal};
 
 const DATABASE_HEADER_BYTES: usize = 100;
 const INDEX_INTERIOR_TYPE: u8 = 0x02;
@@ -58,6 +58,8 @@ pub(super) struct PageReader {
     database_file: Option<Mutex<Box<dyn ReadSeek>>>,
     wal_file: Option<Mutex<Box<dyn ReadSeek>>>,
     wal_offsets: BTreeMap<u32, u64>,
+    /// The result of [`Wal::list_replaced_versions`]. They are read by the numbers after `page_count`.
+    replaced_versions: Vec<PageVersion>,
     page_bytes: usize,
     pub(super) page_count: u32,
     /// The pages of which a read failed with an I/O error.
@@ -93,6 +95,7 @@ impl PageReader {
             database_file: database_file.map(wrap_file),
             wal_file: wal_file.map(wrap_file),
             wal_offsets: wal.list_page_offsets(),
+            replaced_versions: wal.list_replaced_versions(),
             page_bytes: wal.page_bytes,
             page_count: wal.get_page_count().unwrap_or(0),
             failed_pages: Mutex::default(),
@@ -125,6 +128,22 @@ impl PageReader {
     /// Closes the database file, or replaces it by `file` with the same layout.
     pub(super) fn set_database_file(&mut self, file: Option<File>) {
         self.database_file = file.map(|file| Mutex::new(Box::new(file) as Box<dyn ReadSeek>));
+    }
+
+    /// Returns the numbers by which the page versions from before a damaged commit are read.
+    pub(super) fn get_replaced_page_numbers(&self) -> RangeInclusive<u32> {
+        self.page_count + 1..=self.page_count + self.replaced_versions.len() as u32
+    }
+
+    /// Returns the version that is read by `page_number`, or `None` beyond the end.
+    pub(super) fn find_version(&self, page_number: u32) -> Option<PageVersion> {
+        match page_number.checked_sub(1)?.checked_sub(self.page_count) {
+            Some(index) => self.replaced_versions.get(index as usize).copied(),
+            None => Some(PageVersion {
+                page_number,
+                wal_offset: self.wal_offsets.get(&page_number).copied(),
+            }),
+        }
     }
 
     pub(super) fn get_database_bytes(&self) -> u64 {
@@ -202,7 +221,7 @@ impl PageReader {
 
     /// Returns `None` beyond the end of the database and for an unreadable sector.
     fn read_bytes(&self, page_number: u32) -> Option<Vec<u8>> {
-        if !(1..=self.page_count).contains(&page_number)
+        if self.find_version(page_number).is_none()
             || self.lock_failed_pages().contains(&page_number)
         {
             return None;
@@ -218,9 +237,13 @@ impl PageReader {
     }
 
     fn try_read_bytes(&self, page_number: u32) -> io::Result<Vec<u8>> {
-        let (file, offset) = match self.wal_offsets.get(&page_number) {
-            Some(offset) => (&self.wal_file, *offset),
-            None => (&self.database_file, self.get_page_offset(page_number)),
+        let version = (self.find_version(page_number)).ok_or(io::ErrorKind::UnexpectedEof)?;
+        let (file, offset) = match version.wal_offset {
+            Some(offset) => (&self.wal_file, offset),
+            None => (
+                &self.database_file,
+                self.get_page_offset(version.page_number),
+            ),
         };
         let file = file.as_ref().ok_or(io::ErrorKind::UnexpectedEof)?;
         let (mut file, mut bytes) = (

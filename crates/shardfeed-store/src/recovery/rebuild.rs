@@ -8,7 +8,8 @@ use rand::Rng;
 use rusqlite::{Connection, config::DbConfig};
 use shardfeed_core::SeededRng;
 
-use super::key_copy::{Values, find_owner, salvage_values, select_pages_after_key_copy};
+use super::commit_record::{CommitRecord, FILE_NAME as COMMIT_RECORD_FILE_NAME};
+use super::key_copy::{ValueFilter, Values, find_owner, salvage_values};
 use super::pages::PageReader;
 use super::source::DamagedDatabase;
 use super::{DAMAGED_DIRECTORY_NAME, REBUILD_NAMESPACE, read_wal_past_errors};
@@ -70,16 +71,17 @@ impl Store {
     ) -> Result<Self, StoreError> {
         let damaged_directory = directory.join(DAMAGED_DIRECTORY_NAME);
         let wal = read_wal_past_errors(directory, &damaged_directory)?;
-        let is_page_recent = select_pages_after_key_copy(Some(directory), &wal);
+        let record = CommitRecord::read_file(&damaged_directory);
         let pages = PageReader::open(&damaged_directory, &wal)
             .map_err(StoreError::from_io(&damaged_directory))?;
         let mut damaged =
-            DamagedDatabase::scan_pages(pages, is_page_recent.as_ref().map(|test| test as _))?;
+            DamagedDatabase::scan_pages(pages, ValueFilter::new(Some(directory), &wal, &record))?;
         let previous = Self::open_damaged(&damaged_directory.join(DATABASE_FILE_NAME))?;
         let are_values_complete = wal.state != WalState::Damaged && previous.has_intact_values();
         let values = salvage_values(
             std::mem::take(&mut damaged.values),
             &damaged.complete_ranges,
+            &record,
             are_values_complete,
             Some(directory),
         )?;
@@ -117,13 +119,13 @@ impl Store {
             .transpose()
             .map_err(StoreError::from_io(WAL_FILE_NAME))?
             .unwrap_or_default();
-        let is_page_recent = select_pages_after_key_copy(None, &wal);
+        let record = CommitRecord::default();
         let pages = PageReader::from_files(database_file, wal_file, &wal)
             .map_err(StoreError::from_io(DATABASE_FILE_NAME))?;
         let mut damaged =
-            DamagedDatabase::scan_pages(pages, is_page_recent.as_ref().map(|test| test as _))?;
+            DamagedDatabase::scan_pages(pages, ValueFilter::new(None, &wal, &record))?;
         let values = std::mem::take(&mut damaged.values);
-        let values = salvage_values(values, &damaged.complete_ranges, false, None)?;
+        let values = salvage_values(values, &damaged.complete_ranges, &record, false, None)?;
         let mut store = Self::open_hosted(file_identity, read_wal_header, rng)?;
         store.fill_from_damaged(damaged, values, None)?;
         Ok(store)
@@ -208,7 +210,7 @@ fn move_database(directory: &Path, damaged_directory: &Path) -> Result<(), Store
     fs::create_dir_all(damaged_directory).map_err(StoreError::from_io(damaged_directory))?;
     let moved_path = damaged_directory.join(DATABASE_FILE_NAME);
     let is_moved = moved_path.exists();
-    for file_name in [WAL_FILE_NAME, DATABASE_FILE_NAME] {
+    for file_name in [COMMIT_RECORD_FILE_NAME, WAL_FILE_NAME, DATABASE_FILE_NAME] {
         let path = directory.join(file_name);
         if is_moved {
             remove_file(&path)?;

@@ -10,14 +10,14 @@ use shardfeed_core::replica::Head;
 use shardfeed_core::tree::{Record, RootEntry, ShardDescriptor, compute_root_id};
 use shardfeed_core::{Hash, Topic, UserId};
 
-use super::key_copy::{VOLATILE_NAMESPACE_PREFIX, ValueKey, Values};
+use super::key_copy::{VOLATILE_NAMESPACE_PREFIX, ValueFilter, ValueKey, Values};
 use super::pages::PageReader;
 use super::rows::Row;
 use crate::database::Database;
 use crate::log_row::encode_head;
 use crate::open::SCHEMA;
 use crate::replica::LogIdentity;
-use crate::{EntryRow, LogKey, LogKind, Scope, Store, StoreError, UserList};
+use crate::{EntryRow, LogKey, LogKind, LogRow, Scope, Store, StoreError, UserList};
 
 /// Ids have no checksum, but are stored twice: in a table and in its index. This selects one if they differ.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -46,6 +46,8 @@ pub(super) struct DamagedDatabase {
     derived_shards: Vec<ShardDescriptor>,
     /// Whether the two copies of an id of the loaded topic differ.
     pub(super) has_other_candidate: bool,
+    /// Whether the WAL has lost frames, so that a row of `logs` may precede the last entries of its log.
+    has_outdated_pages: bool,
 }
 
 #[derive(Default)]
@@ -113,10 +115,10 @@ fn find_complete_range(pages: &PageReader, page_number: u32) -> Option<RangeIncl
 }
 
 impl DamagedDatabase {
-    /// Reads every page of `pages`. The values that the key copy has come only from those that pass `is_page_recent`.
+    /// Reads every page of `pages`. With a `filter`, pages may be outdated, and so may their values.
     pub(super) fn scan_pages(
         pages: PageReader,
-        is_page_recent: Option<&dyn Fn(u32) -> bool>,
+        filter: Option<ValueFilter<'_>>,
     ) -> Result<Self, StoreError> {
         let connection = Connection::open_in_memory()?;
         connection.execute_batch(SCHEMA)?;
@@ -134,22 +136,33 @@ impl DamagedDatabase {
             store: Store::from_database(Database::new(connection, None)),
             derived_shards: Vec::new(),
             has_other_candidate: false,
+            has_outdated_pages: filter.is_some(),
         };
-        for page_number in 1..=pages.page_count {
-            let is_recent = is_page_recent.map(|is_page_recent| is_page_recent(page_number));
+        // The first copy of a row counts, so a replaced version only supplies the missing ones.
+        for page_number in (1..=pages.page_count).chain(pages.get_replaced_page_numbers()) {
+            let is_replaced = page_number > pages.page_count;
+            let filter = filter.as_ref().zip(pages.find_version(page_number));
+            let is_recent = filter.and_then(|(filter, version)| filter.is_after_key_copy(version));
             let mut has_values = false;
             for row in pages
                 .list_cells(page_number)
                 .filter_map(|(_, cell)| Row::from_cell(cell))
             {
-                let is_copied = matches!(&row, Row::Value { namespace, .. }
-                    if !namespace.starts_with(VOLATILE_NAMESPACE_PREFIX));
-                has_values |= is_copied;
-                if !is_copied || is_recent != Some(false) {
-                    damaged.index_row(page_number, row);
+                if let Row::Value { namespace, key, .. } = &row
+                    && !namespace.starts_with(VOLATILE_NAMESPACE_PREFIX)
+                {
+                    has_values = true;
+                    if !is_recent.unwrap_or(!is_replaced)
+                        || filter.is_some_and(|(filter, version)| {
+                            filter.is_deleted_after(version, namespace, key)
+                        })
+                    {
+                        continue;
+                    }
                 }
+                damaged.index_row(page_number, row);
             }
-            if has_values && is_recent == Some(true) {
+            if has_values && is_recent == Some(true) && !is_replaced {
                 damaged
                     .complete_ranges
                     .extend(find_complete_range(&pages, page_number));
@@ -170,7 +183,7 @@ impl DamagedDatabase {
                 namespace,
                 key,
                 value,
-            } => _ = self.values.insert((namespace, key), value),
+            } => _ = self.values.entry((namespace, key)).or_insert(value),
             Row::Topic { key, topic } => _ = self.topic_keys.entry(topic).or_default().insert(key),
             Row::Author {
                 key,
@@ -272,12 +285,10 @@ impl DamagedDatabase {
             _ => target.identify_log(topic, &certificate)?,
         };
         let log = self.store.get_log_by_key(key).unwrap_or_default();
-        if log.is_some_and(|log| {
-            identity
-                .as_ref()
-                .is_none_or(|identity| identity.matches_row(&log))
-        }) {
-            return Ok(());
+        if let Some(log) = log
+            && (identity.as_ref()).is_none_or(|identity| identity.matches_row(&log))
+        {
+            return self.advance_outdated_head(&log, entries);
         }
         self.store.database.clear_failure();
         self.store
@@ -329,6 +340,32 @@ impl DamagedDatabase {
         Ok(())
     }
 
+    /// Moves the head of `log` to the last of the `entries` that follow it without a gap.
+    fn advance_outdated_head(
+        &self,
+        log: &LogRow,
+        entries: &DamagedEntries,
+    ) -> Result<(), StoreError> {
+        if !self.has_outdated_pages || log.kind > LogKind::Group || log.fork_sequence.is_some() {
+            return Ok(());
+        }
+        let mut head = log.head;
+        entries.visit_entries(log.key, head.sequence + 1..=u64::MAX, |entry| {
+            if entry.sequence != head.sequence + 1 {
+                return ControlFlow::Break(());
+            }
+            (head.sequence, head.hash) = (entry.sequence, entry.hash);
+            ControlFlow::Continue(())
+        });
+        let (sequence, hash, checksum) = encode_head(&head);
+        let sql = "UPDATE logs SET sequence = ?, hash = ?, checksum = ? WHERE key = ?";
+        (self
+            .store
+            .database
+            .execute(sql, (sequence, hash, checksum, log.key.0)))
+        .map(drop)
+    }
+
     fn select_id<Id: Copy + Ord>(
         &mut self,
         candidate: Candidate,
@@ -355,7 +392,8 @@ impl DamagedDatabase {
                         references.log_keys.insert(log);
                         entries
                             .locations
-                            .insert((log, entry.sequence), (page_number, offset));
+                            .entry((log, entry.sequence))
+                            .or_insert((page_number, offset));
                     }
                     Some(Row::Log {
                         key,
