@@ -1,6 +1,10 @@
 # The upgrade backup of a mirror of release 0.1.0 has group names
 
-**Status:** open; an attempt failed. With the two values that hold the name (`groups/v1` and `shared state/v1`) deleted from `upgrade-backup-1`, the name was gone. But release 0.1.0, started from that backup, listed no group, and an offline member never got a message that only the mirror held; the unchanged backup delivered it. Release 0.1.0 computes the group id from the descriptor with the name, so overwriting the name loses the group too. The backup exists for that rollback, so the data was kept. The name stays until the backup expires. The mirror's operator could already read it under 0.1.0.
+**Status:** open; two attempts failed. With the two values that hold the name (`groups/v1` and `shared state/v1`) deleted from `upgrade-backup-1`, the name was gone. But release 0.1.0, started from that backup, listed no group, and an offline member never got a message that only the mirror held; the unchanged backup delivered it. Release 0.1.0 computes the group id from the descriptor with the name, so overwriting the name loses the group too. The backup exists for that rollback, so the data was kept. The name stays until the backup expires. The mirror's operator could already read it under 0.1.0.
+
+The second attempt deleted the same values from the restored backup, and had release 0.1.0 join again. With the mirror's original invite code, the offline member got the message; without a code it got nothing in 30 s. That code contains the name, so the mirror cannot keep it, and a rollback would need one from an admin of each group.
+
+No backup that works by itself can lack the name: release 0.1.0 must read it from those files without a key from anyone else, so their owner can too. Encoding it would only hide it from the test. An operator who needs no rollback can delete `upgrade-backup-1`.
 
 **Found by** an independent check of mirrors at fc745e9, by a model that wrote none of the code.
 
