@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result};
 use serde_json::json;
 use shardfeed_core::group::Invitation;
-use shardfeed_node::app::feed::{Audience, NewEntry, PageRequest, PublishedEntry};
+use shardfeed_node::app::feed::{Audience, MAX_PAGE_LIMIT, NewEntry, PageRequest, PublishedEntry};
 use shardfeed_node::app::groups::NewGroup;
 use shardfeed_node::app::identity::LateKind;
 use shardfeed_node::{App, ErrorKind};
@@ -288,8 +288,20 @@ impl Simulation<'_> {
 
     pub(super) fn keep_late_entries(&mut self, node: NodeId, kinds: &[LateKind]) -> Result<()> {
         let entry_ids = self.try_call(node, |app| {
-            let mut late = app.list_late_entries(&PageRequest::default())?.entries;
-            late.retain(|item| kinds.contains(&item.kind));
+            let mut late = Vec::new();
+            let mut request = PageRequest {
+                limit: Some(MAX_PAGE_LIMIT),
+                ..PageRequest::default()
+            };
+            loop {
+                let page = app.list_late_entries(&request)?;
+                late.extend((page.entries.into_iter()).filter(|item| kinds.contains(&item.kind)));
+                request.after = page.next;
+                if request.after.is_none() {
+                    break;
+                }
+            }
+            late.truncate(MAX_PAGE_LIMIT);
             let entry_ids: Vec<_> = late.iter().map(|item| item.entry.entry_id).collect();
             if !entry_ids.is_empty() {
                 app.keep_late_entries(&entry_ids)?;
