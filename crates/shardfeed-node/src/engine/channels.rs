@@ -112,6 +112,18 @@ impl Channels {
         }
     }
 
+    /// Lists the channels on which a subscriber can give a receipt for `topic`: the application's own, and
+    /// those that this node serves to followers of all purposes.
+    pub(super) fn list_receipt_channels(&self, topic: Topic) -> Vec<ChannelId> {
+        let channels = (self.by_topic).range((topic, ChannelId(0))..=(topic, ChannelId(u64::MAX)));
+        let is_suitable = |channel: &ChannelId| {
+            self.subscribed.get(&topic) == Some(channel)
+                || matches!(self.get_content(*channel), Some(Content::Topic(subscription))
+                    if subscription.selection == Selection::AllPurposes)
+        };
+        Vec::from_iter(channels.map(|(_, channel)| *channel).filter(is_suitable))
+    }
+
     pub(super) fn get_service_channel(&self, service: Service) -> Option<ChannelId> {
         self.services.get(&service).copied()
     }
@@ -243,8 +255,7 @@ impl Engine {
             self.channels.pseudonyms.add_subscription(subscription);
         } else if !self.channels.served.contains_key(&subscription) {
             let channel = self.acquire_topic_channel(subscription.clone(), None);
-            self.channels.served.insert(subscription, channel);
-            self.channels.unread_fingerprints.insert(channel);
+            self.start_serving(subscription, channel);
         }
     }
 
@@ -257,8 +268,13 @@ impl Engine {
         let spec = ChannelSpec::Pseudonymous(subscription.clone());
         let channel = self.acquire_channel(spec, Content::Topic(subscription), None);
         self.channels.by_topic.insert((topic, channel));
-        self.channels.served.insert(pseudonymous, channel);
+        self.start_serving(pseudonymous, channel);
+    }
+
+    fn start_serving(&mut self, subscription: Subscription, channel: ChannelId) {
+        self.channels.served.insert(subscription, channel);
         self.channels.unread_fingerprints.insert(channel);
+        self.request_served_receipt(channel);
     }
 
     /// Stops serving the pseudonyms of `topic`, which this node now refuses, and resolves them again.

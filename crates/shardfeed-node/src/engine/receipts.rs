@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use shardfeed_core::{Instant, Topic};
+use shardfeed_core::{Instant, Selection, Topic};
 use shardfeed_sync::router::ChannelId;
 
 use super::Engine;
@@ -17,6 +17,9 @@ const FIRST_DELAY: Duration = Duration::from_secs(1);
 /// The delay doubles this often. Attempts never end, because a holder that was too busy to answer
 /// needs nothing from this node afterwards, and so causes no new request.
 const MAX_DOUBLING_COUNT: u32 = 11;
+/// The same on a channel that is served to followers. A public channel has no `InStep` that would
+/// announce the return of one.
+const MAX_FOLLOWER_DOUBLING_COUNT: u32 = 5;
 /// After this many attempts, the next one is so far away that a reconnect of any subscriber starts
 /// them again.
 const PROMPT_ATTEMPT_COUNT: u32 = 6;
@@ -84,7 +87,18 @@ impl Receipts {
 impl Engine {
     pub(super) fn renew_receipt(&mut self, topic: Topic) {
         self.replicator.advertise_topic(topic);
-        if let Some(&channel) = self.channels.subscribed.get(&topic) {
+        for channel in self.channels.list_receipt_channels(topic) {
+            self.receipts.request_receipt(self.app.now, channel);
+        }
+    }
+
+    /// The remote subscriber for which this node now serves `channel` may have got the entries from a
+    /// third node, and then gets no circuit.
+    pub(super) fn request_served_receipt(&mut self, channel: ChannelId) {
+        if let Some(Content::Topic(subscription)) = self.channels.get_content(channel)
+            && self.app.has_unconfirmed_writes(&subscription.topic)
+            && (self.channels.list_receipt_channels(subscription.topic)).contains(&channel)
+        {
             self.receipts.request_receipt(self.app.now, channel);
         }
     }
@@ -112,7 +126,10 @@ impl Engine {
                     let count = first_attempt_count.unwrap_or(0).saturating_add(1);
                     self.receipts.first_attempt_counts.insert(channel, count);
                 }
-                let attempt_count = MAX_DOUBLING_COUNT.min(attempt_count + 1);
+                let attempt_count = (attempt_count + 1).min(match subscription.selection {
+                    Selection::AllPurposes => MAX_FOLLOWER_DOUBLING_COUNT,
+                    _ => MAX_DOUBLING_COUNT,
+                });
                 let deadline = now + FIRST_DELAY * (1 << attempt_count);
                 self.receipts
                     .schedule_attempt(channel, deadline, attempt_count);

@@ -63,6 +63,47 @@ fn mark_clears_when_a_remote_follower_drops_the_only_other_copy() {
     }
 }
 
+/// The root of the forwarding tree depends on the seed.
+#[test]
+fn remote_follower_confirms_a_post_that_it_got_from_a_third_node() {
+    let mut failures = Vec::new();
+    for seed in 0..8 {
+        for (was_connected, offline_seconds) in [(false, 3), (true, 3), (true, 1200)] {
+            for is_forwarder_the_source in [true, false] {
+                let mut network = Network::new(seed);
+                let [forwarder, author, follower, reader] = [(); 4].map(|()| network.add_device());
+                let source = if is_forwarder_the_source {
+                    forwarder
+                } else {
+                    reader
+                };
+                let (author_id, purposes) = (get_user_id(&mut network, author), ["posts".into()]);
+                (network.call(source, |app| app.follow_user(author_id, Some(&purposes)))).unwrap();
+                follow_user(&mut network, follower, author);
+                network.connect(author, forwarder);
+                network.connect(reader, forwarder);
+                if was_connected {
+                    network.connect(follower, forwarder);
+                    network.run_for(DELIVERY_TIMEOUT);
+                    network.disconnect(follower, forwarder);
+                }
+                publish_posts(&mut network, author, 1, 100);
+                network.run_for(Duration::from_secs(offline_seconds));
+                network.connect(follower, source);
+                if count_marked_posts(&mut network, author) != 1 {
+                    failures.push((
+                        seed,
+                        was_connected,
+                        offline_seconds,
+                        is_forwarder_the_source,
+                    ));
+                }
+            }
+        }
+    }
+    assert!(failures.is_empty(), "no receipt arrived in {failures:?}");
+}
+
 struct Group {
     network: Network,
     group_id: shardfeed_core::GroupId,
