@@ -26,7 +26,7 @@ use self::forwarded::ForwardedFiles;
 use self::losses::LossSchedule;
 pub(crate) use self::losses::{FileLossNotice, compute_tag};
 pub use self::quota::MAX_REPLICA_BYTES;
-pub(crate) use self::readers::{ReaderRelation, ReaderTag};
+pub(crate) use self::readers::{OWN_DEVICE_TAG, ReaderRelation, ReaderTag};
 pub(crate) use self::reference::{EntryAddress, Keeper, Reference};
 use self::release::Release;
 use self::scan::Scans;
@@ -61,6 +61,7 @@ impl App {
         for group_id in self.list_known_group_ids() {
             self.mark_inventory_changed(group_id);
         }
+        self.discard_untagged_confirmations()?;
         self.review_own_references(None)
     }
 

@@ -20,6 +20,10 @@ const CHANNEL_NAMESPACE: &str = "volatile/files/reader channels";
 /// Names one device of another user toward one author: a nonce of 4 bytes, and a hash of that and the device.
 pub(crate) type ReaderTag = [u8; 8];
 
+/// The tag of every device of the author. Those are never asked, because they fetch a missing file by
+/// themselves and the author knows of their removal.
+pub(crate) const OWN_DEVICE_TAG: ReaderTag = [0; 8];
+
 /// What a [`ReaderTag`] is to this device.
 #[derive(PartialEq, Eq)]
 pub(crate) enum ReaderRelation {
@@ -31,7 +35,7 @@ pub(crate) enum ReaderRelation {
 
 impl App {
     /// Returns the tag of this user's device `device_id` toward `author`. The author's own devices
-    /// have none, because they fetch a missing file by themselves.
+    /// use [`OWN_DEVICE_TAG`] instead.
     fn compute_reader_tag(&self, author: UserId, device_id: DeviceId) -> Option<ReaderTag> {
         let group_id = self
             .get_own_devices_group_id()
@@ -115,6 +119,27 @@ impl App {
         {
             self.store
                 .put_value(CHANNEL_NAMESPACE, &tag, &channel_tag)?;
+        }
+        Ok(())
+    }
+
+    /// Discards the confirmations that an earlier release sent or recorded without a tag, so that their
+    /// files are offered again. No loss of such a keeper would be noticed.
+    pub(super) fn discard_untagged_confirmations(&mut self) -> Result<()> {
+        if self.store.is_disk_nearly_full() {
+            return Ok(());
+        }
+        let records = self.store.list_values::<()>(NAMESPACE, &[])?;
+        let tagged_keys = BTreeSet::from_iter(
+            (records.iter()).filter_map(|(key, ())| key.get(size_of::<ReaderTag>()..)),
+        );
+        for reference in self.list_topic_references(true, None)? {
+            if reference.keepers.contains(&Keeper::Device)
+                && let key = reference.encode_key()
+                && !tagged_keys.contains(&key[..])
+            {
+                self.handle_lost_copy(&key, Keeper::Device)?;
+            }
         }
         Ok(())
     }

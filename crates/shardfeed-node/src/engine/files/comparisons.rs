@@ -19,7 +19,9 @@ use super::download::Source;
 use super::inventory::{Difference, Inventory, InventoryPage, InventoryRequest, Item};
 use super::message::{Audience, Codec, Query};
 use crate::Result;
-use crate::app::attachments::{Keeper, LocalCopy, MAX_REPLICA_BYTES, ReaderTag, Reference};
+use crate::app::attachments::{
+    Keeper, LocalCopy, MAX_REPLICA_BYTES, OWN_DEVICE_TAG, ReaderTag, Reference,
+};
 use crate::engine::Engine;
 
 /// Comparisons start this far apart, which stays within a neighbour's limit on queries.
@@ -482,6 +484,9 @@ impl Engine {
         let mut scope = Scope::Author(self.app.get_user_id());
         let audience = if let TargetId::Reader(tag) = id {
             let references = self.app.review_reader_references(tag)?;
+            if tag == OWN_DEVICE_TAG {
+                return Ok(());
+            }
             if !references
                 .iter()
                 .any(|reference| reference.keepers == [Keeper::Device])

@@ -10,7 +10,8 @@ use super::download::Source;
 use super::message::{Audience, CHANNEL_TAG_REQUEST, Codec, KeepQuery, KeepTarget, Query};
 use crate::Result;
 use crate::app::attachments::{
-    EntryAddress, Keeper, LocalCopy, MAX_REPLICA_BYTES, ReaderRelation, ReaderTag, Reference,
+    EntryAddress, Keeper, LocalCopy, MAX_REPLICA_BYTES, OWN_DEVICE_TAG, ReaderRelation, ReaderTag,
+    Reference,
 };
 use crate::engine::{Engine, log_failure};
 
@@ -41,7 +42,8 @@ enum Role {
 #[derive(Clone, Copy)]
 struct Confirmation {
     topic: Topic,
-    /// Whether the requester accepts a channel tag after the reader's tag. Earlier releases do not.
+    /// Whether the requester accepts a channel tag after the reader's tag, and [`OWN_DEVICE_TAG`].
+    /// Earlier releases do not.
     include_channel_tag: bool,
 }
 
@@ -378,6 +380,10 @@ impl Engine {
             let channel_tag =
                 (self.get_own_channel_tag()).filter(|_| confirmation.include_channel_tag);
             tags = [&reader_tag[..], channel_tag.as_slice().as_flattened()].concat();
+        } else if confirmation.include_channel_tag
+            && confirmation.topic == Topic::User(self.app.get_user_id())
+        {
+            tags = OWN_DEVICE_TAG.to_vec();
         }
         let keeper = self.app.get_local_keeper(confirmation.topic);
         self.send_keeper(route, codec, Some(keeper), &tags);

@@ -223,6 +223,26 @@ fn mark_clears_when_a_keeper_returns_behind_forwarders_without_its_follow() {
 }
 
 #[test]
+fn restart_keeps_the_confirmation_of_an_offline_device() {
+    for is_own_device in [true, false] {
+        let mut fixture = Fixture::new(6);
+        fixture.network.disconnect(FOUNDER, LEFT_RELAY);
+        let keeper = match is_own_device {
+            true => fixture.link_device(FOUNDER, FOUNDER),
+            false => fixture.add_follower(FOUNDER),
+        };
+        let file = fixture.attach_file(FOUNDER, Visibility::Public, PHOTO_BYTES);
+        fixture.wait_until_stored(FOUNDER, &file);
+        fixture.network.stop_node(keeper);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        let store = fixture.network.stop_node(FOUNDER);
+        fixture.network.start_node(FOUNDER, store).unwrap();
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        assert_eq!(fixture.read_stored_elsewhere(FOUNDER, &file), Some(true));
+    }
+}
+
+#[test]
 fn group_file_returns_to_a_member_whose_phone_was_rolled_back() {
     for fault in ["rollback", "rollback and restart of the author", "absence"] {
         let mut fixture = Fixture::new(6);
