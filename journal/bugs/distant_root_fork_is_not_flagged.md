@@ -17,6 +17,9 @@ cannot know beforehand which one it will be asked for, so it needs data for ever
 `long_root_costs_a_new_follower_at_most_4_kib_more`. Flagging every undecided head would report honest authors. Such a head is kept, and the first
 neighbour that has the path flags the fork for all.
 
+**Failed attempt.** A build without either limit flagged the fork in the open test. A new follower of a root of 5,000 entries then received 179,073 bytes, which fails
+`long_root_costs_a_new_follower_at_most_4_kib_more`: every follower would pull data for every entry. It was not kept.
+
 **Test.** `two_followers_tell_a_distant_fork_from_a_stale_head` in `crates/shardfeed-node/tests/node/identity/root_forks.rs`.
 `new_follower_of_a_long_root_flags_a_fork_at_its_start` beside it is an expected failure.
 `tests/reproductions/fixed/distant_root_fork_is_not_flagged.py` runs the original case on real processes.

@@ -1,6 +1,6 @@
 # A mirror replacement under load delays a sleeping phone by one wake
 
-**Status:** open. One attempt failed.
+**Status:** open. Two attempts failed.
 
 **Found by:** the scenario [`relay-replacement`](../relay-replacement.md#what-still-fails), in one of four runs.
 
@@ -11,6 +11,8 @@ under load. Of 16 variants, none fails while each node's input waits up to 150 m
 and a receipt. Each takes several round trips. The traces of one phone and the mirror at 300 ms show no timeout.
 
 **Fix:** None was kept. Letting a port serve 16 circuits instead of 2 left 9 of 16 failing, also with a `divergence_timeout` of 100 ms, and puts more load on a phone's upload.
+A second attempt also removed the waits between the steps: 50 ms for `divergence_timeout` and between rounds, no limit on a partner's circuits, and receipts after a tenth of
+their delays. That left 4 of 16 failing, all with phones on a LAN and a sleeping admin. Those waits are what lets updates in flight arrive without a circuit.
 Not tried: carrying the removal in an update, or keeping the old epoch, which would save the control sessions but lets a removed mirror stay on the channel.
 
 The 11 deliveries of 64 to 65 s in one run of [`sleeping-phones`](../sleeping-phones.md#full-runs) were not reproduced. Phones that return after random sleeps and crashes of relays
