@@ -15,7 +15,16 @@ import os
 import sys
 import time
 
-from driver import Node, create_group, get_binary, link_device, poll_until, report_failures, require, wait_until
+from driver import (
+    Node,
+    create_group,
+    get_binary,
+    link_device,
+    poll_until,
+    report_failures,
+    require,
+    wait_until,
+)
 
 earlier_binary = os.environ.get("SHARDFEED_BINARY_0_3_0")
 require(earlier_binary, "SHARDFEED_BINARY_0_3_0 is not set")
@@ -24,7 +33,10 @@ laptop = Node("laptop", author, binary=earlier_binary)
 keeper = link_device("phone", laptop, author, binary=earlier_binary)
 group_id = create_group(author, laptop)
 laptop.follow(author)
-wait_until(lambda: keeper.get_group_state(group_id) == "member" and keeper.list_all("follows"), "the phone syncs")
+wait_until(
+    lambda: keeper.get_group_state(group_id) == "member" and keeper.list_all("follows"),
+    "the phone syncs",
+)
 laptop.stop()
 photos = {"public": b"data" + os.urandom(200_000), "group": b"data" + os.urandom(200_000)}
 queries = {"public": {"author": author.user_id}, "group": {"group_id": group_id}}
@@ -44,7 +56,8 @@ def list_false_marks(holder: Node) -> list[str]:
     return [
         name
         for name, query in queries.items()
-        if author.count_stored_elsewhere(**query) == 1 and not holder.has_bytes_on_disk(photos[name][:1000])
+        if author.count_stored_elsewhere(**query) == 1
+        and not holder.has_bytes_on_disk(photos[name][:1000])
     ]
 
 
