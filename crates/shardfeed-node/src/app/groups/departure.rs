@@ -4,12 +4,13 @@
 //! the user's other devices. It is therefore appended in the control session that delivers it,
 //! after the peer's membership logs and the user's settings have arrived, or for a bundle.
 
-use shardfeed_core::group::{Claim, Membership, Role, Standing};
+use shardfeed_core::group::{Author, Claim, Membership, Role, Standing};
 use shardfeed_core::{DeviceId, GroupId, Topic};
 
 use super::GroupState;
 use super::control::ControlSession;
 use super::control_message::Verdict;
+use crate::app::identity::DeviceState;
 use crate::{App, Error, Result};
 
 /// Maps a group and a device to the admission that the device shared as left.
@@ -82,7 +83,10 @@ impl App {
             }
             self.start_departure_wait(group_id)?;
             self.mark_departure_pending(group_id)?;
-            self.publish_device_departure(group_id)?;
+            // A decline needs no report, and an acceptance can withdraw it.
+            if state != GroupState::Invited || !self.get_record(group_id)?.keys.is_empty() {
+                self.publish_device_departure(group_id)?;
+            }
         }
         if state == GroupState::Invited {
             self.share_decline(group_id)?;
@@ -160,21 +164,19 @@ impl App {
 
     /// Appends the pending departures from the groups that `is_exported` to a bundle, which may be
     /// their only way to a member. No member's operations precede that, so a device that may lack
-    /// any of its user's waits: one that was ever restored, or whose user ever had another device.
+    /// any of its user's waits: one that was ever restored, or that [has a sibling](Self::has_uncut_sibling).
     pub(crate) fn append_exported_departures(
         &mut self,
         is_exported: impl Fn(GroupId) -> bool,
     ) -> Result<()> {
-        if !self.is_device_linked()
-            || self.list_devices()?.len() > 1
-            || !self.is_only_generation()?
-        {
+        if !self.is_device_linked() || !self.is_only_generation(&self.list_inactive_device_ids())? {
             return Ok(());
         }
         for group_id in self.groups.registry.list_ids() {
             if self.can_export_topic(&Topic::Group(group_id))
                 && self.is_departure_pending(group_id)?
                 && !self.get_record(group_id)?.keys.is_empty()
+                && !self.has_uncut_sibling(group_id)?
                 && self
                     .list_merged_groups(group_id)
                     .into_iter()
@@ -185,6 +187,18 @@ impl App {
             }
         }
         Ok(())
+    }
+
+    /// Whether the user has another device whose valid operations this one may lack. A revocation's
+    /// cut-offs already void those that this device did not hold.
+    fn has_uncut_sibling(&mut self, group_id: GroupId) -> Result<bool> {
+        let (own, ledger) = (self.get_own_author(group_id)?, self.load_ledger(group_id)?);
+        Ok(self.list_devices()?.iter().any(|device| {
+            let device_id = device.device_id;
+            !device.is_local
+                && (device.state != DeviceState::Revoked
+                    || !(ledger.roster).has_revocation_cut_offs(&Author { device_id, ..own }))
+        }))
     }
 
     /// Whether the departure waits for the user's settings, or came from them and waits until the

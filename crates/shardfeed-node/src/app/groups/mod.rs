@@ -132,7 +132,12 @@ impl App {
         self.start_offers()?;
         self.resume_departure_waits()?;
         self.import_skipped_chat_deletions()?;
-        self.finish_postponed_departures()
+        self.finish_postponed_departures()?;
+        // A start must not depend on a write.
+        if let Err(error) = self.report_legacy_departures() {
+            tracing::warn!(%error, "cannot report the departures of an earlier release");
+        }
+        Ok(())
     }
 
     /// Called for every established link.

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rand::Rng;
 use shardfeed_core::replica::{HeadChange, Origin, TopicChange};
 use shardfeed_core::tree::TreeWriter;
-use shardfeed_core::{LogId, Topic};
+use shardfeed_core::{DeviceId, LogId, Topic};
 use shardfeed_store::{LogKind, LogRow};
 
 use crate::{App, Result};
@@ -46,11 +46,13 @@ impl App {
     }
 
     /// Whether the user's public logs, among them the keyring, are all of the current generation of this
-    /// device. They are not after a restore, or if another device has written.
-    pub(crate) fn is_only_generation(&self) -> Result<bool> {
+    /// device. They are not after a restore, or if a device has written that is not among `ignored_ids`.
+    pub(crate) fn is_only_generation(&self, ignored_ids: &[DeviceId]) -> Result<bool> {
         let topic = Topic::User(self.get_user_id());
         for log in self.store.list_logs_of_kind(&topic, LogKind::Public)? {
-            if !self.is_in_current_generation(&log)? {
+            if !self.is_in_current_generation(&log)?
+                && !ignored_ids.contains(&self.get_log_author(&log)?.device_id)
+            {
                 return Ok(false);
             }
         }

@@ -166,6 +166,33 @@ fn recovered_device_delivers_a_departure_without_voiding_additions() {
 }
 
 #[test]
+fn recovered_device_delivers_the_departure_of_a_joining_device() {
+    for (is_retired, is_delivered) in [(true, false), (false, false), (false, true)] {
+        let mut fixture = Fixture::new(32);
+        let phone = fixture.add_device(LEFT_RELAY, IdentitySource::NewUser);
+        let phrase = fixture.call(phone, |app, _| app.get_recovery_phrase());
+        let old_id = fixture.call(phone, |app, _| Ok(app.get_device_id()));
+        fixture.disconnect_nodes(&[FOUNDER]);
+        let code = fixture.call_with_user(FOUNDER, App::invite_member, phone);
+        fixture.call(phone, |app, _| app.join_group_by_code(&code));
+        fixture.call(phone, App::leave_group);
+        fixture.reconnect_nodes(&[FOUNDER][usize::from(!is_delivered)..]);
+        fixture.disconnect_nodes(&[phone]);
+        let recovered = fixture.add_device(LEFT_RELAY, IdentitySource::Recover(phrase));
+        fixture.wait_for_state(recovered, GroupState::Left);
+        fixture.call(recovered, |app, _| match is_retired {
+            true => app.retire_device(old_id),
+            false => app.revoke_device(old_id),
+        });
+        fixture.reconnect_nodes(&[FOUNDER][usize::from(is_delivered)..]);
+        fixture.assert_agreement(&[FOUNDER]);
+        let code = fixture.call_with_user(FOUNDER, App::invite_member, recovered);
+        fixture.call(recovered, |app, _| app.join_group_by_code(&code));
+        fixture.assert_agreement(&[FOUNDER, recovered]);
+    }
+}
+
+#[test]
 fn recovered_device_repeats_no_departure_that_the_members_have() {
     let mut fixture = Fixture::new(31);
     let member = fixture.add_member(LEFT_RELAY);

@@ -53,10 +53,43 @@ impl App {
     /// Tells the user's other devices that this one has left, and names its last additions while
     /// its roster has members.
     pub(super) fn share_device_departure(&mut self, group_id: GroupId) -> Result<()> {
-        if self.get_record(group_id)?.get_partner().is_some() || !self.has_other_live_device() {
+        if !self.is_sibling_report_required(group_id)? {
             return Ok(());
         }
         self.publish_device_departure(group_id)
+    }
+
+    fn is_sibling_report_required(&self, group_id: GroupId) -> Result<bool> {
+        let record = self.get_record(group_id)?;
+        Ok(record.get_partner().is_none()
+            && !record.keys.is_empty()
+            && self.has_other_live_device())
+    }
+
+    /// Reports each departure of another device that this one applied under release 0.3.0 or earlier.
+    /// It closed its channels then, but may be the only peer with which that device can append it.
+    pub(in crate::app::groups) fn report_legacy_departures(&mut self) -> Result<()> {
+        if self.config.is_relay || self.store.is_disk_full() || !self.is_device_linked() {
+            return Ok(());
+        }
+        for group_id in self.groups.registry.list_ids() {
+            let record = self.get_record(group_id)?;
+            if record.state != GroupState::Left
+                || record.role == Role::Mirror
+                || record.remover == Some(self.get_own_author(group_id)?)
+                || !self.is_sibling_report_required(group_id)?
+                || self.has_device_departure(group_id, self.get_device_id())?
+            {
+                continue;
+            }
+            self.publish_device_departure(group_id)?;
+            if self.get_record(group_id)?.remover.is_none()
+                && !self.holds_own_departure(group_id)?
+            {
+                self.start_removal_check(group_id)?;
+            }
+        }
+        Ok(())
     }
 
     /// Whether the settings hold the report of `device_id` for the present membership, and with it
@@ -77,7 +110,8 @@ impl App {
         }))
     }
 
-    /// Like [`Self::share_device_departure`], and also for a later recovery of the user's only device.
+    /// Like [`Self::share_device_departure`], and also for a later recovery of the user's only device,
+    /// or of one that was still joining.
     pub(in crate::app::groups) fn publish_device_departure(
         &mut self,
         group_id: GroupId,
@@ -85,7 +119,6 @@ impl App {
         let record = self.get_record(group_id)?;
         if record.state != GroupState::Left
             || record.role == Role::Mirror
-            || record.keys.is_empty()
             || self.require_active_device().is_err()
         {
             return Ok(());
