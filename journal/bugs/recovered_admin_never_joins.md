@@ -1,6 +1,6 @@
 # A recovered admin never joined a group that only an excluded member held
 
-**Status:** open. Two fixes were built and undone.
+**Status:** the excluded user now learns of its exclusion. The recovered device still stays `joining`: two fixes for that were built and undone, and no automatic one is safe.
 
 **Found by** the simulation, once its roster check no longer excused a joining device in a group whose members were all excluded at some time. It was one of 300 seeds with frequent roster changes, and none of the 500 default ones.
 
@@ -8,7 +8,21 @@
 
 **Cause.** The keyring names the removed parties, and a device does not join through one of them.
 
-**Fix.** None. In cea36de the device took the operations and keys if its own user had removed every other party on that roster, and excluded those parties again. That caused
+**Fix.** A joining admin whose own list names every other party on a peer's roster signs a new notice of that peer's exclusion. It takes and gives no operation or key.
+A lifting now updates that list. The simulation compares members, and none remains, so its seeds pass although the device has not joined.
+Cost: if a thief excluded every other party and the user's devices applied that list, those who were offline become `excluded` too, like those who were online, and nobody can lift that.
+
+**Why the device cannot join by itself.** After the revocation of the lost device, three histories give the recovered one the same keyring, root and sessions:
+
+1. Nobody else is a member.
+2. The lost device added a member away from the relay.
+3. A thief adds an accomplice after the revocation.
+
+If the device joins and writes in the first, it does in all three. The member of the second and the accomplice of the third later present the same evidence, an addition by the revoked device.
+Accepting it gives the accomplice messages from after the revocation. Voiding it expels a member whom nobody removed, with the history. Waiting loses and leaks nothing.
+If the lost device is not revoked yet, the same choice arises at its revocation. The user can leave the group and create another; the history stays with the excluded user.
+
+**Failed attempts.** In cea36de the device took the operations and keys if its own user had removed every other party on that roster, and excluded those parties again. That caused
 [recovered_admin_splits_group_through_excluded_member](recovered_admin_splits_group_through_excluded_member.md): the device cannot tell whether the lost one added a member that the excluded user lacks.
 A keyring entry would not show it either, because the addition may have been made offline.
 
@@ -17,5 +31,5 @@ In db6e077 the device did so only if the keyring stated that its user had been t
 ([excluded_admin_changes_group_of_recovered_founder](excluded_admin_changes_group_of_recovered_founder.md)).
 
 **Test.** `recovered_admin_joins_through_the_only_other_holder_that_it_excluded` and `recovered_admin_joins_although_its_lost_device_is_not_removed` in
-`crates/shardfeed-node/tests/node/groups/disputed_exclusions.rs` are expected to fail. So does
-`shardfeed-lab simulate --seed 1083 --faults partition,restart,restore,wipe,roster-change,roster-change,roster-change,device-change`.
+`crates/shardfeed-node/tests/node/groups/disputed_exclusions.rs` are expected to fail.
+`recovered_admin_tells_the_only_other_holders_of_their_exclusion` and `recovered_admin_excludes_nobody_whose_suspension_it_had_lifted` beside them, and the simulation script `recovered_admin_repeats_its_exclusion.ron`, test the fix.

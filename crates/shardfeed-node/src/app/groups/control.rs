@@ -197,11 +197,11 @@ impl App {
     /// Applies the part of the peer's verdict that can close the control channel.
     fn finish_session(&mut self, session: ControlSession) -> Result<()> {
         let group_id = session.group_id;
-        if !session.has_peer_verdict
-            || session.peer_state != DeviceState::Live
-            || self.get_record(group_id).is_err()
-        {
+        if !session.has_peer_verdict || self.get_record(group_id).is_err() {
             return Ok(());
+        }
+        if session.peer_state != DeviceState::Live {
+            return self.apply_retired_device_notice(&session);
         }
         self.finish_handover(&session)?;
         self.confirm_departure(&session)?;
@@ -254,6 +254,24 @@ impl App {
             && self.record_own_exclusion(group_id)?
         {
             self.review_group(group_id)?;
+        }
+        Ok(())
+    }
+
+    /// Applies an exclusion that the peer of `session`, a retired device, has signed or holds. It hands
+    /// nothing over to the excluded user, and no other member may remain to pass the operation on.
+    fn apply_retired_device_notice(&mut self, session: &ControlSession) -> Result<()> {
+        let (group_id, membership) = (
+            session.group_id,
+            self.get_record(session.group_id)?.membership,
+        );
+        if let Some(refusal @ Verdict::Removed(notice)) = &session.peer_refusal
+            && session.peer_state == DeviceState::Retired
+            && session.claimed_membership == Some(membership)
+            && notice.names_membership(membership)
+            && !notice.is_departure(&group_id, membership)
+        {
+            self.apply_refusal(group_id, refusal, None)?;
         }
         Ok(())
     }
@@ -541,6 +559,7 @@ impl App {
                         self.adopt_epochs(session.group_id, &ledger, keys)?;
                     }
                     self.answer_postponed_handover(session, &peer, &ledger)?;
+                    self.send_lost_exclusion_notice(session, &peer, &ledger)?;
                     merged_ledger = Some(ledger);
                 } else {
                     self.apply_removed_device_transfer(session, &peer, transfer)?;

@@ -107,7 +107,8 @@ impl App {
         if count_resets(&self.load_ledger(group_id)?.roster) < count_resets(&ledger.roster) {
             self.append_operation(group_id, OperationBody::Administer(AdminAction::ResetLinks))?;
         }
-        self.start_urgent_epoch(group_id)
+        self.start_urgent_epoch(group_id)?;
+        self.share_own_removals(group_id)
     }
 
     /// Returns what admins have hidden.

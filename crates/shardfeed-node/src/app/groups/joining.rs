@@ -276,7 +276,7 @@ impl App {
             Ordering::Equal => self.share_removed_parties(group_id, removed_parties)?,
             Ordering::Greater => {}
         }
-        if has_advanced {
+        if has_advanced && self.require_active_device().is_ok() {
             // The inviter may not have known all of this user's devices.
             self.share_group(group_id)?;
         }

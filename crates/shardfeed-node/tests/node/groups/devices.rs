@@ -219,3 +219,25 @@ fn device_revoked_while_its_user_was_invited_cannot_join_later() {
     fixture.network.run_for(DELIVERY_TIMEOUT);
     assert_eq!(fixture.count_logs(stolen), 0);
 }
+
+#[test]
+fn retired_device_opens_an_invitation_without_publishing_it() {
+    let mut fixture = Fixture::new(40);
+    let excluded = fixture.add_member(LEFT_RELAY);
+    fixture.call_with_user(FOUNDER, App::exclude_member, excluded);
+    let update = shardfeed_node::app::groups::GroupUpdate {
+        name: Some("Renamed".into()),
+        only_admins_post: None,
+    };
+    fixture.call(FOUNDER, |app, id| app.update_group(id, &update));
+    let phone = fixture.add_device(RIGHT_RELAY, IdentitySource::NewUser);
+    let code = fixture.call(phone, |app, _| app.create_link_code());
+    let tablet = fixture.add_device(RIGHT_RELAY, IdentitySource::Link(code));
+    fixture.start_partition();
+    let tablet_id = fixture.call(tablet, |app, _| Ok(app.get_device_id()));
+    fixture.call(phone, |app, _| app.retire_device(tablet_id));
+    fixture.call_with_user(FOUNDER, App::invite_member, phone);
+    fixture.end_partition();
+    fixture.wait_for_state(tablet, GroupState::Invited);
+    assert_eq!(fixture.get_view(tablet).unwrap().name, "Renamed");
+}

@@ -183,6 +183,92 @@ fn recovered_admin_joins_through_the_only_other_holder_that_it_excluded() {
 }
 
 #[test]
+fn recovered_admin_tells_the_only_other_holders_of_their_exclusion() {
+    for (is_revoked, is_admin) in [(false, false), (true, false), (true, true)] {
+        let mut fixture = Fixture::new(6);
+        let first = match is_admin {
+            true => fixture.add_admin(LEFT_RELAY),
+            false => fixture.add_member(LEFT_RELAY),
+        };
+        let second = fixture.add_member(LEFT_RELAY);
+        let tablet = fixture.link_device(second, LEFT_RELAY);
+        fixture.send_message(FOUNDER, "history");
+        let excluded = [first, second, tablet];
+        fixture.disconnect_nodes(&excluded);
+        fixture.call_with_user(FOUNDER, App::exclude_member, first);
+        let recovered = recover_after_exclusion(&mut fixture, second);
+        if is_revoked {
+            revoke_device(&mut fixture, recovered, FOUNDER);
+        }
+        fixture.reconnect_nodes(&excluded);
+        for _ in 0..2 {
+            for node in excluded {
+                assert_eq!(fixture.get_view(node).unwrap().state, GroupState::Excluded);
+                fixture.wait_for_texts(node, &["history"]);
+            }
+            fixture.network.run_for(DELIVERY_TIMEOUT * 10);
+        }
+        // The lost device returns, and brings the exclusions themselves.
+        if !is_revoked {
+            fixture.reconnect_nodes(&[FOUNDER]);
+            fixture.assert_agreement(&[FOUNDER, recovered]);
+            fixture.wait_for_texts(recovered, &["history"]);
+        }
+    }
+}
+
+#[test]
+fn recovered_admin_excludes_nobody_whose_suspension_it_had_lifted() {
+    let mut fixture = Fixture::new(12);
+    let admin = fixture.add_admin(LEFT_RELAY);
+    let [member, excluded] = [LEFT_RELAY; 2].map(|relay| fixture.add_member(relay));
+    fixture.disconnect_nodes(&[admin, member, excluded]);
+    fixture.call_with_user(admin, App::exclude_member, member);
+    fixture.call_with_user(FOUNDER, App::exclude_member, admin);
+    fixture.reconnect_nodes(&[admin]);
+    fixture.disconnect_nodes(&[admin]);
+    assert_eq!(fixture.call(FOUNDER, App::list_undecided_members).len(), 1);
+    fixture.call_with_user(FOUNDER, App::exclude_member, excluded);
+    fixture.call_with_user(FOUNDER, App::lift_suspensions, admin);
+    let phrase = fixture.call(FOUNDER, |app, _| app.get_recovery_phrase());
+    fixture.disconnect_nodes(&[FOUNDER]);
+    let recovered = fixture.add_device(LEFT_RELAY, IdentitySource::Recover(phrase));
+    fixture.reconnect_nodes(&[member]);
+    for node in [member, recovered] {
+        assert_eq!(fixture.get_view(node).unwrap().state, GroupState::Member);
+    }
+}
+
+#[test]
+fn retired_device_delivers_its_exclusion_of_the_last_member() {
+    for is_retired in [true, false] {
+        let mut fixture = Fixture::new(13);
+        let member = fixture.add_member(LEFT_RELAY);
+        let tablet = fixture.link_device(FOUNDER, LEFT_RELAY);
+        fixture.disconnect_nodes(&[tablet]);
+        fixture.send_message(tablet, "before");
+        fixture.call_with_user(tablet, App::exclude_member, member);
+        fixture.send_message(tablet, "after");
+        let tablet_id = fixture.call(tablet, |app, _| Ok(app.get_device_id()));
+        fixture.call(FOUNDER, |app, _| match is_retired {
+            true => app.retire_device(tablet_id),
+            false => app.revoke_device(tablet_id),
+        });
+        fixture.call(FOUNDER, App::leave_group);
+        fixture.assert_agreement(&[member]);
+        fixture.reconnect_nodes(&[tablet]);
+        for _ in 0..2 {
+            assert_eq!(
+                fixture.get_view(member).unwrap().state == GroupState::Excluded,
+                is_retired
+            );
+            assert!(!fixture.list_texts(member).contains("after"));
+            fixture.network.run_for(DELIVERY_TIMEOUT * 10);
+        }
+    }
+}
+
+#[test]
 fn recovered_admin_waits_for_a_member_that_the_excluded_one_lacks() {
     let mut fixture = Fixture::new(9);
     let excluded = fixture.add_member(LEFT_RELAY);
