@@ -7,6 +7,7 @@ use shardfeed_node::testing::NodeIndex;
 use shardfeed_node::{App, Event};
 
 use super::devices::revoke_device;
+use super::files::{PHOTO_BYTES, Visibility};
 use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY, RIGHT_RELAY};
 
 impl Fixture {
@@ -299,7 +300,6 @@ fn left_conversation_awaits_the_delivery_of_each_group() {
 }
 
 #[test]
-#[should_panic(expected = "third")]
 fn message_to_a_twin_without_a_mirror_reaches_the_listed_one() {
     let mut fixture = Fixture::new(27);
     let (partner, group_ids) = create_twins(&mut fixture, [&[LEFT_RELAY], &[]]);
@@ -442,4 +442,43 @@ fn offline_write_does_not_restore_a_mirror_that_the_partner_removed() {
             fixture.count_ciphertexts(LEFT_RELAY) > 0
         });
     }
+}
+
+#[test]
+fn file_for_a_twin_without_a_mirror_reaches_the_listed_one() {
+    for is_leaving in [false, true] {
+        let mut fixture = Fixture::new(31);
+        let (partner, group_ids) = create_twins(&mut fixture, [&[LEFT_RELAY], &[]]);
+        fixture.group_id = group_ids[1];
+        fixture.disconnect_nodes(&[FOUNDER]);
+        let file = fixture.attach_file(partner, Visibility::Group, PHOTO_BYTES);
+        fixture.wait_until_stored(partner, &file);
+        if is_leaving {
+            fixture.call(partner, App::leave_group);
+        }
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        fixture.network.disconnect(partner, RIGHT_RELAY);
+        fixture.reconnect_nodes(&[FOUNDER]);
+        assert_eq!(fixture.list_entries(FOUNDER).len(), 3);
+        fixture.assert_readable(FOUNDER, &file);
+    }
+}
+
+#[test]
+fn message_of_a_stale_device_reaches_a_partner_that_restarted_the_chat_without_a_mirror() {
+    let mut fixture = Fixture::new(32);
+    let (partner, group_ids) = create_twins(&mut fixture, [&[LEFT_RELAY], &[]]);
+    fixture.network.disconnect(partner, RIGHT_RELAY);
+    fixture.call(FOUNDER, App::leave_group);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    let restarted_id = fixture.open_chat(FOUNDER, partner);
+    fixture.group_id = group_ids[1];
+    fixture.send_message(partner, "third");
+    fixture.network.connect(partner, RIGHT_RELAY);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.group_id = restarted_id;
+    fixture.call(partner, App::join_group);
+    fixture.wait_for_value(true, |fixture| {
+        fixture.list_texts(FOUNDER).contains("third")
+    });
 }
