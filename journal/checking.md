@@ -393,7 +393,7 @@ No sweep of 20,000 fresh seeds has passed yet. These are all that followed the 2
 | `592f0b0` | 7113000 | 7,000 | 7115753, in which a device stays `joining`; not reduced |
 
 Of the row of `9f83b5f`, 7103689, 7104672 and 7111881 pass at `592f0b0`, which [fixed](bugs/simulated_relay_misses_public_entry.md) the reduced scripts of the first two. 7112348 is
-[open](bugs/simulated_device_misses_group_message.md). The other seven reduce to [an admin that excludes the only other member and loses its disk](bugs/recovered_admin_never_joins.md).
+[fixed](bugs/simulated_device_misses_group_message.md). The other seven reduce to [an admin that excludes the only other member and loses its disk](bugs/recovered_admin_never_joins.md).
 The reduced scripts of 3213352, 3217248 and 3220280 fail with 60, 16 and 22 of 60 values of `seed` at `4d73fea`, and with none at `592f0b0`. They and that of 3083057 run with the tests.
 
 3206311 came with the mirrors' tombstones. A mirror confirmed a member's messages, deleted the group, and refused that member's first audit, which cleared

@@ -1,6 +1,6 @@
 # Stalling members delay a repair beyond 60 s
 
-**Status:** open. Three attempts failed.
+**Status:** open. Four attempts failed.
 
 **Found by:** an independent check of the documented shortfalls at fc745e9, by a model that wrote none of the code.
 
@@ -17,6 +17,7 @@ After one pass a repair tries one pair per 40 s, and does not see a new port beh
 | Repeat the pass at full width while stalls are frequent and a port is a forwarder | The same times in six seeds with 48 members, of which one still failed. |
 | Pair the newest ports on both sides in every round | All 24 seeds with 48 members pass. With one stalling member per relay that connects after the honest ones, 2 of 6 fail, against 1 of 6 without the change. |
 | Under congestion, end a round after 4 s if its link has no queue and is not sending | Of 24 seeds, 0 fail with 3 members, 4 with 12 (19 before) and 7 with 48 (20 before). A relay whose input is queued sees the same, which is the case that [the longer timeouts](../saturation.md#valley-storm) are for. |
+| Give three of four circuits to the ports that have sent a record beyond a handshake | Of 24 seeds, 0 fail with 48 members (3 without the change) and 0 with 96 (16). If each stalling member first sends one empty message, 2 and 14 fail. Under congestion, 4 still fail with 3 members. It would also concentrate the circuits of a mass return on few ports. |
 
 Not tried: asking every port for a delta from the empty base, which takes n + m requests.
 
