@@ -36,7 +36,10 @@ impl LockedDirectory {
             .unwrap_or_else(PoisonError::into_inner)
     }
 
+    /// Resolves a relative `path` now, because the process may change its working directory.
     pub(crate) fn acquire(path: &Path) -> Result<Self, StoreError> {
+        let path =
+            &std::path::absolute(Path::new(".").join(path)).map_err(StoreError::from_io(path))?;
         create_private_directory(path).map_err(StoreError::from_io(path))?;
         let lock = open_private_file(&path.join(LOCK_FILE_NAME))?;
         match FileLock::try_lock(&lock) {
