@@ -7,8 +7,11 @@ use std::{
     time::Duration,
 };
 
-use serde::{Serialize, de::DeserializeOwned};
-use serde_json::{Value, value::RawValue};
+use serde::Serialize;
+use serde_json::{
+    Value,
+    value::{RawValue, to_raw_value},
+};
 pub use ureq::http::Method;
 use ureq::{Agent, AsSendBody, http::Request};
 
@@ -133,27 +136,31 @@ impl Client {
 
     /// Follows `next` through every page of a list and returns the items under `key`.
     pub fn list_all(&self, path: &str, key: &str) -> Result<Vec<Value>, ClientError> {
-        self.list_all_as(path, key)
+        Ok(serde_json::from_str(
+            self.merge_pages(path, key)?[key].get(),
+        )?)
     }
 
-    /// Like [`Self::list_all`], for items of any type.
-    pub fn list_all_as<T: DeserializeOwned>(
+    /// Like [`Self::list_all`], but returns the members of the last page, with all items under `key`.
+    pub fn merge_pages(
         &self,
         path: &str,
         key: &str,
-    ) -> Result<Vec<T>, ClientError> {
+    ) -> Result<BTreeMap<String, Box<RawValue>>, ClientError> {
         let mut items = Vec::new();
         let mut after = None;
         loop {
             let limit = Some(MAX_PAGE_SIZE.to_string());
             let page = self.get_raw(&append_query(path, [("limit", limit), ("after", after)]))?;
-            let members: BTreeMap<&str, &RawValue> = serde_json::from_str(page.get())?;
+            let mut members: BTreeMap<String, Box<RawValue>> = serde_json::from_str(page.get())?;
             let get_member = |name| members.get(name).map_or("null", |member| member.get());
-            let page_items: Option<Vec<T>> = serde_json::from_str(get_member(key))?;
+            let page_items: Option<Vec<Box<RawValue>>> = serde_json::from_str(get_member(key))?;
             items.extend(page_items.into_iter().flatten());
             after = serde_json::from_str(get_member("next"))?;
             if after.is_none() {
-                return Ok(items);
+                members.insert(key.into(), to_raw_value(&items)?);
+                members.insert("next".into(), RawValue::NULL.to_owned());
+                return Ok(members);
             }
         }
     }

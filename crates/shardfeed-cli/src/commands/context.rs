@@ -1,13 +1,10 @@
 //! Options and helpers that all subcommands share.
 
-use std::{collections::BTreeMap, fmt::Display, path::PathBuf};
+use std::{fmt::Display, path::PathBuf};
 
 use anyhow::{Context as _, Result};
 use clap::Args;
-use serde_json::{
-    Value,
-    value::{RawValue, to_raw_value},
-};
+use serde_json::{Value, value::to_raw_value};
 
 use super::output::{format_cell, format_table, normalize_json, parse_response, print_line};
 use crate::{Client, append_query};
@@ -96,8 +93,7 @@ impl Context {
     ) -> Result<()> {
         let client = self.create_client()?;
         let raw_response = if page.limit.is_none() && page.after.is_none() {
-            let items = client.list_all_as::<Box<RawValue>>(path, key)?;
-            to_raw_value(&BTreeMap::from([(key, Some(items)), ("next", None)]))?
+            to_raw_value(&client.merge_pages(path, key)?)?
         } else {
             let limit = page.limit.map(|limit| limit.to_string());
             client.get_raw(&append_query(
