@@ -251,9 +251,7 @@ impl Engine {
         engine.load_forwarding_usage()?;
         engine.set_forwarding_limit(config.max_forward_bytes_per_hour);
         engine.load_saved_peers()?;
-        for address in config.peers {
-            engine.add_peer(address, PeerSource::Configured)?;
-        }
+        engine.add_configured_peers(config.peers)?;
         match engine.run_step() {
             // The reload after a failed commit repeats these writes.
             Err(StoreError::DiskFull | StoreError::Damaged(_)) if has_identity => {}

@@ -9,12 +9,14 @@ use shardfeed_sync::{LinkId, LinkKind};
 use super::connections::DialRequirements;
 use super::peer::{DialState, Peer, PeerRecord};
 use super::relay_info::RelayInfo;
-use super::{Engine, Output, PeerAddress, PeerSource, Suspension, log_failure};
+use super::{AddressKind, Engine, Output, PeerAddress, PeerSource, Suspension, log_failure};
 use crate::{Error, Event, Result};
 
 /// The largest number of peers that one node dials.
 pub const MAX_PEERS: usize = 256;
 const NAMESPACE: &str = "peers";
+/// The addresses that the user of a browser device has removed. It has no configuration file to edit.
+const REMOVED_NAMESPACE: &str = "removed peers";
 
 impl Engine {
     /// Starts dialling a peer. Adding an address as [`PeerSource::Saved`] resets its pin.
@@ -51,6 +53,7 @@ impl Engine {
             None => None,
         };
         if source == PeerSource::Saved {
+            (self.app.store).delete_value(REMOVED_NAMESPACE, address.as_bytes())?;
             self.record_peer_change(&address);
         }
         let previous = self.stop_dialling(&address);
@@ -90,6 +93,9 @@ impl Engine {
         self.outputs.push_back(Output::Event(Event::Peers));
         if peer.source.is_chosen_by_user() {
             self.app.store.delete_value(NAMESPACE, address.as_bytes())?;
+            if self.dial_config.address_kind == AddressKind::Web {
+                (self.app.store).put_value(REMOVED_NAMESPACE, address.as_bytes(), &())?;
+            }
             self.save_moved_address(address, None)?;
             if let Some(key) = peer
                 .record
@@ -156,6 +162,18 @@ impl Engine {
                 .and_modify(|peer| peer.reset_backoff(self.app.now));
         }
         self.are_peers_modified = true;
+    }
+
+    /// Adds those of the configured `addresses` that the user has not removed.
+    pub(super) fn add_configured_peers(&mut self, addresses: Vec<PeerAddress>) -> Result<()> {
+        for peer in addresses {
+            let removal =
+                (self.app.store).get_value::<()>(REMOVED_NAMESPACE, peer.address.as_bytes())?;
+            if removal.is_none() {
+                self.add_peer(peer, PeerSource::Configured)?;
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn load_saved_peers(&mut self) -> Result<()> {
