@@ -14,7 +14,7 @@ use super::register::{
 };
 use super::revocations::is_device_revoked;
 use crate::app::{Action, App};
-use crate::{Event, Result};
+use crate::{Error, Event, Result};
 
 /// Maps the key of a register to the version of its last change on this device.
 const OWN_CHANGE_NAMESPACE: &str = "volatile/own setting changes";
@@ -291,7 +291,12 @@ impl App {
             && (self.get_local_device_state().is_some()
                 || self.get_record(group_id)?.get_current_key().is_some())
         {
-            let (spec, body) = self.seal_group_content(group_id, content)?;
+            // The own-devices group has excluded a removed device, and its error would name that group.
+            let (spec, body) =
+                (self.seal_group_content(group_id, content)).or_else(|error| match error {
+                    Error::Store(_) => Err(error),
+                    _ => self.require_active_device().and(Err(error)),
+                })?;
             self.append_entries(&spec, shardfeed_core::log::EntryKind::Content, &[body])?;
         }
         Ok(())
