@@ -282,11 +282,18 @@ impl App {
 
     /// Answers the query of a device.
     pub(crate) fn answer_directory_query(&mut self, query: &str) -> Result<DirectoryMessage> {
-        let (query, directory) = (parse_query(query)?, &mut self.social.directory);
+        let (normalized_query, directory) = (parse_query(query)?, &mut self.social.directory);
+        let is_complete = directory.update_index(&mut self.store)?;
+        // The device has normalized `query`. A second pass would compose its Korean letters, and
+        // helps only if the device's release has other rules.
+        let mut profiles = directory.search_index(&mut self.store, query)?;
+        if profiles.is_empty() && normalized_query != query {
+            profiles = directory.search_index(&mut self.store, &normalized_query)?;
+        }
         Ok(DirectoryMessage::Answer {
-            is_complete: directory.update_index(&mut self.store)?,
-            profiles: directory.search_index(&mut self.store, &query)?,
-            query,
+            query: query.into(),
+            profiles,
+            is_complete,
         })
     }
 
