@@ -10,11 +10,11 @@ use serde::{Deserialize, Serialize};
 use shardfeed_core::codec::{decode_value, encode_value};
 use shardfeed_core::crypto::compute_hash;
 use shardfeed_core::{Hash, UserId};
-use shardfeed_store::Store;
+use shardfeed_store::{EntryFilter, LogCache, Relation, Store};
 
 use super::evicted_notifications::{ReactionKey, record_eviction};
 use crate::app::Action;
-use crate::app::feed::{PageRequest, TimelineEntry, encode_cursor};
+use crate::app::feed::{LIKES_PURPOSE, PageRequest, TimelineEntry, encode_cursor};
 use crate::{App, Error, Event, Result};
 
 const NAMESPACE: &str = "notifications/v1";
@@ -375,6 +375,24 @@ impl App {
         self.review_social_limits().map(|()| true)
     }
 
+    /// Fails with [`Error::NotFound`] unless `reaction_id` is shown. For a like, another one of
+    /// `entry_id` by the same user suffices, because `record` names only the last.
+    fn check_reaction(&self, record: &Record, reaction_id: Hash, entry_id: Hash) -> Result<()> {
+        let result = self.find_entry(reaction_id).map(drop);
+        if record.kind != NotificationKind::Like || !matches!(result, Err(Error::NotFound(_))) {
+            return result;
+        }
+        let filter = EntryFilter {
+            author: Some(record.user_id),
+            purpose: Some(LIKES_PURPOSE.into()),
+            include_excerpts: true,
+            ..EntryFilter::default()
+        };
+        let (relation, cache) = (Relation::Like(entry_id), &mut LogCache::default());
+        let likes = (self.store).list_related_entries(relation, &filter, cache, 1)?;
+        if likes.is_empty() { result } else { Ok(()) }
+    }
+
     /// `entries` holds the entries that the page has described. Counting the reactions to a post again
     /// for each of its likes would take quadratic time.
     fn describe_notification(
@@ -388,8 +406,8 @@ impl App {
         let mut entry = None;
         if let Some(((reaction_id, _), entry_id)) = record.entry_ids.zip(record.get_entry_id()) {
             let result = self
-                .find_entry(reaction_id)
-                .and_then(|_| match entries.entry(entry_id) {
+                .check_reaction(record, reaction_id, entry_id)
+                .and_then(|()| match entries.entry(entry_id) {
                     btree_map::Entry::Occupied(slot) => Ok(slot.get().clone()),
                     btree_map::Entry::Vacant(slot) => {
                         Ok(slot.insert(self.get_entry(entry_id)?).clone())
