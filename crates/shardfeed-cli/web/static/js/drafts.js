@@ -248,7 +248,9 @@ class Draft extends EventTarget {
         attachments.push({ ...stored, name: file.name, media_type: file.type, ...details });
       }
     } catch (error) {
-      if (!removal.signal.aborted) throw error;
+      if (removal.signal.aborted) return attachments;
+      if (!sendSignal.aborted) await checkReadable(source.file);
+      throw error;
     }
     return attachments;
   }
@@ -291,6 +293,18 @@ class Draft extends EventTarget {
 
   #notify() {
     this.dispatchEvent(new Event("change"));
+  }
+}
+
+/**
+ * A selected file becomes unreadable when it changes on disk, and its upload then fails like a network error.
+ * @param {File} file
+ */
+async function checkReadable(file) {
+  try {
+    await file.slice(0, 1).arrayBuffer();
+  } catch {
+    throw new InputError("errorFileChanged", { name: file.name });
   }
 }
 

@@ -106,6 +106,7 @@ export default {
     "This device already belongs to that account. Enter the code or phrase on the new device.",
   error_late_deletion_undecided:
     "The device deleted something before it wrote this. Keep or undo that deletion first.",
+  errorFileChanged: "{name} was changed or deleted. Remove it here and attach it again.",
   errorFileCount: "You can attach at most {count} files.",
   errorFileSize: "{name} is larger than the limit of 1 GiB.",
   errorInvalidUser: "This is not a profile link. Scan the QR code or paste the whole link.",

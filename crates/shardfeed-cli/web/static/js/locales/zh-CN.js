@@ -97,6 +97,7 @@ const messages = {
   errorRelayConnection: "未能连接。{cause}请更正地址，或暂时跳过，保留这个地址并继续。",
   error_already_linked: "本设备已经属于该账号。请在新设备上输入。",
   error_late_deletion_undecided: "该设备在写这一条之前删除过内容。请先保留或撤销那次删除。",
+  errorFileChanged: "{name} 已被修改或删除。请先移除，再重新添加。",
   errorFileCount: "最多只能添加 {count} 个文件。",
   errorFileSize: "{name} 超过了 1 GiB 的上限。",
   errorInvalidUser: "这不是个人链接。请扫描二维码，或粘贴完整的链接。",
