@@ -6,7 +6,6 @@
 
 **Cause:** They are created by indexing, and a short backlog was never indexed.
 
-**Fix:** A short backlog is indexed if it holds a reaction to a post of the user. A long one still waits 10 minutes on a node that
-has served no timeline.
+**Fix:** A short backlog is indexed if it holds a reaction to a post of the user. [A long one](unindexed_like_emits_no_event.md) needed another fix.
 
 **Test:** `reply_emits_an_event_without_a_read`.

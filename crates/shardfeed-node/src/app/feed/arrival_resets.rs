@@ -12,7 +12,7 @@
 
 use serde::{Deserialize, Serialize};
 use shardfeed_core::Hash;
-use shardfeed_store::ContentEntry;
+use shardfeed_store::{ContentEntry, Store};
 
 use super::timeline::create_missing_error;
 use crate::{App, Result};
@@ -68,6 +68,27 @@ pub(super) struct EntryIdCursor {
     /// The id itself, if it has rewound.
     pub(super) omitted_id: Option<Hash>,
     is_partial_reader: bool,
+}
+
+/// Lets [`App::record_arrival_reset`] detect the restore of a store from an earlier release, which had
+/// `incarnation` and has no [`ArrivalOrder`].
+pub(in crate::app) fn record_previous_incarnation(
+    store: &mut Store,
+    incarnation: u64,
+) -> Result<()> {
+    let order = store.get_value::<ArrivalOrder>(ORDER_NAMESPACE, &[])?;
+    if order.is_none() && !store.has_rebuild_mark()? {
+        let resets = Vec::new();
+        store.put_value(
+            ORDER_NAMESPACE,
+            &[],
+            &ArrivalOrder {
+                incarnation,
+                resets,
+            },
+        )?;
+    }
+    Ok(())
 }
 
 impl App {

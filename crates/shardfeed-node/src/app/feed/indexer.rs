@@ -9,7 +9,7 @@ use shardfeed_store::{
 };
 
 use super::content::parse_content;
-use super::terms::extract_terms;
+use super::terms::{extract_terms, read_reference};
 use super::unindexed::UnindexedEntries;
 use crate::app::{Action, Timer};
 use crate::{App, Event, Result};
@@ -47,6 +47,7 @@ impl App {
         let is_complete = self.store.list_unindexed_entries(u64::MAX, 1)?.is_empty();
         if is_complete {
             self.store.index_entries(&[])?;
+            self.feed.scanned_target_ids.clear();
         }
         Ok(is_complete)
     }
@@ -237,28 +238,49 @@ impl App {
         self.run_term_slice()
     }
 
-    /// Whether indexing a short backlog would add a notification. It is otherwise left unindexed.
-    fn has_unindexed_notification(&mut self) -> Result<bool> {
-        if self.config.is_relay || self.has_long_term_backlog() {
-            return Ok(false);
-        }
-        let position = self.store.get_last_position();
-        let previous = std::mem::replace(&mut self.feed.notification_scan_position, position);
-        for item in
-            (self.store).list_unindexed_entries(position.saturating_sub(previous), usize::MAX)?
-        {
-            if item.log.get_group_id().is_none()
-                && let Some(content) = self.read_indexed_content(&item)?
-                && !self.list_reaction_records(&item, &content)?.is_empty()
+    /// Starts the indexing if it would add a notification. It checks a short backlog or one slice of a
+    /// long one, and returns whether nothing is left to check.
+    fn scan_for_notifications(&mut self) -> Result<bool> {
+        let (last_position, is_long) =
+            (self.store.get_last_position(), self.has_long_term_backlog());
+        while !(self.config.is_relay || self.feed.is_indexing || is_long && self.feed.has_reader) {
+            let position_count = last_position.saturating_sub(self.feed.notification_scan_position);
+            let items =
+                (self.store).list_unindexed_entries(position_count, TERM_SLICE_ENTRY_COUNT)?;
+            self.feed.notification_scan_position =
+                (items.last()).map_or(last_position, |item| item.cursor.position);
+            if items.is_empty() {
+                break;
+            }
+            for item in items
+                .iter()
+                .filter(|item| item.log.get_group_id().is_none())
             {
-                return Ok(true);
+                self.feed.is_indexing |= self.scan_public_entry(item)?;
+            }
+            if is_long {
+                return Ok(false);
             }
         }
-        Ok(false)
+        Ok(true)
+    }
+
+    /// Returns whether `item` is a reaction to a post of this user, or such a post with a reaction.
+    fn scan_public_entry(&mut self, item: &ContentEntry) -> Result<bool> {
+        let Some(content) = self.read_indexed_content(item)? else {
+            return Ok(false);
+        };
+        if item.log.author != self.get_user_id() {
+            let target_ids = ["reply_to", "target"].map(|field| read_reference(&content, field));
+            (self.feed.scanned_target_ids).extend(target_ids.into_iter().flatten());
+        } else if self.feed.scanned_target_ids.contains(&item.entry.hash) {
+            return Ok(true);
+        }
+        Ok(!self.list_reaction_records(item, &content)?.is_empty())
     }
 
     fn run_term_slice(&mut self) -> Result<()> {
-        self.feed.is_indexing |= self.has_unindexed_notification()?;
+        let is_scanned = self.scan_for_notifications()?;
         let start = *self
             .feed
             .term_indexing_start
@@ -270,7 +292,12 @@ impl App {
             || self.feed.is_indexing
             || self.feed.has_served_stale_counts;
         if has_work && !is_needed_soon && self.now < start {
-            self.set_timer(Timer::Feed, start - self.now);
+            let delay = if is_scanned {
+                start - self.now
+            } else {
+                SLICE_INTERVAL
+            };
+            self.set_timer(Timer::Feed, delay);
         } else if has_work && !(self.reindex_entries()? && self.update_search_index()?) {
             self.feed.is_indexing = true;
             self.set_timer(Timer::Feed, SLICE_INTERVAL);

@@ -37,6 +37,7 @@ use shardfeed_core::replica::TopicChange;
 use shardfeed_core::{Instant, Topic};
 
 pub use self::append::PublishedEntry;
+pub(super) use self::arrival_resets::record_previous_incarnation;
 pub use self::branches::{BranchEntry, BranchEntryList};
 pub use self::content::{MAX_CONTENT_BYTES, MAX_CONTENT_DEPTH, Plaintext};
 pub use self::entries::{Entry, EntryList, EntryQuery};
@@ -80,6 +81,8 @@ pub(crate) struct Feed {
     is_indexing: bool,
     /// The arrival position up to which the unindexed entries were checked for notifications.
     notification_scan_position: u64,
+    /// The posts that those entries answer or like. One of this user's may arrive later.
+    scanned_target_ids: BTreeSet<shardfeed_core::Hash>,
     /// Whether a timeline was served while the term index was incomplete.
     has_served_stale_counts: bool,
     /// What the term index lacks while the disk is full.

@@ -125,6 +125,7 @@ impl IdentityRecord {
         if record.incarnation != incarnation {
             tracing::warn!("the data directory was copied or restored; starting a new generation");
             let is_copy = !store.is_same_file(record.incarnation);
+            crate::app::feed::record_previous_incarnation(store, record.incarnation)?;
             record.incarnation = incarnation;
             record.generation = rng.next_u64();
             record.is_catching_up = true;

@@ -207,3 +207,42 @@ fn new_device_lists_no_evicted_notification_as_unread() {
         );
     }
 }
+
+#[test]
+fn like_that_arrives_before_its_post_emits_an_event_without_a_read() {
+    let mut village = Village::new();
+    let (phone, _, [friend]) = village.create_post(["Lan"]);
+    let (neighbour, friend_id) = (village.add_user("Bo"), village.get_user_id(friend));
+    for node in [phone, neighbour] {
+        village.call(node, |app| app.follow_user(friend_id, None));
+    }
+    let laptop = link_device(&mut village, phone);
+    village.network.disconnect(laptop, village.relay);
+    let post_id = village.publish(phone, POSTS_PURPOSE, json!({"text": "second"}));
+    village.publish(friend, LIKES_PURPOSE, json!({"target": post_id}));
+    village.settle();
+    village.network.disconnect(neighbour, village.relay);
+    village.network.connect(laptop, neighbour);
+    village.settle();
+    village.network.take_events(laptop);
+    village.network.connect(laptop, village.relay);
+    village.settle();
+    assert!((village.network.take_events(laptop)).contains(&Event::Notifications));
+    assert_eq!(village.list_notifications(laptop)[0], (Like, "Lan".into()));
+}
+
+#[test]
+fn like_in_a_long_backlog_emits_an_event_without_a_read() {
+    let mut village = Village::new();
+    let (author, post_id, [friend]) = village.create_post(["Lan"]);
+    let friend_id = village.get_user_id(friend);
+    village.call(author, |app| app.follow_user(friend_id, None));
+    let post = NewEntry::new(Audience::Public(POSTS_PURPOSE.into()), &json!({}));
+    village.call(friend, |app| app.publish_entries(&vec![post; 1000]));
+    village.settle();
+    village.network.take_events(author);
+    village.publish(friend, LIKES_PURPOSE, json!({"target": post_id}));
+    village.settle();
+    assert!((village.network.take_events(author)).contains(&Event::Notifications));
+    assert_eq!(village.list_notifications(author)[0], (Like, "Lan".into()));
+}
