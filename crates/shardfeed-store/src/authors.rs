@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use shardfeed_core::UserId;
+use shardfeed_core::{Topic, UserId};
 
 use crate::{Store, StoreError};
 
@@ -39,6 +39,23 @@ impl Store {
     /// Returns what `author`'s logs occupy.
     pub fn get_author_usage(&self, author: &UserId) -> Result<AuthorUsage, StoreError> {
         Ok(self.read_author(author)?.unwrap_or_default().usage)
+    }
+
+    /// Returns the part of [`AuthorUsage::stored_bytes`] that is not in a group or an inbox. It reads
+    /// the length of each of those rows.
+    pub fn measure_public_logs(&self, user_id: UserId) -> Result<u64, StoreError> {
+        let (first_key, end_key) = self.find_key_range(Some(Topic::User(user_id)))?;
+        let author_key = self.find_author_key(&user_id)?;
+        let byte_count = self.database.query_value(
+            "SELECT CAST(
+                 (SELECT total(?4 + length(payload)) FROM entries WHERE log > ?1 AND log < ?2)
+                 + (SELECT total(?4) FROM logs WHERE key > ?1 AND key < ?2)
+                 + (SELECT total(length(value)) FROM certificates WHERE log > ?1 AND log < ?2)
+                 + (SELECT total(length(name) + length(value)) FROM records WHERE owner IN (?1, ?3))
+             AS INTEGER)",
+            (first_key, end_key, author_key, ROW_OVERHEAD_BYTES),
+        )?;
+        Ok(byte_count.unwrap_or(0))
     }
 
     /// Lists each author who has data here, with the [`AuthorUsage::stored_bytes`].

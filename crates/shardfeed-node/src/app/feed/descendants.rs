@@ -11,7 +11,7 @@ use crate::{App, Error, Result};
 
 impl App {
     /// Lists up to `limit` replies below `entry_id`, oldest first, each followed by the replies to it.
-    /// The replies to a deleted reply follow those to its siblings.
+    /// The replies to a deleted or blocked reply follow those to its siblings.
     pub(crate) fn list_descendants(
         &mut self,
         entry_id: Hash,
@@ -37,9 +37,7 @@ impl App {
             {
                 items.push((item, entry));
             }
-            for deleted_id in
-                (self.store).list_deleted_replies(parent_id, &filter, limit - deleted_count)?
-            {
+            for deleted_id in self.list_absent_replies(parent_id, &filter, limit - deleted_count)? {
                 deleted_count += 1;
                 if self.is_entry_absent(deleted_id)? {
                     pending.push((deleted_id, None));

@@ -123,7 +123,7 @@ impl Reactions {
         }
     }
 
-    /// Counts the replies to `entry_id`. The answers to a deleted public reply take its place, as in a thread.
+    /// Counts the replies to `entry_id`. The answers to a deleted or blocked public reply take its place, as in a thread.
     pub(super) fn count_replies(
         &mut self,
         app: &mut App,
@@ -139,7 +139,7 @@ impl Reactions {
                 .list_counted(app, Relation::Reply(parent_id), filter)?
                 .len();
             let limit = MAX_REACTION_COUNT.saturating_sub(visited_ids.len());
-            for deleted_id in app.store.list_deleted_replies(parent_id, filter, limit)? {
+            for deleted_id in app.list_absent_replies(parent_id, filter, limit)? {
                 if visited_ids.insert(deleted_id) && app.is_entry_absent(deleted_id)? {
                     pending_ids.push(deleted_id);
                 }

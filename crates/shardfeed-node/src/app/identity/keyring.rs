@@ -534,6 +534,7 @@ impl App {
         {
             return Ok(());
         }
+        self.review_follow_notices(&key)?;
         keys.push(key);
         self.store
             .put_value(IDENTITY_NAMESPACE, RECOVERED_KEYS_NAME, &keys)?;

@@ -30,7 +30,7 @@ const WINDOW_DURATION: Duration = Duration::from_secs(3600);
 struct Contact {
     /// Orders the contacts by their last use.
     sequence: u64,
-    /// The store's count of the author's bytes at the last measurement.
+    /// The size of the author's public logs at the last measurement.
     measured_bytes: u64,
     charged_bytes: u64,
     allowance_bytes: u64,
@@ -40,6 +40,9 @@ struct Contact {
 pub(super) struct Contacts {
     by_user: BTreeMap<UserId, Contact>,
     subscribed: BTreeSet<UserId>,
+    /// The authors of the hints in the user's inbox. It ignores their equal hints, so they stay
+    /// subscribed however many contacts are newer.
+    pub(super) hinted_ids: BTreeSet<UserId>,
     window_end: Option<Instant>,
     window_bytes: u64,
     window_bytes_by_user: BTreeMap<UserId, u64>,
@@ -86,7 +89,7 @@ impl Contacts {
         let allowance_bytes = (ALLOWANCE_BYTES.saturating_sub(self.get_window_bytes(&user_id)))
             .max(REPEATED_ALLOWANCE_BYTES);
         let contact = self.by_user.entry(user_id).or_default();
-        contact.measured_bytes = store.get_author_usage(&user_id)?.stored_bytes;
+        contact.measured_bytes = store.measure_public_logs(user_id)?;
         (contact.sequence, contact.allowance_bytes) = (sequence, allowance_bytes);
         Ok(store.put_value(NAMESPACE, &user_id.0, &(user_id, &*contact))?)
     }
@@ -118,7 +121,7 @@ impl Contacts {
         let Some(contact) = self.by_user.get_mut(&user_id) else {
             return Ok(false);
         };
-        let stored_bytes = store.get_author_usage(&user_id)?.stored_bytes;
+        let stored_bytes = store.measure_public_logs(user_id)?;
         let added_bytes = stored_bytes.saturating_sub(contact.measured_bytes);
         contact.measured_bytes = stored_bytes;
         contact.charged_bytes += added_bytes;
@@ -158,10 +161,11 @@ impl Contacts {
                 && self.get_window_bytes(user_id) < MAX_CONTACT_WINDOW_BYTES
         });
         candidates.sort_unstable_by_key(|(_, contact)| std::cmp::Reverse(contact.sequence));
-        candidates.truncate(MAX_SUBSCRIBED_CONTACTS);
-        let subscribed = candidates
-            .into_iter()
-            .map(|(user_id, _)| *user_id)
+        let subscribed = (candidates.into_iter().enumerate())
+            .filter(|(index, (user_id, _))| {
+                *index < MAX_SUBSCRIBED_CONTACTS || self.hinted_ids.contains(user_id)
+            })
+            .map(|(_, (user_id, _))| *user_id)
             .collect();
         changes
             .toggled

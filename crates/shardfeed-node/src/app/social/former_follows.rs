@@ -5,16 +5,23 @@
 use std::ops::ControlFlow;
 
 use shardfeed_core::log::PayloadHeader;
-use shardfeed_core::{Topic, UserId};
+use shardfeed_core::{Hash, Topic, UserId};
 use shardfeed_store::LogKind;
 
 use super::notice::Hint;
-use super::read_reaction;
+use super::{NotificationKind, read_reaction};
 use crate::app::feed::{LIKES_PURPOSE, POSTS_PURPOSE};
 use crate::{App, Result};
 
 /// The blocked users whose replies or likes were deleted by the block.
 const BLOCKED_NAMESPACE: &str = "blocked contacts/v1";
+
+/// A reply or like, and the post that it names.
+pub(super) struct StoredReaction {
+    pub(super) kind: NotificationKind,
+    pub(super) entry_id: Hash,
+    pub(super) target_id: Hash,
+}
 
 impl App {
     /// Makes `user_id` a contact if that user reacted to a post of this user. It must precede the
@@ -38,6 +45,9 @@ impl App {
         if self.has_reacted(user_id)? {
             self.store.put_value(BLOCKED_NAMESPACE, &user_id.0, &())?;
         }
+        if !self.config.is_relay {
+            self.save_answered_replies(user_id)?;
+        }
         self.remove_contact(user_id)
     }
 
@@ -59,7 +69,17 @@ impl App {
         {
             return Ok(true);
         }
-        let mut target_ids = Vec::new();
+        let reactions = self.list_stored_reactions(user_id)?;
+        if reactions.is_empty() {
+            return Ok(false);
+        }
+        let post_ids = self.social.own_posts.read_ids(&mut self.store, own_id)?;
+        Ok((reactions.iter()).any(|reaction| post_ids.contains(&reaction.target_id)))
+    }
+
+    /// Lists the replies and likes in the public logs of `user_id`.
+    pub(super) fn list_stored_reactions(&mut self, user_id: UserId) -> Result<Vec<StoredReaction>> {
+        let mut reactions = Vec::new();
         for log in self
             .store
             .list_logs_of_kind(&Topic::User(user_id), LogKind::Public)?
@@ -70,23 +90,17 @@ impl App {
             self.store.visit_entries(log.key, 1..=u64::MAX, |entry| {
                 if let Ok((_, body)) = PayloadHeader::split_payload(&entry.payload)
                     && let Ok(content) = serde_json::from_slice(body)
-                    && let Some((_, target_id, _)) = read_reaction(purpose, &content)
+                    && let Some((kind, target_id, _)) = read_reaction(purpose, &content)
                 {
-                    target_ids.push(target_id);
+                    reactions.push(StoredReaction {
+                        kind,
+                        entry_id: entry.hash,
+                        target_id,
+                    });
                 }
                 ControlFlow::Continue(())
             })?;
         }
-        for target_id in target_ids {
-            if self
-                .social
-                .own_posts
-                .read_ids(&mut self.store, own_id)?
-                .contains(&target_id)
-            {
-                return Ok(true);
-            }
-        }
-        Ok(false)
+        Ok(reactions)
     }
 }

@@ -57,8 +57,10 @@ impl App {
         let mut hints = BTreeSet::new();
         for (kind, target_id, author) in reactions {
             let is_reply = kind == NotificationKind::Reply;
-            let mut chain = self.list_ancestors(target_id, author)?;
-            chain.truncate(if is_reply { usize::MAX } else { 1 });
+            let chain = match is_reply {
+                true => self.list_ancestors(target_id, author)?,
+                false => self.list_nearest_ancestors(target_id, author, 1)?,
+            };
             if let (Some(parent), Some(first)) = (chain.first(), chain.last()) {
                 let thread = is_reply.then(|| compute_thread_tag(&first.entry_id));
                 hints.extend([(parent.author, thread), (first.author, thread)]);

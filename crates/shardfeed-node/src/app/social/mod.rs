@@ -4,6 +4,7 @@
 //! devices then replicate the sender's public logs within a budget, so a reply is verified, deleted
 //! and blocked like any other entry. `docs/protocol/notices.md` has the formats and limits.
 
+mod absent_replies;
 mod contacts;
 mod deletions;
 mod delivery;
@@ -20,6 +21,7 @@ mod threads;
 
 use std::collections::BTreeSet;
 
+use shardfeed_core::crypto::DecryptionKey;
 use shardfeed_core::replica::{HeadChange, TopicChange};
 use shardfeed_core::{Hash, Selection, Topic, UserId};
 use shardfeed_store::{ContentEntry, EntryFilter, LogCache, Relation};
@@ -91,6 +93,7 @@ impl App {
                 .track_envelope_senders(self.wall_clock_ms.rotate_left(32));
         }
         if self.social.contacts.iter().next().is_some() {
+            self.review_hinted_contacts()?;
             self.social.deletion_queries = deletions::DeletionQueries::new(self.now);
         }
         Ok(())
@@ -232,8 +235,7 @@ impl App {
         if !is_own && !self.social.threads.contains_author(&owner) {
             return Ok(());
         }
-        let (key, mut losses) = (self.get_device_keys().derive_decryption_key(), Vec::new());
-        let mut follows = Vec::new();
+        let (mut envelopes, mut losses) = (Vec::new(), Vec::new());
         for change in heads {
             let Some(envelope) = self.store.get_envelope(&owner, &change.head.log_id)? else {
                 continue;
@@ -243,21 +245,47 @@ impl App {
                 if is_own || self.social.threads.matches_hint(owner, &hint) {
                     self.add_contact(hint.author)?;
                 }
-            } else if is_own
-                && let Some((user_id, name)) = FollowNotice::open(&owner, &key, &envelope)
+            } else if is_own {
+                envelopes.push(envelope);
+            }
+        }
+        if is_own {
+            self.review_hinted_contacts()?;
+            self.read_follow_notices(&envelopes, &self.list_decryption_keys()?)?;
+        }
+        self.handle_loss_notices(losses)
+    }
+
+    /// The caller must then run [`Self::review_social_limits`].
+    fn review_hinted_contacts(&mut self) -> Result<()> {
+        let envelopes = self.store.list_envelopes(&self.get_user_id())?;
+        let hints = (envelopes.iter()).filter_map(|(_, envelope)| Hint::decode(envelope));
+        self.social.contacts.hinted_ids = hints.map(|hint| hint.author).collect();
+        Ok(())
+    }
+
+    /// Reads the stored follow notices that were sealed to `key`, which a recovery has yielded.
+    pub(crate) fn review_follow_notices(&mut self, key: &DecryptionKey) -> Result<()> {
+        let stored = self.store.list_envelopes(&self.get_user_id())?;
+        let envelopes = Vec::from_iter(stored.into_iter().map(|(_, envelope)| envelope));
+        self.read_follow_notices(&envelopes, std::slice::from_ref(key))
+    }
+
+    /// Adds a notification for each follow notice among `envelopes` that one of `keys` opens.
+    fn read_follow_notices(&mut self, envelopes: &[Vec<u8>], keys: &[DecryptionKey]) -> Result<()> {
+        let (own_id, mut follows) = (self.get_user_id(), Vec::new());
+        for envelope in envelopes {
+            if let Some((user_id, name)) =
+                (keys.iter()).find_map(|key| FollowNotice::open(&own_id, key, envelope))
                 && self.accepts_notifications(&user_id)?
             {
-                follows.extend(self.add_notification(Record::new(
-                    NotificationKind::Follow,
-                    user_id,
-                    None,
-                ))?);
+                let record = Record::new(NotificationKind::Follow, user_id, None);
+                follows.extend(self.add_notification(record)?);
                 self.save_fallback_name(user_id, name)?;
             }
         }
         // A follow notice is sealed only to the devices that its sender knew.
-        self.share_notifications(&follows)?;
-        self.handle_loss_notices(losses)
+        self.share_notifications(&follows)
     }
 
     /// Adds `record` with the present time, if it is listable. Returns it if it is new.

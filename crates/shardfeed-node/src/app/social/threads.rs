@@ -12,8 +12,10 @@ use crate::{App, Error, Result};
 
 /// The most entries of a thread that one call returns.
 pub const MAX_THREAD_ENTRIES: usize = 1000;
-/// The most posts above a reply that are followed.
-const MAX_ANCESTORS: usize = 64;
+/// The most posts that a thread lists from a reply upwards.
+const MAX_LISTED_ANCESTORS: usize = 64;
+/// The most posts above a reply that are followed. The first post's thread lists no deeper reply.
+const MAX_ANCESTORS: usize = MAX_THREAD_ENTRIES + 1;
 const MAX_OPEN_THREADS: usize = 16;
 /// How long after its last request a thread's new replies are still fetched.
 const OPEN_DURATION: Duration = Duration::from_secs(600);
@@ -88,7 +90,8 @@ pub(super) struct PostReference {
 impl App {
     /// Returns the thread around `entry_id`, and starts to fetch the rest of it.
     pub fn get_thread(&mut self, entry_id: Hash) -> Result<PostThread> {
-        let chain = self.open_thread(entry_id)?;
+        let mut chain = self.open_thread(entry_id)?;
+        chain.truncate(MAX_LISTED_ANCESTORS);
         let mut ancestors = Vec::new();
         for post in chain.iter().rev().filter(|post| post.is_stored) {
             ancestors.push(self.get_entry(post.entry_id)?);
@@ -139,8 +142,18 @@ impl App {
         entry_id: Hash,
         author: Option<UserId>,
     ) -> Result<Vec<PostReference>> {
+        self.list_nearest_ancestors(entry_id, author, MAX_ANCESTORS)
+    }
+
+    /// Lists the first `limit` posts of [`Self::list_ancestors`].
+    pub(super) fn list_nearest_ancestors(
+        &mut self,
+        entry_id: Hash,
+        author: Option<UserId>,
+        limit: usize,
+    ) -> Result<Vec<PostReference>> {
         let (mut chain, mut next) = (Vec::new(), Some((entry_id, author)));
-        while let Some((entry_id, author)) = next.take().filter(|_| chain.len() < MAX_ANCESTORS) {
+        while let Some((entry_id, author)) = next.take().filter(|_| chain.len() < limit) {
             let entry = match self.find_entry(entry_id) {
                 Ok(item) if item.log.get_group_id().is_none() => self.decode_entry(&item)?,
                 Ok(_) => break,
@@ -161,9 +174,8 @@ impl App {
             }));
             next = match (entry, author) {
                 (Some(entry), _) => read_parent(&entry.parse_content()),
-                (None, Some(author)) => (self.store.find_deleted_reply_parent(entry_id, author)?)
+                (None, author) => (self.find_absent_reply_parent(entry_id, author)?)
                     .map(|parent_id| (parent_id, None)),
-                (None, None) => None,
             };
         }
         Ok(chain)

@@ -158,7 +158,8 @@ fn unindexed_reactions_are_listed_on_a_full_disk() {
     village.call(author, |app| app.follow_user(friend_id, None));
     village.settle();
     village.network.connect(author, village.relay);
-    village.settle();
+    // The disk fills before the idle node finds the reactions and indexes them.
+    village.network.run_for(Duration::from_millis(1500));
     assert!(village.network.get_store(author).get_term_backlog() > 2_000);
 
     for size_limit in [Some(0), Some(0), None] {
@@ -182,4 +183,29 @@ fn unindexed_reactions_are_listed_on_a_full_disk() {
         let backlog = village.network.get_store(author).get_term_backlog();
         assert_eq!(backlog > 2_000, size_limit.is_some());
     }
+}
+
+#[test]
+fn reply_below_more_than_64_posts_reaches_the_thread() {
+    let mut village = Village::new();
+    let (author, post_id, []) = village.create_post([]);
+    let (mut parent_id, author_id) = (post_id, village.get_user_id(author));
+    let [replier, stranger] = ["Lan", "Bo"].map(|name| village.add_user(name));
+    for index in 0..70 {
+        let content =
+            json!({"text": index.to_string(), "reply_to": parent_id, "reply_to_author": author_id});
+        parent_id = village.publish(replier, POSTS_PURPOSE, content);
+    }
+    for user_id in [author_id, village.get_user_id(replier)] {
+        village.call(stranger, |app| app.follow_user(user_id, None));
+    }
+    village.settle();
+    let reply_id = village.reply(stranger, parent_id, "deep");
+    village.settle();
+    village.list_replies(author, post_id);
+    village.settle();
+    let replies = village.list_replies(author, post_id);
+    assert_eq!(replies.last().map(String::as_str), Some("deep"));
+    let thread = village.call(author, |app| app.get_thread(reply_id));
+    assert_eq!(thread.ancestors.len(), 63);
 }
