@@ -17,5 +17,5 @@ The transitional worker now keeps its one stream after the installation, while t
 Little more is possible. The link carries 2,475,000 bytes in 450 s. The engine is 2,310,544 bytes with the strongest Brotli, and the 60 other files that changed since 0.2.0 are
 at least 88,827: 436 s before any header. `wasm-opt -Oz` made the compressed engine larger. The script's proxy limits each connection, so parallel downloads would pass it without helping a real link.
 
-**Test:** `crates/shardfeed-cli/web/tests/updates.spec.js` and `tests/reproductions/fixed/slow_upgrade_continues_in_earlier_page.mjs`.
+**Test:** `crates/shardfeed-cli/web/tests/updates.spec.js`, `tests/reproductions/fixed/slow_upgrade_continues_in_earlier_page.mjs` with shortened timeouts, and `app_upgrade_completes_on_slow_link.mjs` with the real ones.
 `tests/reproductions/open/slow_link_never_upgrades_app.mjs` fails whenever the release outgrows the link.

@@ -15,6 +15,7 @@ import * as driver from "../browser_driver.mjs";
 
 const ENGINE_PATH = "/host/engine_bg.wasm";
 const TIMEOUT_PATTERN = /(?<=const (TRANSITIONAL_DOWNLOAD|STALL)_TIMEOUT_MS = )[\d_]+/g;
+const EXPECTED_TIMEOUTS = "240_000,60_000";
 /** The stream outlasts the installation by more than the 30 s after which an idle worker is stopped. */
 const STREAM_DURATION_SECONDS = 50;
 const BYTES_PER_SECOND = 32_000;
@@ -46,8 +47,12 @@ const proxy = createServer(({ url: path, method, headers }, outgoing) => {
   if (isEngine) enginePaths.push(path);
   request({ ...target, path, method, headers: isWorker ? {} : headers }, async (response) => {
     let body = Buffer.concat(await response.toArray());
-    if (isWorker)
+    if (isWorker && method === "GET") {
+      const timeouts = String(String(body).match(TIMEOUT_PATTERN));
+      if (timeouts !== EXPECTED_TIMEOUTS)
+        throw new Error(`${path} has the timeouts ${timeouts}, not ${EXPECTED_TIMEOUTS}`);
       body = String(body).replace(TIMEOUT_PATTERN, (value) => "10_000".padStart(value.length));
+    }
     outgoing.writeHead(response.statusCode, response.headers);
     if (isSlow && path === ENGINE_PATH) streamSlowly(body, outgoing);
     else outgoing.end(body);

@@ -62,14 +62,16 @@ function publishPost(node, text) {
 }
 
 /**
- * Links or recovers a new device. An app that is still starting would reload for the other account,
- * and interrupt the test's next call.
+ * Links or recovers a new device while its app is starting. That app may reload for the other account, so
+ * it is in a second tab, and the test's calls use the first one.
  * @param {BrowserDevice} device
  * @param {object} body
  */
 async function joinAccount(device, body) {
   await expect(device.page.getByLabel("Your name")).toBeVisible();
+  const startingPage = await device.openTab();
   await device.callApi("POST", "/v1/devices/join", body);
+  await expect(startingPage.locator("nav").or(startingPage.getByLabel("Your name"))).toBeVisible();
 }
 
 /**
