@@ -15,3 +15,4 @@ If the page crashes on a full disk, the reserve is used up, or the deletion take
 Doubling the reserve, and keeping the page from opening the file system, did not help.
 
 **Test:** `tests/reproductions/fixed/firefox_second_start_on_full_disk_fails.mjs` and `firefox_close_on_full_disk_prevents_start.mjs`.
+`tests/reproductions/open/firefox_without_reserve_needs_restart.mjs` shows the remaining case, and is expected to fail.

@@ -266,6 +266,8 @@ export async function createFirefoxDevice(appUrl, profileDirectory, firefoxUserP
   const context = await firefox.launchPersistentContext(profileDirectory, {
     channel: "moz-firefox",
     executablePath: process.env.FIREFOX ?? "/usr/bin/firefox",
+    // The crash reporter would contact Mozilla's servers.
+    env: { ...process.env, MOZ_CRASHREPORTER_DISABLE: "1" },
     firefoxUserPrefs: { "dom.storageManager.prompt.testing": true, ...firefoxUserPrefs },
   });
   const page = await context.newPage();

@@ -4,12 +4,18 @@ import { isIosBrowserTab, waitForAdmission } from "./admission.js";
 import { LIVENESS_CHANNEL } from "./channels.js";
 import { NodeClient } from "./client.js";
 import { showNotice, showProgress } from "./notices.js";
-import { createStartReserve, loadStartReserve, releaseStartReserve } from "./start-reserve.js";
+import {
+  createStartReserve,
+  isFirefox,
+  loadStartReserve,
+  releaseStartReserve,
+} from "./start-reserve.js";
 import {
   applyUpdate,
   followRollback,
   installServiceWorker,
   monitorQuotaHeadroom,
+  removeFailedServiceWorker,
   retryFailedUpdates,
   trustScriptUrl,
 } from "./updates.js";
@@ -25,6 +31,7 @@ const MAX_FAILURE_COUNT = 8;
 const STORAGE_ERROR_PATTERN = /UnknownError|NotFoundError|QuotaExceededError/;
 const PING_INTERVAL_MS = 2000;
 const MAX_MISSED_PING_COUNT = 3;
+const STOP_PREPARATION_MS = 150;
 
 /**
  * Tells the user and the app while the tab that has the node does not answer. A suspended tab keeps
@@ -51,6 +58,18 @@ function monitorLiveness(isExempt) {
   }, PING_INTERVAL_MS);
 }
 
+/**
+ * Firefox needs free space to close the files of `worker`, and can crash if it ends a worker during a
+ * call on one. This blocks while both are arranged, because a page that is closing cannot await anything.
+ * @param {Worker} worker
+ */
+function prepareFirefoxStop(worker) {
+  worker.postMessage("halt");
+  releaseStartReserve();
+  const deadline = performance.now() + STOP_PREPARATION_MS;
+  while (performance.now() < deadline);
+}
+
 /** Keeps a worker running while the page is, and returns the client of the origin's node. */
 function startNode() {
   /** @type {Worker | undefined} */
@@ -71,7 +90,7 @@ function startNode() {
   });
 
   function stopWorker() {
-    if (isNodeHere) releaseStartReserve();
+    if (isNodeHere && isFirefox && worker) prepareFirefoxStop(worker);
     worker?.terminate();
     worker = undefined;
     if (isNodeHere) client.forgetNode();
@@ -149,6 +168,7 @@ async function requestPersistence() {
 }
 
 await waitForAdmission();
+await removeFailedServiceWorker().catch(console.warn);
 await applyUpdate();
 await followRollback();
 retryFailedUpdates();

@@ -11,10 +11,9 @@ const RANDOM_BYTES = 65_536;
 /** Parts are created only while this database exists, so they never take the last free space. */
 const MARGIN_NAME = "shardfeed.reserve.margin";
 const MARGIN_BYTES = 2 * PART_BYTES;
-const RELEASE_DURATION_MS = 150;
 const PART_NAMES = Array.from({ length: PART_COUNT }, (_, index) => `shardfeed.reserve.${index}`);
 
-const isFirefox = navigator.userAgent.includes("Firefox/");
+export const isFirefox = navigator.userAgent.includes("Firefox/");
 /** The parts that exist, or that may exist if the browser cannot list them. */
 let partNames = [...PART_NAMES];
 
@@ -70,11 +69,8 @@ export async function createStartReserve() {
   }
 }
 
-/** Deletes one part. It blocks meanwhile, because a page that is closing cannot await the deletion. */
+/** Starts to delete one part. */
 export function releaseStartReserve() {
-  const name = isFirefox && partNames.shift();
-  if (!name) return;
-  indexedDB.deleteDatabase(name);
-  const deadline = performance.now() + RELEASE_DURATION_MS;
-  while (performance.now() < deadline);
+  const name = partNames.shift();
+  if (name) indexedDB.deleteDatabase(name);
 }

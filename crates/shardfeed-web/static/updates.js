@@ -52,11 +52,28 @@ function isControllerPassive() {
  */
 async function lacksQuotaHeadroom() {
   if (!navigator.userAgent.includes("Firefox/")) return false;
-  if (!(await navigator.storage.persisted().catch(() => true))) return false;
+  return (
+    (await navigator.storage.persisted().catch(() => true)) && isNearQuota(isControllerPassive())
+  );
+}
+
+/** @param {boolean} fallback The result if the browser cannot tell. */
+async function isNearQuota(fallback) {
   const estimate = await navigator.storage.estimate().catch(reportUpdateFailure);
-  if (!estimate?.quota) return isControllerPassive();
+  if (!estimate?.quota) return fallback;
   const minBytes = MIN_HEADROOM_BYTES + (isControllerPassive() ? HEADROOM_HYSTERESIS_BYTES : 0);
   return estimate.quota - (estimate.usage ?? 0) < minBytes;
+}
+
+/**
+ * Firefox loads a page from the network if its service worker fails. Near the quota, this removes that worker
+ * before the third failure deletes the origin's data. The next start of the node installs another.
+ */
+export async function removeFailedServiceWorker() {
+  if (!navigator.userAgent.includes("Firefox/") || navigator.serviceWorker.controller) return;
+  const registration = await navigator.serviceWorker.getRegistration();
+  if (registration?.active?.state === "activated" && (await isNearQuota(true)))
+    await registration.unregister();
 }
 
 /** Installs the passive service worker once the origin nears its quota. */

@@ -231,6 +231,12 @@ function reportFailure(error) {
   postMessage({ type: "failed", message: String(error) });
 }
 
+/** Runs no further task, so that the page's termination of this worker interrupts no call on a file. */
+function haltWorker() {
+  for (;;);
+}
+
+addEventListener("message", haltWorker);
 addEventListener("error", (event) => reportFailure(event.message));
 addEventListener("unhandledrejection", (event) => reportFailure(event.reason));
 navigator.locks.request(NODE_LOCK, runNode).catch(reportFailure);
