@@ -7,9 +7,7 @@ use std::collections::BTreeSet;
 
 use shardfeed_core::codec::{decode_value, encode_value};
 use shardfeed_core::crypto::{open_stored, seal_deterministic};
-use shardfeed_core::group::{
-    Change, EpochId, EpochKey, OperationGraph, Role, Roster, VerifiedOperation,
-};
+use shardfeed_core::group::{EpochId, EpochKey, OperationGraph, Role, Roster};
 use shardfeed_core::{GroupId, Hash, Secret, Topic, UserId};
 use zeroize::Zeroizing;
 
@@ -17,9 +15,6 @@ use super::GroupState;
 use super::mirrors::KeyPackage;
 use super::record::GroupRecord;
 use crate::{App, Result};
-
-/// Bounds the rosters that the search for the last safe epoch computes.
-const MAX_IGNORED_DEPARTURES: usize = 32;
 
 fn build_sealing_context(group_id: GroupId) -> Vec<u8> {
     [b"shardfeed v1 bundle epoch key".as_slice(), &group_id.0].concat()
@@ -237,7 +232,7 @@ impl App {
     }
 
     /// Encodes the key packages of a group that has been rekeyed, each with its MAC under `sync_key`. A
-    /// mirror does not know a key that the exporter has drawn, so that of a safe epoch replaces it.
+    /// mirror does not know a key that the exporter has drawn, so that of an epoch replaces it, a safe one if possible.
     pub(crate) fn encode_bundle_packages(
         &mut self,
         group_id: GroupId,
@@ -252,11 +247,12 @@ impl App {
             self.get_record(group_id)?,
         );
         let is_drawn = (record.keys.iter()).all(|(_, key)| key.derive_sync_key() != *sync_key);
-        let safe_key = (epoch_ids.iter())
+        let epoch_key = (epoch_ids.iter())
             .find_map(|epoch_id| record.keys.get(epoch_id))
+            .or(record.keys.iter().map(|(_, key)| key).next())
             .filter(|_| is_drawn)
             .map(EpochKey::derive_sync_key);
-        let sync_key = safe_key.as_ref().unwrap_or(sync_key);
+        let sync_key = epoch_key.as_ref().unwrap_or(sync_key);
         let encode_package = |package| {
             let bytes = encode_value(package);
             let mac = compute_package_mac(sync_key, &bytes);
@@ -267,7 +263,6 @@ impl App {
 
     /// Lists the epochs whose sync keys authenticate a bundle's packages: the safe ones, and those that
     /// were safe before the departures that no operation follows. A leaver's bundle carries its departure.
-    /// If there are none, several users may have left in turn since the last epoch.
     fn list_package_epochs(&mut self, group_id: GroupId) -> Result<Vec<EpochId>> {
         let ledger = self.load_ledger(group_id)?;
         let mut epoch_ids = ledger.roster.get_safe_epochs().to_vec();
@@ -287,28 +282,11 @@ impl App {
             let roster = Roster::compute(&self.get_record(group_id)?.descriptor, &graph);
             epoch_ids.extend(roster.get_safe_epochs());
         }
-        if !epoch_ids.is_empty() {
-            return Ok(epoch_ids);
-        }
-        let (departures, mut graph) = (
-            Vec::from_iter(ledger.iter_departures()),
-            ledger.graph.clone(),
-        );
-        for departure in departures.into_iter().rev().take(MAX_IGNORED_DEPARTURES) {
-            graph.insert(VerifiedOperation {
-                change: Change::Superseded,
-                ..departure.clone()
-            });
-            let roster = Roster::compute(&self.get_record(group_id)?.descriptor, &graph);
-            if !roster.get_safe_epochs().is_empty() {
-                return Ok(roster.get_safe_epochs().to_vec());
-            }
-        }
-        Ok(Vec::new())
+        Ok(epoch_ids)
     }
 
     /// A member stores the keys in the encoded `package`. A mirror stores the package if it adds an
-    /// epoch and no removed party, except the last leavers, can have made it.
+    /// epoch. It replaces others only if no removed party, except the last leavers, can have made it.
     pub(crate) fn accept_bundle_package(
         &mut self,
         group_id: GroupId,
@@ -330,9 +308,11 @@ impl App {
         }
         if let Some(epoch_id) = epoch_id
             && self.has_unpackaged_epoch(group_id, &package)?
-            && self.list_package_epochs(group_id)?.contains(&epoch_id)
         {
-            self.store_key_packages(group_id, vec![package])?;
+            match self.list_package_epochs(group_id)?.contains(&epoch_id) {
+                true => self.store_key_packages(group_id, vec![package])?,
+                false => self.store_untrusted_package(group_id, package)?,
+            }
         }
         Ok(())
     }

@@ -102,6 +102,26 @@ impl App {
             .try_for_each(|package| self.store_key_package(group_id, package))
     }
 
+    /// Stores a `package` that a removed party may have made, only for the unsafe epochs that no
+    /// stored package of its partition covers. It then replaces none of those.
+    pub(in crate::app::groups) fn store_untrusted_package(
+        &mut self,
+        group_id: GroupId,
+        mut package: KeyPackage,
+    ) -> Result<()> {
+        let roster = &self.load_ledger(group_id)?.roster;
+        let stored = self.read_key_packages(group_id, &build_record_name(package.partition))?;
+        package.epoch_ids.retain(|epoch_id| {
+            roster.is_known_epoch(epoch_id)
+                && !roster.get_safe_epochs().contains(epoch_id)
+                && stored.iter().all(|held| !held.epoch_ids.contains(epoch_id))
+        });
+        if package.epoch_ids.is_empty() {
+            return Ok(());
+        }
+        self.store_key_packages(group_id, vec![package])
+    }
+
     /// Lists the packages that let a mirror, or a member through a mirror, open the epochs in a bundle.
     pub(in crate::app::groups) fn list_bundle_packages(
         &mut self,
