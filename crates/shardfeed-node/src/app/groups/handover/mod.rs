@@ -174,7 +174,7 @@ impl App {
         }
     }
 
-    /// Called when this device holds all that the former member `peer` has. That is the history if no other
+    /// Called when this device holds all that the former member or removed device `peer` has. That is the history if no other
     /// device has a data channel. It is no first sync, after which a revocation would name cut-offs.
     fn finish_sync_with_leaver(&mut self, group_id: GroupId, peer: &Author) -> Result<()> {
         if !self.awaits_first_sync(group_id)
@@ -186,7 +186,9 @@ impl App {
             return Ok(());
         }
         let (own, ledger) = (self.get_own_author(group_id)?, self.load_ledger(group_id)?);
-        let mut is_alone = own.membership.user_id != peer.membership.user_id
+        let user_id = own.membership.user_id;
+        let mut is_alone = (user_id != peer.membership.user_id
+            || self.is_device_removed(&user_id, &peer.device_id)?)
             && self.list_sibling_devices(group_id, &own)?.is_empty();
         for (membership, _) in ledger.roster.iter_members() {
             is_alone = is_alone

@@ -210,7 +210,11 @@ impl Receiver {
         }
         if !session.is_peer_member {
             app.start_repetition(session.group_id)?;
-            if self.receipt != Receipt::Incomplete && session.peer_state == DeviceState::Live {
+            // Another user's removed device does not speak for that user's other ones.
+            if self.receipt != Receipt::Incomplete
+                && (session.peer_state == DeviceState::Live
+                    || peer.membership.user_id == app.get_user_id())
+            {
                 app.finish_sync_with_leaver(session.group_id, peer)?;
             }
         }
