@@ -1,5 +1,5 @@
 //! The arrival position of each block and hiding from before store version 4, so that its end delivers
-//! only the messages that arrived after it.
+//! only the messages that arrived after it, and the invitations that such a block has dropped.
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
@@ -12,8 +12,33 @@ use shardfeed_store::{LogKind, LogRow};
 use super::register::{Setting, Settings};
 use crate::{App, Result};
 
+/// Its empty key shows that [`App::migrate_dropped_invitations`] has run.
+const INVITATION_MIGRATION_NAMESPACE: &str = "invitation migration/v1";
+
 impl App {
+    /// Handles the invitations by the users whom an earlier release unblocked without doing so.
+    fn migrate_dropped_invitations(&mut self) -> Result<()> {
+        if (self
+            .store
+            .get_value::<()>(INVITATION_MIGRATION_NAMESPACE, &[])?)
+        .is_some()
+            || self.store.is_disk_nearly_full()
+            || !self.is_device_linked()
+        {
+            return Ok(());
+        }
+        for register in self.load_settings()?.0 {
+            if let Setting::Block(user_id, false) = register.setting {
+                self.resume_invitations(user_id)?;
+            }
+        }
+        Ok(self
+            .store
+            .put_value(INVITATION_MIGRATION_NAMESPACE, &[], &())?)
+    }
+
     pub(in crate::app) fn migrate_blocks(&mut self) -> Result<()> {
+        self.migrate_dropped_invitations()?;
         let user_ids = self.store.take_migrated_blocks()?;
         if user_ids.is_empty() {
             return Ok(());
