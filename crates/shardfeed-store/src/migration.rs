@@ -123,6 +123,7 @@ impl Store {
         self.copy_user_lists()?;
         self.mark_terms_outdated()?;
         self.settle_stored_forks()?;
+        self.restore_root_fork_flags()?;
         self.execute_script(&format!("PRAGMA user_version = {SCHEMA_VERSION}"))?;
         self.write_version_copy()?;
         self.commit().map(drop)

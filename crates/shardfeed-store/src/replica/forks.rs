@@ -1,13 +1,13 @@
 //! Recording a proven fork.
 
-use shardfeed_core::UserId;
 use shardfeed_core::log::MAX_SEQUENCE;
 use shardfeed_core::replica::{Head, Origin};
-use shardfeed_core::tree::ForkProof;
+use shardfeed_core::tree::{ForkProof, compute_root_id};
+use shardfeed_core::{Topic, UserId};
 
 use super::markers::{Marker, MarkerOwner, compute_fork_id};
 use super::{Insertion, build_empty_head};
-use crate::{LogKind, LogRow, Scope, Store, StoreError};
+use crate::{LogKey, LogKind, LogRow, Scope, Store, StoreError};
 
 impl Store {
     /// Flags `log` with the verified `proof` unless an earlier fork is known. A shard or a leaf log
@@ -75,6 +75,26 @@ impl Store {
             .get_root_row(user_id)?
             .map_or_else(|| self.create_root_row(user_id, origin), Ok)?;
         self.record_fork(&mut root, proof, origin)
+    }
+
+    /// Flags each root whose fork proof is stored. Up to store version 3, narrowing a follow deleted
+    /// the flag and kept the marker, so no peer sends the proof again.
+    pub(crate) fn restore_root_fork_flags(&mut self) -> Result<(), StoreError> {
+        // The hash of a fork marker equals its id.
+        let sql = "SELECT key FROM logs WHERE kind = ?1 AND hash IS NULL";
+        let keys = (self.database)
+            .query_rows(sql, [LogKind::Marker as u8], |row| Ok(LogKey(row.get(0)?)))?;
+        for key in keys {
+            if let Some(marker) = self.get_log_by_key(key)?
+                && let Topic::User(user_id) = marker.topic
+                && marker.head.log_id == compute_fork_id(&compute_root_id(&user_id))
+                && (self.get_root_row(&user_id)?).is_none_or(|root| root.fork_sequence.is_none())
+                && let Marker::Fork(proof) = self.read_marker(&marker)?
+            {
+                self.record_root_fork(&user_id, &proof, Origin::Local)?;
+            }
+        }
+        Ok(())
     }
 
     /// Removes the entries from `sequence` on. Those of a leaf log move to its branches; those of a
