@@ -14,6 +14,7 @@ mod readers;
 mod reference;
 mod release;
 mod scan;
+mod surplus_uploads;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -30,6 +31,7 @@ pub(crate) use self::readers::{OWN_DEVICE_TAG, ReaderRelation, ReaderTag};
 pub(crate) use self::reference::{EntryAddress, Keeper, Reference};
 use self::release::Release;
 use self::scan::Scans;
+use self::surplus_uploads::SurplusUploads;
 use crate::{App, Result};
 
 /// The module's state in memory.
@@ -39,6 +41,7 @@ pub(crate) struct Attachments {
     check: ReferenceCheck,
     forwarded: ForwardedFiles,
     losses: LossSchedule,
+    surplus_uploads: SurplusUploads,
     /// Committed deletions of files that have yet to be carried out.
     releases: BTreeSet<Release>,
     /// References in this user's entries that may need a transfer.
@@ -67,6 +70,7 @@ impl App {
 
     /// Runs the scans, checks and notices that are due.
     pub(crate) fn handle_attachments_timeout(&mut self) -> Result<()> {
+        self.discard_expired_uploads();
         self.handle_scan_timeout()
             .and(self.run_file_checks())
             .and(self.send_due_loss_notices())
@@ -121,6 +125,7 @@ impl App {
             self.attachments.check.due_at,
             self.attachments.forwarded.next_check_at,
             self.attachments.losses.due_at,
+            self.attachments.surplus_uploads.poll_timeout(),
         ];
         deadlines.into_iter().flatten().min()
     }

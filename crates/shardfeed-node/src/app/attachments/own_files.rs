@@ -27,6 +27,13 @@ impl App {
                 "blob_id {blob_id} was removed during its upload; upload it again"
             )));
         }
+        if (self
+            .store
+            .get_value::<BlobId>(UPLOAD_NAMESPACE, &blob_id.0)?)
+        .is_some()
+        {
+            (self.attachments.surplus_uploads).add_upload(self.now, blob_id);
+        }
         self.store.get_blobs().set_unattached(blob_id, true);
         self.store.delete_value(DELETED_NAMESPACE, &blob_id.0)?;
         self.queue_own_references(blob_id)?;
@@ -59,12 +66,15 @@ impl App {
         if self.store.get_blobs().is_unattached_upload(blob_id) {
             self.store.delete_value(UPLOAD_NAMESPACE, &blob_id.0)?;
             self.store.get_blobs().set_unattached(blob_id, false);
+        } else {
+            self.attach_surplus_upload(blob_id);
         }
         Ok(())
     }
 
     /// Deletes the upload `blob_id` in the background, unless an entry of this user names it.
     pub fn discard_upload(&mut self, blob_id: BlobId) -> Result<()> {
+        self.discard_surplus_uploads(blob_id);
         if self.store.get_blobs().is_unattached_upload(blob_id) {
             self.mark_attached(blob_id)?;
             self.record_release(Release::Upload(blob_id))?;
@@ -81,6 +91,7 @@ impl App {
         {
             return Ok(false);
         }
+        self.discard_surplus_uploads(blob_id);
         self.mark_attached(blob_id)?;
         for reference in self.list_blob_references(blob_id)? {
             if reference.is_own {

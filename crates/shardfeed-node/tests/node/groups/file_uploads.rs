@@ -91,6 +91,55 @@ fn repeated_send_leaves_no_copy_of_a_deleted_file() {
 }
 
 #[test]
+fn second_upload_of_a_file_outlasts_the_deletion_of_the_first_entry() {
+    for is_deleted_first in [true, false] {
+        let fixture = &mut Fixture::new(5);
+        let follower = fixture.add_follower(LEFT_RELAY);
+        let [blob_id, _] =
+            [(); 2].map(|()| fixture.network.upload_file(FOUNDER, None, b"file").unwrap());
+        let first_id = fixture.publish_reference(FOUNDER, Visibility::Public, blob_id);
+        if is_deleted_first {
+            fixture.call(FOUNDER, |app, _| app.delete_entry(first_id));
+            fixture.network.run_for(DELIVERY_TIMEOUT * 10);
+        }
+        let second_id = fixture.publish_reference(FOUNDER, Visibility::Public, blob_id);
+        if !is_deleted_first {
+            fixture.call(FOUNDER, |app, _| app.delete_entry(first_id));
+        }
+        fixture.network.run_for(DELIVERY_TIMEOUT * 70);
+        for node in [FOUNDER, LEFT_RELAY] {
+            assert!(fixture.get_file_bytes(node) > 0, "{node:?} lacks the file");
+        }
+        fixture.call(FOUNDER, |app, _| app.delete_entry(second_id));
+        fixture.wait_until_files_deleted(&[FOUNDER, LEFT_RELAY, follower]);
+    }
+}
+
+#[test]
+fn deleted_file_of_a_retried_upload_is_not_served_and_is_removed_later() {
+    for cause in ["timeout", "restart", "discard"] {
+        let fixture = &mut Fixture::new(5);
+        let follower = fixture.add_follower(LEFT_RELAY);
+        let earlier = fixture.attach_file(FOUNDER, Visibility::Public, PHOTO_BYTES);
+        fixture.call(FOUNDER, |app, _| app.delete_entry(earlier.entry_id));
+        fixture.wait_until_files_deleted(&[FOUNDER]);
+        (fixture.network.upload_file(FOUNDER, None, &earlier.content)).unwrap();
+        let file = fixture.attach_file(FOUNDER, Visibility::Public, PHOTO_BYTES);
+        fixture.wait_until_stored(FOUNDER, &file);
+        fixture.call(FOUNDER, |app, _| app.delete_entry(file.entry_id));
+        fixture.wait_until_files_deleted(&[LEFT_RELAY]);
+        assert!(fixture.download_file(follower, &file).is_err());
+
+        match cause {
+            "timeout" => fixture.network.run_for(DELIVERY_TIMEOUT * 60),
+            "restart" => restart_node(fixture, FOUNDER),
+            _ => fixture.call(FOUNDER, |app, _| app.discard_upload(file.blob_id)),
+        }
+        fixture.wait_until_files_deleted(&[FOUNDER]);
+    }
+}
+
+#[test]
 fn file_that_a_device_fetched_has_no_keeper() {
     let fixture = &mut Fixture::new(4);
     let member = fixture.add_member(LEFT_RELAY);

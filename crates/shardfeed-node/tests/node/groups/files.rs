@@ -28,7 +28,7 @@ pub(super) struct Attachment {
     visibility: Visibility,
     pub(super) entry_id: Hash,
     pub(super) blob_id: BlobId,
-    content: Vec<u8>,
+    pub(super) content: Vec<u8>,
 }
 
 impl Fixture {
