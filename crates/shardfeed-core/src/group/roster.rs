@@ -397,8 +397,20 @@ impl Roster {
             && self
                 .iter_revocations(&author.membership.user_id)
                 .all(|revocation| {
-                    revocation.is_retirement || !revocation.applies_to(author, &self.confirmations)
+                    self.is_retired(revocation)
+                        || !revocation.applies_to(author, &self.confirmations)
                 })
+    }
+
+    /// Whether `removal` is a retirement, or a suspension that a retirement has replaced.
+    pub fn is_retired(&self, removal: &Revocation) -> bool {
+        removal.is_retirement
+            || self.iter_revocations(&removal.user_id).any(|other| {
+                other.is_retirement
+                    && other.device_id == removal.device_id
+                    && removal.is_suspension
+                    && removal.certifier.delegation <= other.certifier.delegation
+            })
     }
 
     /// Whether a revocation with cut-offs applies to the device of `author`.
@@ -519,6 +531,11 @@ impl Roster {
     /// Whether a valid operation removed `membership`.
     pub fn is_removed(&self, membership: &Membership) -> bool {
         self.removed_memberships.contains_key(membership)
+    }
+
+    /// Whether a valid operation other than a departure removed `membership`.
+    pub fn is_excluded(&self, membership: &Membership) -> bool {
+        (self.removed_memberships.get(membership)).is_some_and(|cut_offs| !cut_offs.is_empty())
     }
 
     /// Returns a key that sorts admins first, then by seniority, and unknown memberships last.

@@ -32,7 +32,7 @@ pub(super) fn is_device_revoked(roster: &Roster, author: &Author) -> bool {
     let removals = roster.iter_revocations(&author.membership.user_id);
     let is_revoked = removals
         .filter(|removal| removal.device_id == author.device_id)
-        .map(|removal| !removal.is_retirement)
+        .map(|removal| !roster.is_retired(removal))
         .max();
     is_revoked.unwrap_or_else(|| roster.is_device_barred(author))
 }
@@ -102,8 +102,15 @@ impl App {
             for &device_id in device_ids {
                 let mut copies = ledger.roster.iter_revocations(&user_id);
                 let needs_cut_offs = self.may_name_cut_offs(group_id, user_id, device_id)?;
+                let is_retired =
+                    (self.store.certify_device(&user_id, device_id)?).is_some_and(|held| {
+                        held.record()
+                            .is_some_and(|record| record.status == DeviceStatus::Retired)
+                    });
                 if !copies.any(|copy| {
-                    copy.device_id == device_id && (copy.cut_offs.is_some() || !needs_cut_offs)
+                    copy.device_id == device_id
+                        && !(copy.is_suspension && is_retired)
+                        && (copy.cut_offs.is_some() || !needs_cut_offs)
                 }) {
                     removals.push((user_id, device_id));
                 }

@@ -87,7 +87,11 @@ impl LogImporter {
         let key = encode_value(&(sender.membership, sender.device_id));
         let name = [WITNESSED_RECORD_PREFIX, &key].concat();
         let is_uncut = roster.get_role(&sender.membership) == Some(Role::Mirror)
-            || roster.get_visibility(sender, &LogId::default()) == Visibility::Visible;
+            || roster.get_visibility(sender, &LogId::default()) == Visibility::Visible
+            // A revoked primary cuts the devices that the group did not know, also a retired one.
+            || session.peer_state == DeviceState::Retired
+                && roster.get_role(&sender.membership).is_some()
+                && !roster.is_excluded(&sender.membership);
         let is_last_admission = !matches!(roster.get_user_standing(&user_id),
             Standing::Removed(last) if last != sender.membership);
         let is_device_trusted = match session.peer_state {

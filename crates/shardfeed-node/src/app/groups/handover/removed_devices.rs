@@ -98,11 +98,13 @@ impl App {
             }
         };
         let (user_id, ledger) = (peer.membership.user_id, self.load_ledger(group_id)?);
-        if ledger
-            .roster
-            .iter_revocations(&user_id)
-            .any(|revocation| revocation.device_id == peer.device_id && !revocation.is_retirement)
-        {
+        // The primary that suspended the device, or a later one, has decided on it in that certificate.
+        let delegation = hello.proof.certificate.root_entry.delegation.number;
+        if ledger.roster.iter_revocations(&user_id).any(|revocation| {
+            revocation.device_id == peer.device_id
+                && !revocation.is_retirement
+                && (!revocation.is_suspension || revocation.certifier.delegation > delegation)
+        }) {
             return Ok(DeviceState::Revoked);
         }
         let certificate = self.store.certify_device(&user_id, peer.device_id)?;

@@ -171,3 +171,46 @@ fn leaver_finishes_after_the_other_device_of_its_receiver_is_removed() {
         fixture.wait_until_purged(leaver);
     }
 }
+
+#[test]
+fn device_that_is_retired_during_its_suspension_hands_over() {
+    for flags in 0..8 {
+        let [is_log_unknown, knows_suspension, is_retired] =
+            [1, 2, 4].map(|mask| flags & mask != 0);
+        let mut fixture = Fixture::new(40);
+        let member = fixture.add_member(LEFT_RELAY);
+        let phrase = fixture.call(FOUNDER, |app, _| app.get_recovery_phrase());
+        fixture.disconnect_nodes(&[member][usize::from(!is_log_unknown)..]);
+        let tablet = fixture.link_device(FOUNDER, LEFT_RELAY);
+        fixture.disconnect_nodes(&[tablet, FOUNDER]);
+        fixture.reconnect_nodes(&[member][usize::from(!is_log_unknown)..]);
+        fixture.send_message(tablet, "message");
+        let invitee = fixture.network.add_device();
+        fixture.call_with_user(tablet, App::invite_member, invitee);
+        let phone = fixture.add_device(LEFT_RELAY, IdentitySource::Recover(phrase));
+        fixture.assert_agreement(&[phone, member]);
+        revoke_device(&mut fixture, phone, FOUNDER);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        fixture.reconnect_nodes(&[tablet][usize::from(!knows_suspension)..]);
+        let tablet_id = fixture.call(tablet, |app, _| Ok(app.get_device_id()));
+        fixture.call(phone, |app, _| match is_retired {
+            true => app.retire_device(tablet_id),
+            false => app.revoke_device(tablet_id),
+        });
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        fixture.send_message(member, "later");
+        fixture.reconnect_nodes(&[tablet][usize::from(knows_suspension)..]);
+        for node in [phone, member] {
+            let texts = fixture.list_texts(node);
+            assert_eq!(texts.contains("message"), is_retired, "flags {flags}");
+        }
+        fixture.wait_for_texts(tablet, &["message"]);
+        // The revocation of its linker cuts the operations of a device that the group does not know.
+        let invitee_id = fixture.get_user_id(invitee);
+        assert_eq!(
+            fixture.list_user_ids(member).contains(&invitee_id),
+            is_retired && !is_log_unknown,
+            "flags {flags}"
+        );
+    }
+}
