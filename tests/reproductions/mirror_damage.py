@@ -29,9 +29,11 @@ def read_membership_payloads(relay: Node) -> set[bytes]:
 
 
 def rebuild_without_new_operations(relay: Node, intact_payloads: set[bytes]) -> None:
-    """Restarts the relay with one flipped bit in each membership payload outside intact_payloads."""
+    """Restarts the relay with one flipped bit in each membership payload outside intact_payloads, and without its second copies of them."""
     relay.stop()
     store_path = relay.directory / "store.sqlite"
+    with contextlib.closing(sqlite3.connect(store_path)) as database, database:
+        database.execute("DELETE FROM key_values WHERE namespace = 'removal log copies/v1'")
     content = store_path.read_bytes()
     for payload in read_membership_payloads(relay) - intact_payloads:
         content = content.replace(payload, payload[:-1] + bytes([payload[-1] ^ 1]))

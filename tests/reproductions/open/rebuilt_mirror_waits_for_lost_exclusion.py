@@ -1,4 +1,4 @@
-"""Steps: damage destroys an exclusion on the mirror. The admin stays offline, and a member that never got the exclusion writes.
+"""Steps: damage destroys both copies of an exclusion on the mirror. The admin stays offline, and a member that never got the exclusion writes.
 
 Expected (OPS9, MIR1): the mirror stores the message.
 Got: it syncs nothing of the group until a member that holds the exclusion connects.

@@ -4,20 +4,27 @@
 //! without an operation are *missing*. Until the operation returns, their party gets nothing and no
 //! earlier epoch is used. The user's own exclusions may exist nowhere else, so they are repeated.
 //! So may a departure that a mirror took, which therefore goes on in the members' epoch.
+//!
+//! A mirror can repeat no removal, so it also saves a second copy of each log that holds one.
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use shardfeed_core::group::{Change, EpochId, Membership, Role, Standing, VerifiedOperation};
+use shardfeed_core::replica::{LogRequest, Origin, Replica};
 use shardfeed_core::{DeviceId, GroupId, UserId};
 
 use super::GroupState;
-use super::ledger::Ledger;
+use super::ledger::{Ledger, get_membership_subscription};
 use crate::{App, Result};
 
 /// Maps a group to its valid [`Removal`]s. The empty key shows that every group has been covered.
 const KNOWN_NAMESPACE: &str = "known removals/v1";
 const MISSING_NAMESPACE: &str = "missing removals/v1";
+/// Maps a group id and a log id to a batch with that membership log, as of its last removal.
+const LOG_COPY_NAMESPACE: &str = "removal log copies/v1";
+/// Only this much of a log's start is copied.
+const MAX_LOG_COPY_BYTES: usize = 256 << 10;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 enum Removal {
@@ -95,17 +102,73 @@ impl App {
                 .filter_map(Removal::from_operation)
                 .chain(missing.removals),
         );
-        if removals != self.read_known_removals(group_id)? {
+        let previous = self.read_known_removals(group_id)?;
+        if removals != previous {
+            self.save_log_copies(group_id, ledger, &previous)?;
             self.store
                 .put_value(KNOWN_NAMESPACE, &group_id.0, &removals)?;
         }
         Ok(missing.unsafe_epochs)
     }
 
+    /// On a mirror, copies each log with a valid removal that is not among the `known` ones.
+    fn save_log_copies(
+        &mut self,
+        group_id: GroupId,
+        ledger: &Ledger,
+        known: &BTreeSet<Removal>,
+    ) -> Result<()> {
+        if self.get_record(group_id)?.role != Role::Mirror {
+            return Ok(());
+        }
+        let operations = (ledger.roster.iter_valid_operations(&ledger.graph)).filter(|operation| {
+            Removal::from_operation(operation).is_some_and(|removal| !known.contains(&removal))
+        });
+        let subscription = get_membership_subscription(group_id);
+        for log_id in BTreeSet::from_iter(operations.map(|operation| operation.source.log_id)) {
+            let request = LogRequest {
+                log_id,
+                remote_sequence: None,
+            };
+            let mut export = self
+                .store
+                .start_export(&subscription, vec![request], true)?;
+            if let Some(batch) = self.store.export_batch(&mut export, MAX_LOG_COPY_BYTES)? {
+                let key = [group_id.0, log_id.0];
+                self.store
+                    .put_value(LOG_COPY_NAMESPACE, key.as_flattened(), &batch)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Imports the copies of [`Self::save_log_copies`], which are verified like a peer's batch.
+    fn restore_log_copies(&mut self, group_id: GroupId) -> Result<()> {
+        let subscription = get_membership_subscription(group_id);
+        for (_, batch) in self
+            .store
+            .list_values::<Vec<u8>>(LOG_COPY_NAMESPACE, &group_id.0)?
+        {
+            if let Err(error) = self
+                .store
+                .import_batch(&subscription, &batch, Origin::Bundle)
+            {
+                tracing::warn!(%group_id, %error, "cannot import the copy of a membership log");
+            }
+        }
+        Ok(())
+    }
+
     pub(super) fn delete_known_removals(&mut self, group_id: GroupId) -> Result<()> {
         if !self.read_known_removals(group_id)?.is_empty() {
             self.store.delete_value(KNOWN_NAMESPACE, &group_id.0)?;
             self.store.delete_value(MISSING_NAMESPACE, &group_id.0)?;
+        }
+        for (key, _) in self
+            .store
+            .list_values::<Vec<u8>>(LOG_COPY_NAMESPACE, &group_id.0)?
+        {
+            self.store.delete_value(LOG_COPY_NAMESPACE, &key)?;
         }
         Ok(())
     }
@@ -133,6 +196,7 @@ impl App {
     /// Brings each group up to date with what a rebuild kept of its logs.
     pub(in crate::app) fn review_rebuilt_groups(&mut self) -> Result<()> {
         for group_id in self.list_joined_group_ids() {
+            self.restore_log_copies(group_id)?;
             let (ledger, mut removals) = (
                 self.load_ledger(group_id)?,
                 self.read_known_removals(group_id)?,
