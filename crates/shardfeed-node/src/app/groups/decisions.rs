@@ -1,6 +1,6 @@
 //! What admins decide after a removal: suspensions, void additions and hidden messages.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use shardfeed_core::group::{AdminAction, HiddenContent, LateChange, OperationBody, Role, Roster};
@@ -98,6 +98,7 @@ impl App {
         if removal_ids.is_empty() {
             return Ok(());
         }
+        self.exclude_superseded_admissions(group_id)?;
         for ids in removal_ids.chunks(MAX_LIFTED_REMOVALS) {
             let action = AdminAction::LiftSuspensions(ids.to_vec());
             self.append_operation(group_id, OperationBody::Administer(action))?;
@@ -109,6 +110,39 @@ impl App {
         }
         self.start_urgent_epoch(group_id)?;
         self.share_own_removals(group_id)
+    }
+
+    /// Excludes each suspended admission whose user was added again and then left or was excluded. A
+    /// removal by release 0.3.0, or by a device that lacked that admission, has not ended it.
+    fn exclude_superseded_admissions(&mut self, group_id: GroupId) -> Result<()> {
+        let (ledger, own) = (
+            self.load_ledger(group_id)?,
+            self.get_record(group_id)?.membership,
+        );
+        let roster = &ledger.roster;
+        let user_ids =
+            (ledger.graph.iter()).filter_map(|operation| operation.change.get_removed_user());
+        let mut has_removal = false;
+        for user_id in BTreeSet::from_iter(user_ids) {
+            if roster.iter_active_memberships(&user_id).next().is_some() {
+                continue;
+            }
+            let mut memberships = Vec::from_iter(roster.iter_memberships(&user_id));
+            while memberships
+                .pop_if(|last| roster.is_suspended(last))
+                .is_some()
+            {}
+            for membership in memberships {
+                if roster.is_suspended(&membership) && roster.can_exclude(&own, &membership) {
+                    self.append_removal(group_id, membership)?;
+                    has_removal = true;
+                }
+            }
+        }
+        match has_removal {
+            true => self.share_own_removals(group_id),
+            false => Ok(()),
+        }
     }
 
     /// Returns what admins have hidden.
