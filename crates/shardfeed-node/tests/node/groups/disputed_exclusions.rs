@@ -146,8 +146,8 @@ fn check_return_behind_a_forwarder(exclusion_age: Duration, timeout: Duration) {
 
 #[test]
 fn device_behind_a_forwarder_learns_that_a_restore_lost_an_exclusion_of_a_week_ago() {
-    let day = 24 * 60 * DELIVERY_TIMEOUT;
-    check_return_behind_a_forwarder(7 * day, 3 * day);
+    let hour = 60 * DELIVERY_TIMEOUT;
+    check_return_behind_a_forwarder(7 * 24 * hour, 35 * hour);
 }
 
 #[test]
