@@ -55,7 +55,7 @@ pub(super) fn is_photo(bytes: &[u8]) -> bool {
 pub(in crate::api) fn remove_photo_metadata(bytes: Vec<u8>) -> Result<Vec<u8>, CleanError> {
     let bytes = Bytes::from(bytes);
     let stripped = match bytes.starts_with(b"GIF") {
-        true => strip_gif(&bytes).ok(),
+        true => strip_gif(&bytes).ok().flatten(),
         false => strip_image(&bytes),
     };
     match stripped {
@@ -197,19 +197,22 @@ fn strip_scans(mut rest: &[u8]) -> Option<Vec<u8>> {
     (!has_video && !contains_any(&output, &APPENDED_DATA_MARKERS)).then_some(output)
 }
 
-/// Keeps the images, their timing, the loop count and the colour profile.
-fn strip_gif(bytes: &[u8]) -> Result<Vec<u8>, DecodeError> {
+/// Keeps the images, their timing, the loop count and the colour profile. Returns `None` if `bytes`
+/// has an unknown block or no image.
+fn strip_gif(bytes: &[u8]) -> Result<Option<Vec<u8>>, DecodeError> {
     let count_palette_bytes = |flags: u8| usize::from(flags >> 7) * (6 << (flags & 7));
     let mut reader = Reader::new(bytes);
     let flags = reader.read_array::<13>()?[10];
     reader.read_slice(count_palette_bytes(flags))?;
     let mut output = bytes[..bytes.len() - reader.len()].to_vec();
+    let mut has_image = false;
     loop {
         let block = &bytes[bytes.len() - reader.len()..];
         let is_kept = match reader.read_u8()? {
             b',' => {
                 let flags = reader.read_array::<9>()?[8];
                 reader.read_slice(count_palette_bytes(flags) + 1)?;
+                has_image = true;
                 true
             }
             b'!' => match reader.read_u8()? {
@@ -218,7 +221,10 @@ fn strip_gif(bytes: &[u8]) -> Result<Vec<u8>, DecodeError> {
                     .any(|name| block[2..].starts_with(name)),
                 label => label == 0xf9,
             },
-            _ => break,
+            b';' => break,
+            // Some encoders end a block twice, and decoders skip that.
+            0 => continue,
+            _ => return Ok(None),
         };
         while let length @ 1.. = reader.read_u8()? {
             reader.read_slice(length.into())?;
@@ -230,7 +236,7 @@ fn strip_gif(bytes: &[u8]) -> Result<Vec<u8>, DecodeError> {
         });
     }
     output.push(b';');
-    Ok(output)
+    Ok(has_image.then_some(output))
 }
 
 #[cfg(test)]
@@ -381,6 +387,22 @@ pub(super) mod tests {
         ]
         .concat();
         assert_eq!(remove_photo_metadata(gif).unwrap(), [start, image].concat());
+    }
+
+    #[test]
+    fn a_gif_with_a_stray_byte_and_a_text_lose_nothing() {
+        let start = &b"GIF89a\x01\0\x01\0\x80\0\0RGBRGB"[..];
+        let image = b",\0\0\0\0\x01\0\x01\0\0\x02\x02\x44\x01\0";
+        let cleaned = remove_photo_metadata([start, image, b"\0", image, b";"].concat());
+        assert_eq!(cleaned.unwrap(), [start, image, image, b";"].concat());
+        let stray = [start, image, b"?", image, b";"].concat();
+        for bytes in [
+            &stray[..],
+            b"GIF89a and PNG: notes",
+            b"GIF89a or PNG; notes",
+        ] {
+            assert_eq!(remove_photo_metadata(bytes.to_vec()).unwrap(), bytes);
+        }
     }
 
     fn read_orientation(photo: Vec<u8>) -> Option<u32> {
