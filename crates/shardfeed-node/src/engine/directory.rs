@@ -49,7 +49,7 @@ impl Engine {
         Ok(Some(search_id))
     }
 
-    /// Hands the next waiting notices, and a query for deletions that is due, to a relay.
+    /// Hands the next waiting notices, and the queries for deletions and entries that are due, to a relay.
     pub(super) fn send_notices(&mut self) {
         if self.app.is_deletion_query_due()
             && let Some(&link) = self.list_uplinks().last()
@@ -57,6 +57,12 @@ impl Engine {
             match self.app.take_deletion_query() {
                 Ok(Some(query)) => self.send_directory_message(link, &query),
                 result => log_failure("query deletions", result.map(drop)),
+            }
+            if self.has_peer_feature(link, Features::ENTRY_QUERY) {
+                match self.app.create_entry_query() {
+                    Ok(Some(query)) => self.send_directory_message(link, &query),
+                    result => log_failure("query entries", result.map(drop)),
+                }
             }
         }
         if !self.app.has_notice_batch() {
@@ -78,13 +84,16 @@ impl Engine {
             Err(error) => return log_failure("query keyring prefixes", Err(error)),
         };
         for link in self.list_uplinks() {
-            let features = (self.links.get_link(link)).map(|state| state.get_peer_features());
-            if features.is_some_and(|features| features.contains(Features::KEYRING_QUERY)) {
+            if self.has_peer_feature(link, Features::KEYRING_QUERY) {
                 for query in &queries {
                     self.send_directory_message(link, &DirectoryMessage::KeyringQuery(*query));
                 }
             }
         }
+    }
+
+    fn has_peer_feature(&self, link: LinkId, feature: Features) -> bool {
+        (self.links.get_link(link)).is_some_and(|state| state.get_peer_features().contains(feature))
     }
 
     fn list_uplinks(&self) -> Vec<LinkId> {
@@ -149,6 +158,12 @@ impl Engine {
                 match self.app.answer_deletion_query(&query) {
                     Ok(Some(answer)) => self.send_directory_message(link, &answer),
                     result => log_failure("answer a query for deletions", result.map(drop)),
+                }
+            }
+            Ok(DirectoryMessage::EntryQuery(query)) if self.app.config.is_relay => {
+                match self.app.answer_entry_query(&query) {
+                    Ok(Some(answer)) => self.send_directory_message(link, &answer),
+                    result => log_failure("answer a query for entries", result.map(drop)),
                 }
             }
             Ok(DirectoryMessage::Deletions(batches)) if self.is_uplink(link) => {

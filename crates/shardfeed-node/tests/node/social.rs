@@ -2,6 +2,7 @@
 
 mod lost_notices;
 mod notifications;
+mod positions;
 mod threads;
 
 use std::time::Duration;

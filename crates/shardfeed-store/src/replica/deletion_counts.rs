@@ -26,12 +26,14 @@ impl Store {
         logs.truncate(MAX_COUNTED_LOGS);
         let log_ids = Vec::from_iter(logs.iter().map(|log| log.head.log_id));
         let counts = logs.iter().map(|log| {
+            // An excerpt lies beyond the head.
+            let sql = "SELECT coalesce(max(sequence), 0) FROM entries WHERE log = ?";
+            let stored_sequence = self.database.query_value(sql, [log.key.0])?;
+            let sequence = log.head.sequence.max(stored_sequence.unwrap_or(0));
             Ok(DeletionCount {
                 log_id: log.head.log_id,
-                sequence: log.head.sequence,
-                proof_count: self
-                    .list_prefix_tombstones(log, log.head.sequence, &log_ids)?
-                    .len(),
+                sequence,
+                proof_count: self.list_prefix_tombstones(log, sequence, &log_ids)?.len(),
             })
         });
         counts.collect()

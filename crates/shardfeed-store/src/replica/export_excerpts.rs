@@ -2,8 +2,10 @@
 
 use std::ops::ControlFlow;
 
+use shardfeed_core::batch::BatchWriter;
 use shardfeed_core::log::{EntryKind, PayloadHeader, Run};
 use shardfeed_core::replica::ExcerptMode;
+use shardfeed_core::{LogId, Topic, UserId};
 
 use super::export::{Exporter, Progress};
 use crate::{EntryRow, LogKind, LogRow, Store, StoreError};
@@ -14,6 +16,34 @@ const EXCERPT_ENTRY_COUNT_MAX: u64 = 20;
 const EXCERPT_BYTES_MAX: usize = 16 << 10;
 
 impl Store {
+    /// Returns a batch with an excerpt that starts at `sequence` of the public log `log_id`, unless that
+    /// entry is missing or deleted.
+    pub fn export_public_entry(
+        &self,
+        author: UserId,
+        log_id: &LogId,
+        sequence: u64,
+    ) -> Result<Option<Vec<u8>>, StoreError> {
+        let log = self.get_log(&Topic::User(author), log_id)?;
+        let Some(log) = log.filter(|log| {
+            log.kind == LogKind::Public
+                && log.has_application_entries()
+                && log.fork_sequence.is_none()
+                && (1..=log.head.sequence).contains(&sequence)
+        }) else {
+            return Ok(None);
+        };
+        if (self.get_entry(log.key, sequence)?).is_none_or(|entry| entry.is_erased) {
+            return Ok(None);
+        }
+        let Some(run) = self.read_run(&log, None, sequence, 0)? else {
+            return Ok(None);
+        };
+        let mut writer = BatchWriter::default();
+        writer.write_detached_run(&run, self.find_unique_prefix_length(&log)?, &author);
+        Ok(Some(writer.into_bytes()))
+    }
+
     /// Returns the first sequence of the excerpt of `log` for a receiver at `remote_sequence`, or
     /// `None` if the receiver lacks no more than twice an excerpt and can take that at once.
     fn select_excerpt(

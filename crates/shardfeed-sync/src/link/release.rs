@@ -18,9 +18,11 @@ impl Features {
     pub const RELAY_INFO: Self = Self(1 << 1);
     /// The directory message that asks for the age of keyring entries.
     pub const KEYRING_QUERY: Self = Self(1 << 4);
+    /// The directory message that asks for single public entries.
+    pub const ENTRY_QUERY: Self = Self(1 << 5);
     /// The features of this release.
     pub const SUPPORTED: Self =
-        Self(Self::DIRECTORY.0 | Self::RELAY_INFO.0 | Self::KEYRING_QUERY.0);
+        Self(Self::DIRECTORY.0 | Self::RELAY_INFO.0 | Self::KEYRING_QUERY.0 | Self::ENTRY_QUERY.0);
 
     /// Whether this set includes all of `other`.
     pub fn contains(self, other: Self) -> bool {

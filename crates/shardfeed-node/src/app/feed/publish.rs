@@ -142,7 +142,9 @@ impl App {
                 let purpose = parse_purpose(purpose)?;
                 self.send_hints(&purpose, contents)?;
                 let spec = self.get_public_spec(&purpose)?;
-                return self.append_entries(&spec, EntryKind::Content, contents);
+                let published = self.append_entries(&spec, EntryKind::Content, contents)?;
+                self.send_positions(&purpose, contents, &published)?;
+                return Ok(published);
             }
             Audience::Group(group_id) if Some(*group_id) == self.get_own_devices_group_id() => {
                 return Err(Error::Forbidden(format!(

@@ -78,6 +78,12 @@ impl Contacts {
         self.by_user.keys().copied()
     }
 
+    /// Whether `user_id`, or all contacts together, have sent all that they may in this window.
+    pub(super) fn is_window_exhausted(&self, user_id: &UserId) -> bool {
+        self.window_bytes >= MAX_WINDOW_BYTES
+            || self.get_window_bytes(user_id) >= MAX_CONTACT_WINDOW_BYTES
+    }
+
     fn get_window_bytes(&self, user_id: &UserId) -> u64 {
         self.window_bytes_by_user.get(user_id).copied().unwrap_or(0)
     }
@@ -156,9 +162,7 @@ impl Contacts {
         }
         let mut candidates = Vec::from_iter(&self.by_user);
         candidates.retain(|(user_id, contact)| {
-            contact.allowance_bytes > 0
-                && self.window_bytes < MAX_WINDOW_BYTES
-                && self.get_window_bytes(user_id) < MAX_CONTACT_WINDOW_BYTES
+            contact.allowance_bytes > 0 && !self.is_window_exhausted(user_id)
         });
         candidates.sort_unstable_by_key(|(_, contact)| std::cmp::Reverse(contact.sequence));
         let subscribed = (candidates.into_iter().enumerate())

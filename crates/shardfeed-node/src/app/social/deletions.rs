@@ -40,7 +40,7 @@ impl DeletionQueries {
         }
     }
 
-    /// Records that the contact `user_id` was unsubscribed.
+    /// Records that the contact `user_id` was unsubscribed or has named an entry, which makes a query due.
     pub(super) fn insert_contact(&mut self, user_id: UserId, now: Instant) {
         self.recent_ids.retain(|other| *other != user_id);
         self.recent_ids.push_front(user_id);

@@ -67,11 +67,14 @@ pub(crate) enum DirectoryMessage {
     Receipts(Vec<(UserId, shardfeed_core::Hash)>),
     /// The deletions that a device holds of some contacts.
     DeletionQuery(Vec<(UserId, Vec<shardfeed_store::DeletionCount>)>),
-    /// A batch of deletion proofs for each of those contacts of which the relay has more.
+    /// A batch of deletion proofs for each of those contacts of which the relay has more, or one
+    /// with an excerpt for each position of an entry query.
     Deletions(Vec<(UserId, Vec<u8>)>),
     /// Sent only to a relay that announces [`shardfeed_sync::link::Features::KEYRING_QUERY`].
     KeyringQuery(KeyringQuery),
     KeyringPrefixes(KeyringPrefixes),
+    /// Sent only to a relay that announces [`shardfeed_sync::link::Features::ENTRY_QUERY`].
+    EntryQuery(Vec<super::notice::EntryPosition>),
 }
 
 struct IndexedProfile {

@@ -72,11 +72,16 @@ impl App {
         self.send_hint_notices(hints)
     }
 
+    /// Whether this user's public logs may be too long for the recipient of a hint to fetch.
+    pub(super) fn may_exceed_allowance(&self) -> Result<bool> {
+        let topic = Topic::User(self.get_user_id());
+        Ok((self.store).exceeds_size(&topic, contacts::ALLOWANCE_BYTES / 2)?)
+    }
+
     fn send_hint_notices(&mut self, hints: BTreeSet<(UserId, Option<ThreadTag>)>) -> Result<()> {
         let user_id = self.get_user_id();
         // Long logs use up the allowance of an earlier hint, which ends the subscription.
-        let is_unique = !hints.is_empty()
-            && (self.store).exceeds_size(&Topic::User(user_id), contacts::ALLOWANCE_BYTES / 2)?;
+        let is_unique = !hints.is_empty() && self.may_exceed_allowance()?;
         for (recipient, thread) in hints
             .into_iter()
             .filter(|(recipient, _)| *recipient != user_id)

@@ -17,6 +17,7 @@ mod notice;
 mod notifications;
 mod outbox;
 mod own_posts;
+mod positions;
 mod threads;
 
 use std::collections::BTreeSet;
@@ -29,7 +30,7 @@ use shardfeed_store::{ContentEntry, EntryFilter, LogCache, Relation};
 use self::contacts::Contacts;
 pub(crate) use self::directory::DirectoryMessage;
 pub use self::directory::{PeopleList, Person};
-use self::notice::{FollowNotice, Hint};
+use self::notice::{EntryPosition, FollowNotice, Hint};
 pub(super) use self::notifications::Record as NotificationRecord;
 use self::notifications::{MAX_NOTIFICATIONS, Notifications, Record};
 pub use self::notifications::{Notification, NotificationKind, NotificationList};
@@ -245,6 +246,8 @@ impl App {
                 if is_own || self.social.threads.matches_hint(owner, &hint) {
                     self.add_contact(hint.author)?;
                 }
+            } else if is_own && let Some(position) = EntryPosition::decode(&envelope) {
+                (self.social.deletion_queries).insert_contact(position.author, self.now);
             } else if is_own {
                 envelopes.push(envelope);
             }

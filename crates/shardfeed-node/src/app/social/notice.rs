@@ -6,13 +6,14 @@ use shardfeed_core::codec::{decode_value, encode_value};
 use shardfeed_core::crypto::{DecryptionKey, EncryptionKey, compute_hash};
 use shardfeed_core::group::{open_envelope, seal_envelope};
 use shardfeed_core::tree::AuthorityProof;
-use shardfeed_core::{Hash, SeededRng, UserId};
+use shardfeed_core::{Hash, LogId, SeededRng, UserId};
 
 use crate::app::attachments::FileLossNotice;
 
 /// The first bytes of the kinds. Invitations use values below 0x80.
 const HINT_TAG: u8 = 0x80;
 const FOLLOW_TAG: u8 = 0x81;
+const POSITION_TAG: u8 = 0x83;
 const ENTRY_LOSS_TAG: u8 = LOSS_NOTICE_TAGS[0];
 const FILE_LOSS_TAG: u8 = LOSS_NOTICE_TAGS[1];
 /// Releases up to 0.3.0 sent it for the loss of entries and of a phone's files.
@@ -95,6 +96,24 @@ impl Hint {
 
     pub(super) fn decode(envelope: &[u8]) -> Option<Self> {
         decode_value(envelope.strip_prefix(&[HINT_TAG])?).ok()
+    }
+}
+
+/// An unsigned statement that an entry of `author` is a reply or a like. It only causes a query.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct EntryPosition {
+    pub(super) author: UserId,
+    pub(super) log_id: LogId,
+    pub(super) sequence: u64,
+}
+
+impl EntryPosition {
+    pub(super) fn encode(&self) -> Vec<u8> {
+        encode_value(&(POSITION_TAG, self))
+    }
+
+    pub(super) fn decode(envelope: &[u8]) -> Option<Self> {
+        decode_value(envelope.strip_prefix(&[POSITION_TAG])?).ok()
     }
 }
 

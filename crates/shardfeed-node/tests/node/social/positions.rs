@@ -1,0 +1,46 @@
+//! Replies by a stranger whose log exceeds the allowance of a contact.
+
+use super::*;
+
+fn publish_posts(village: &mut Village, node: NodeIndex, post_count: usize) {
+    let content = json!({"text": "x".repeat(1_000)});
+    let post = NewEntry::new(Audience::Public(POSTS_PURPOSE.into()), &content);
+    for posts in vec![post; post_count].chunks(1_000) {
+        village.call(node, |app| app.publish_entries(posts));
+    }
+    village.settle();
+}
+
+fn count_replies(village: &mut Village, node: NodeIndex) -> usize {
+    village.list_notifications(node);
+    village.settle();
+    let notifications = village.list_notifications(node).into_iter();
+    notifications.filter(|(kind, _)| *kind == Reply).count()
+}
+
+#[test]
+fn reply_of_a_long_log_arrives_and_is_deleted_behind_later_posts() {
+    for later_post_count in [50, 0] {
+        let mut village = Village::new();
+        let (author, post_id, [lan]) = village.create_post(["Lan"]);
+        publish_posts(&mut village, lan, 9_000);
+        village.network.disconnect(author, village.relay);
+        let reply_id = village.reply(lan, post_id, "reply");
+        publish_posts(&mut village, lan, later_post_count);
+        village.network.connect(author, village.relay);
+        assert_eq!(
+            count_replies(&mut village, author),
+            1,
+            "the reply is missing"
+        );
+        village.network.disconnect(author, village.relay);
+        village.call(lan, |app| app.delete_entry(reply_id));
+        publish_posts(&mut village, lan, 50);
+        village.network.connect(author, village.relay);
+        assert_eq!(
+            count_replies(&mut village, author),
+            0,
+            "the deleted reply is listed"
+        );
+    }
+}

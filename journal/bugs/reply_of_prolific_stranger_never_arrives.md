@@ -1,0 +1,13 @@
+# A reply by a stranger with a long log never arrived
+
+**Status:** fixed.
+
+**Found by:** an independent check of the clients at 0fe6f77, by a model that wrote none of the code.
+
+**Symptom:** With over 2 MiB of earlier posts and 20 later ones, an offline recipient never got it.
+
+**Cause:** A hint brings only the allowance from the start of a log, and its last 20 entries.
+
+**Fix:** An author with over 1 MiB also sends a notice with the position of the entry, which the recipient asks its relay for. Cost: a second inbox slot for each such reply or like, one optional directory message and a feature bit. It needs a relay of this release. Third readers of the thread still get only what the hint brings.
+
+**Test:** `reply_of_a_long_log_arrives_and_is_deleted_behind_later_posts` in `crates/shardfeed-node/tests/node/social/positions.rs`.
