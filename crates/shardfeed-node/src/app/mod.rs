@@ -123,6 +123,7 @@ impl App {
         self.review_social_limits()?;
         self.start_groups()?;
         if is_rebuilt {
+            self.restore_packaged_epochs()?;
             self.review_rebuilt_groups()?;
         }
         self.migrate_unsafe_epochs()?;

@@ -357,21 +357,40 @@ impl App {
             .put_record(owner, EPOCHS_RECORD, &encode_value(epoch_ids))?)
     }
 
+    /// Adds the epochs of each mirrored group's packages to their record, which a rebuild may have lost.
+    pub(in crate::app) fn restore_packaged_epochs(&mut self) -> Result<()> {
+        for group_id in self.store.list_stored_groups()? {
+            if (self.get_record(group_id)).is_ok_and(|record| record.role == Role::Mirror) {
+                let packages = self.read_key_packages(group_id, RECORD_PREFIX)?;
+                self.add_packaged_epochs(group_id, &packages)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Records the epochs of `packages` whose sync keys this mirror holds. Returns all recorded epochs.
+    fn add_packaged_epochs(
+        &mut self,
+        group_id: GroupId,
+        packages: &[KeyPackage],
+    ) -> Result<BTreeSet<EpochId>> {
+        let mut epoch_ids = self.list_available_epochs(group_id)?;
+        let record = self.get_record(group_id)?;
+        epoch_ids.extend(
+            (packages.iter().flat_map(|package| &package.epoch_ids))
+                .filter(|epoch_id| record.keys.get(epoch_id).is_some()),
+        );
+        self.save_packaged_epochs(group_id, &epoch_ids)?;
+        Ok(epoch_ids)
+    }
+
     /// Replaces the packages of its partition that hold no other epoch.
     fn store_key_package(&mut self, group_id: GroupId, package: KeyPackage) -> Result<()> {
         let (owner, name) = (
             RecordOwner::Topic(Topic::Group(group_id)),
             build_record_name(package.partition),
         );
-        let mut epoch_ids = self.list_available_epochs(group_id)?;
-        let record = self.get_record(group_id)?;
-        epoch_ids.extend(
-            package
-                .epoch_ids
-                .iter()
-                .filter(|epoch_id| record.keys.get(epoch_id).is_some()),
-        );
-        self.save_packaged_epochs(group_id, &epoch_ids)?;
+        let epoch_ids = self.add_packaged_epochs(group_id, std::slice::from_ref(&package))?;
         let mut packages = self.read_key_packages(group_id, &name)?;
         packages.retain(|held| !held.epoch_ids.is_subset(&package.epoch_ids));
         packages.insert(0, package);
