@@ -16,5 +16,8 @@ undecided late deletion at a departure, without a confirmation.
 **Fix:** A departure publishes nothing; see `departure_applies_revoked_deletions`. The text returns only if another remaining member still shows it. That
 cannot be avoided: members cannot tell the user's deletion from a thief's, so they agree only if the holders erase it, which loses a thief's victims, or the others restore it.
 
+A further attempt exported the target of a suspended tombstone in erased form, so that a newcomer would not get the text. The script still failed in one run of six, and
+`late_deletion_in_a_log_that_arrives_after_the_revocation_erases_nothing` failed, because a revoked device's deletion then withheld a message. It was not kept.
+
 **Test:** `leaver_retains_the_last_copy_of_a_late_deletion_until_the_user_decides` in `crates/shardfeed-node/tests/node/identity/group_deletions.rs`.
 `tests/reproductions/open/departure_republishes_deleted_message.py` fails in the runs in which the newcomer gets the text from the laptop, which were two of three.

@@ -17,7 +17,11 @@ Each departure costs one or two settings per device.
 
 **What stays open:** for a mirror or another leaver, the invitation follows its author's departure and is void. They cannot tell it from one that a former member
 signs later from a restored store, so serving the invitee would give any last leaver messages that it never received (P3). The other leaver would also have to keep its copy
-until every device of every other user has reported. No fix was built.
+until every device of every other user has reported.
+
+In an attempt, a mirror used the fallback roster if all void additions were by the user of the last departure. The mirror's test then got its message, and no other
+test of groups failed; the other leaver's still lacked it. That pass is itself the leak: the test invites after the mirror has stored the departure, so a departed user
+obtains messages that it never received by inviting a second account. It was not kept.
 
 **Test:** `last_member_keeps_its_messages_for_the_invitee_of_a_stale_device`, its variant for a mirrored group, `last_members_devices_purge_without_being_online_together`
 and `last_member_purges_once_its_absent_device_is_retired`. Expected to fail: `invitee_of_a_stale_device_gets_a_message_that_only_the_mirror_holds`

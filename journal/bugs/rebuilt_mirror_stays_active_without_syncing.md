@@ -1,6 +1,6 @@
 # A rebuilt mirror never synced a group again
 
-**Status:** fixed for a lost departure. A mirror that has lost an exclusion, or a departure that a new epoch followed, is `pending` and waits for a member that holds it. That wait is open.
+**Status:** fixed for a lost departure. A mirror that has lost an exclusion, or a departure that a new epoch followed, is `pending` and waits for a member that holds it. A [second copy](rebuilt_mirror_waits_for_lost_exclusion.md) makes that wait rare.
 
 **Found by** an independent check of the operator's tools at 7a91121, by a model that wrote none of the code.
 

@@ -9,6 +9,7 @@
 
 **Cause:** The end of a handover deletes the sender's files, and an error that will end looks the same as one that will not.
 
-**Fix:** none.
+**Fix:** none. An attempt counted a read error as a corrupt block. The handover then ended, but `truncated_only_copy_blocks_handover.py` showed that
+the leaver deleted an intact only copy during a temporary error. It was not kept.
 
 **Test:** `tests/reproductions/open/unreadable_only_copy_blocks_handover.py`, which is expected to fail.
