@@ -19,6 +19,8 @@ const NAME_CHARACTERS_MAX: usize = 100;
 const REPLACED_PROFILE_COUNT_MAX: usize = 100;
 /// Maps a user whose public profile is not stored to the last name that they signed.
 const KNOWN_NAME_NAMESPACE: &str = "known names/v1";
+/// The users whose stored public profile is older than their known name, or than its withdrawal.
+const OUTDATED_NAMESPACE: &str = "outdated profiles/v1";
 /// Holds the id of the last profile that this device published.
 const LAST_PROFILE_NAMESPACE: &str = "last own profile/v1";
 
@@ -120,11 +122,13 @@ pub(super) fn omit_replaced_profiles(
 }
 
 impl App {
-    /// Returns the profile of `user_id`. Without a public one, the name of another user is the last
-    /// that they signed elsewhere, if any.
+    /// Returns the profile of `user_id`. Without a current public one, the name of another user is the
+    /// last that they signed elsewhere, if any.
     pub fn get_profile(&mut self, user_id: UserId) -> Result<Profile> {
         let mut profile = read_public_profile(&mut self.store, user_id)?;
-        if profile.name.is_none() && user_id != self.get_user_id() {
+        if user_id != self.get_user_id()
+            && (profile.name.is_none() || self.is_profile_outdated(user_id)?)
+        {
             let name: Option<String> = self.store.get_value(KNOWN_NAME_NAMESPACE, &user_id.0)?;
             profile.name = Profile::new(user_id, name.as_deref(), None).name;
         }
@@ -139,8 +143,41 @@ impl App {
         Ok((parse_profile(user_id, item.as_ref()).name, timestamp_ms))
     }
 
+    fn is_profile_outdated(&self, user_id: UserId) -> Result<bool> {
+        Ok((self.store.get_value::<()>(OUTDATED_NAMESPACE, &user_id.0)?).is_some())
+    }
+
+    /// Remembers the `name` that `user_id` wrote to a group, or its withdrawal. It is from a profile with
+    /// the timestamp `changed_ms`, and replaces an older stored one, which may no longer be replicated.
+    pub(crate) fn save_announced_name(
+        &mut self,
+        user_id: UserId,
+        name: Option<String>,
+        changed_ms: u64,
+    ) -> Result<()> {
+        let item = list_profile_entries(&mut self.store, user_id, 1)?.pop();
+        let is_newer = (item.as_ref()).is_some_and(|item| read_timestamp(item) < changed_ms)
+            && !self.follows_all_purposes(&user_id);
+        if is_newer {
+            self.store.put_value(OUTDATED_NAMESPACE, &user_id.0, &())?;
+        } else if item.is_none() {
+            self.store.delete_value(OUTDATED_NAMESPACE, &user_id.0)?;
+        } else if self.is_profile_outdated(user_id)? {
+            return Ok(());
+        }
+        match name {
+            None => self.delete_known_name(user_id),
+            Some(name) if is_newer => {
+                Ok(self
+                    .store
+                    .put_value(KNOWN_NAME_NAMESPACE, &user_id.0, &name)?)
+            }
+            name => self.save_known_name(user_id, name),
+        }
+    }
+
     /// Forgets the name that `user_id` has withdrawn.
-    pub(crate) fn delete_known_name(&mut self, user_id: UserId) -> Result<()> {
+    fn delete_known_name(&mut self, user_id: UserId) -> Result<()> {
         self.store.delete_value(KNOWN_NAME_NAMESPACE, &user_id.0)?;
         Ok(())
     }
@@ -193,6 +230,7 @@ impl App {
             .store
             .get_value::<String>(KNOWN_NAME_NAMESPACE, &user_id.0)?)
         .is_none()
+            && !self.is_profile_outdated(user_id)?
         {
             return Ok(());
         }
@@ -202,6 +240,7 @@ impl App {
                 .get_log(&Topic::User(user_id), &change.head.log_id)?;
             if log.is_some_and(|log| log.scope.as_purpose() == Some(PROFILE_PURPOSE)) {
                 self.delete_known_name(user_id)?;
+                self.store.delete_value(OUTDATED_NAMESPACE, &user_id.0)?;
                 return self.save_known_name(user_id, None);
             }
         }
@@ -223,6 +262,9 @@ impl App {
     /// Remembers the name in the public profile of `user_id`, or else a `name` that they signed, for when
     /// that profile is not stored.
     pub(crate) fn save_known_name(&mut self, user_id: UserId, name: Option<String>) -> Result<()> {
+        if self.is_profile_outdated(user_id)? {
+            return Ok(());
+        }
         let name = read_public_profile(&mut self.store, user_id)?.name.or(name);
         if let Some(name) = Profile::new(user_id, name.as_deref(), None).name {
             self.store

@@ -147,10 +147,8 @@ impl App {
             if author.user_id == self.get_user_id() {
                 self.store
                     .put_value(CHANGE_NAMESPACE, &group_id.0, &changed_ms)?;
-            } else if name.is_some() {
-                self.save_known_name(author.user_id, name)?;
             } else {
-                self.delete_known_name(author.user_id)?;
+                self.save_announced_name(author.user_id, name, changed_ms)?;
             }
         }
         self.emit_group_event(group_id);
