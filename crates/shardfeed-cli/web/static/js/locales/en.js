@@ -533,6 +533,8 @@ export default {
   voiceNote: "Voice note {duration}",
   waiting_approval:
     "You asked to join. Waiting for an admin, or the person who shared the link, to admit you.",
+  waiting_change:
+    "A change of yours is only on this device. It is sent when a mirror or a member is in reach.",
   waiting_delivery:
     "Your message is waiting for another member to come online. With a mirror it would arrive even while you are away.",
   waiting_history:

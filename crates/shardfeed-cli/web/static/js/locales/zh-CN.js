@@ -477,6 +477,7 @@ const messages = {
   viewParent: "这是一条回复，查看对话 ›",
   voiceNote: "语音 {duration}",
   waiting_approval: "已申请加入，正在等待管理员或分享二维码的人同意。",
+  waiting_change: "你的一项更改还只在本设备上。连上代存中继站或任一成员后就会发出。",
   waiting_delivery: "你的消息正在等待其他成员上线。有了代存中继站，即使你不在线也能送达。",
   waiting_history: "之前的消息还没有传到。连上任一成员或代存中继站后就会收到。",
   waiting_key: "有些消息已收到，但还打不开。其他成员上线后就会取得密钥。",

@@ -154,12 +154,12 @@ function Conversation({ chat, targetId }) {
       actions=${renderIconLink("people", translate("members"), `#/members/${group_id}`)}>
       ${renderList(messages, { getKey: getEntryKey, renderItem, empty: !isPending && translate("emptyConversation"), isReversed: true, className: "stack compact" })}
       ${messages.items && !messages.loadPrevious && renderEvents(items[0], undefined)}
-      ${chat.state === "member" && !status.is_removed && !status.is_suspended && html`<${ChatMirrorNotices} chat=${chat} /><${WaitingNotice} chat=${chat} />`}
+      ${chat.state === "member" && !status.is_removed && !status.is_suspended && html`<${ChatMirrorNotices} chat=${chat} /><${WaitingNotice} chat=${chat} items=${items} />`}
     <//>`;
 }
 
-/** @param {{chat: Chat}} props */
-function WaitingNotice({ chat }) {
+/** @param {{chat: Chat, items: Entry[]}} props `items` are the loaded messages. */
+function WaitingNotice({ chat, items }) {
   const { waiting_for, mirror_ids, role, undecided_count, group_id, request_count } = chat;
   const [isOverdue, setOverdue] = useState(false);
   useEffect(() => {
@@ -170,6 +170,8 @@ function WaitingNotice({ chat }) {
   const membersLink = renderLink(translate("view"), `#/members/${group_id}`);
   const mirrorButton =
     role === "admin" && renderButton(translate("addMirror"), () => showMirrorDialog(chat));
+  // `waiting_for` also covers a new name, a deletion and a change of the members.
+  const isMessage = items.some((item) => item.author === status.user_id && !item.stored_elsewhere);
   return [
     role === "admin" && mirror_ids.length === 0 && html`<${DepartedMirrorNotice} chat=${chat} />`,
     (waiting_for === "key" || waiting_for === "history") &&
@@ -178,8 +180,8 @@ function WaitingNotice({ chat }) {
       chat.state === "member" &&
       isOverdue &&
       (mirror_ids.length > 0
-        ? renderNotice(translate("waiting_mirror"))
-        : renderNotice(translate("waiting_delivery"), mirrorButton)),
+        ? renderNotice(translate(isMessage ? "waiting_mirror" : "waiting_change"))
+        : renderNotice(translate(isMessage ? "waiting_delivery" : "waiting_change"), mirrorButton)),
     chat.partner_state === "invited" &&
       html`<p class="event muted">${translate("partnerInvited")}</p>`,
     role === "admin" &&
