@@ -5,6 +5,7 @@
  */
 
 import { accessDraftStore, createPrefixRange, getDraftKey, listSavedKeys } from "./draft-store.js";
+import { readRecordInWorker } from "./record-reader.js";
 import { chacha20 } from "./vendor/chacha.js";
 
 const STATE_SUFFIX = ".state";
@@ -94,6 +95,9 @@ async function saveState(key) {
  * @param {string} recordKey
  */
 async function readRecord(recordKey) {
+  const hasRecord = await accessDraftStore((store) => store.count(recordKey));
+  const result = hasRecord && (await readRecordInWorker(recordKey));
+  if (result) return result.record;
   const record = await accessDraftStore((store) => store.get(recordKey));
   try {
     return record?.blob ? JSON.parse(await record.blob.text()) : record;

@@ -2,7 +2,8 @@
 
 import { status } from "./session.js";
 
-const STORE_NAME = "files";
+export const DATABASE_NAME = "shardfeed.drafts";
+export const STORE_NAME = "files";
 
 /**
  * Runs a request and waits for its commit. Without storage it returns `null`, and a draft's files
@@ -12,7 +13,7 @@ const STORE_NAME = "files";
  */
 export async function accessDraftStore(createRequest) {
   try {
-    const opening = indexedDB.open("shardfeed.drafts");
+    const opening = indexedDB.open(DATABASE_NAME);
     await new Promise((resolve, reject) => {
       opening.addEventListener("upgradeneeded", () => opening.result.createObjectStore(STORE_NAME));
       opening.addEventListener("success", resolve);
