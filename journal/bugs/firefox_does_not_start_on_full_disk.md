@@ -11,3 +11,4 @@
 **Fix:** In Firefox the page keeps eight IndexedDB databases of 256 KiB. Each failed start deletes one, and a successful start creates them again if there is room. If none is left, the page asks the user to free space. [A second start](firefox_second_start_on_full_disk_fails.md) needed another fix.
 
 **Test:** `tests/reproductions/fixed/firefox_does_not_start_on_full_disk.mjs`.
+It once failed with `ENOSPC`, because Firefox wrote between its measurement of the free space and its own write. It now fills the disk with the driver's function, which allows for that.

@@ -10,7 +10,6 @@
  * needs such handles even to read, and handleFailure in static/boot.js neither frees the reserve nor names the cause.
  */
 
-import { statfsSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import * as driver from "../browser_driver.mjs";
 
@@ -23,13 +22,7 @@ const phone = await driver.createFirefoxDevice(relay.appUrl, join(diskDirectory,
 await phone.publish("saved");
 await driver.sleep(3000);
 await phone.page.goto("about:blank");
-// Firefox frees some space when it closes the origin's databases.
-for (let round = 0; round < 4; round++) {
-  await driver.sleep(3000);
-  const { bavail, bsize } = statfsSync(diskDirectory);
-  const size = Math.max(bavail * bsize - (driver.IS_CONTROL ? 20e6 : 0), 0);
-  writeFileSync(join(diskDirectory, "other data"), Buffer.alloc(size), { flag: "a" });
-}
+await driver.keepDiskFull(diskDirectory, 12, driver.IS_CONTROL ? 20e6 : 0);
 await phone.loadApp().catch(() => {});
 const isListed = await driver.pollUntil(
   async () => (await phone.listTexts()).includes("saved"),
