@@ -1,6 +1,6 @@
 # A file stayed marked for up to 32 minutes after its restored keeper returned
 
-**Status:** fixed, unless the keeper runs an earlier release.
+**Status:** fixed, unless the keeper runs an earlier build of wire version 5.
 
 **Found by:** the list of shortfalls in `docs/guarantees.md` at 0fe6f77, as a cost of an [earlier fix](offline_reader_causes_broadcast_per_reconnection.md).
 
@@ -10,7 +10,7 @@
 **Cause:** Such a device is in no author's scope, and does not know whom to tell. Only a broadcast reached it, and their intervals double up to 32 minutes.
 
 **Fix:** A reader names the tag of its own-devices group's control channel in its confirmation and its inventory. That tag never changes, and the device
-subscribes to it in any earlier state. The author repeats each unanswered query in that scope, which forwarders of earlier releases route too.
+subscribes to it in any earlier state. The author repeats each unanswered query in that scope, which forwarders of earlier builds route too.
 
 Cost: 32 bytes per confirmation, and a second query per poll while the only keeper is offline. The author and the nodes on the path learn an opaque, permanent tag of the follower's user.
 

@@ -49,6 +49,9 @@ impl Files {
     }
 
     pub(super) fn handle_link_down(&mut self, link: LinkId) {
+        if self.routes.get_trusted_relay(link).is_some() {
+            self.replication.handle_relay_link_down();
+        }
         self.routes.handle_link_down(link);
         self.downloads.handle_link_down(link);
     }

@@ -2,11 +2,11 @@
 //! group's mirrors. The author's devices repeat their requests until they hold a confirmation.
 //! Any member does the same for the files that an audit finds missing on a mirror.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use shardfeed_core::blob::BlobSeal;
-use shardfeed_core::{BlobId, GroupId, Instant, PeerKey, Topic};
+use shardfeed_core::{BlobId, GroupId, Instant, Topic};
 use shardfeed_store::BlobArea;
 use shardfeed_sync::files::{RouteEvent, RouteId, Scope};
 use shardfeed_sync::{LinkId, LinkKind, PeerInfo};
@@ -48,9 +48,8 @@ pub(super) struct Replication {
     fetch_results: Vec<(TaskKey, bool)>,
     /// No task that could start is due before this time.
     next_due_at: Option<Instant>,
-    /// The relays that this node has been connected to since its start.
-    known_relays: BTreeSet<PeerKey>,
-    has_new_relay: bool,
+    /// Whether a link to one of this node's relays has opened or closed since the last step.
+    has_relay_change: bool,
     has_new_link: bool,
 }
 
@@ -64,7 +63,12 @@ impl Replication {
             self.has_new_link |= peer.kind != LinkKind::Downlink;
             self.schedule_start(Instant::ZERO);
         }
-        self.has_new_relay |= peer.kind.is_trusted() && self.known_relays.insert(peer.key);
+        self.has_relay_change |= peer.kind.is_trusted();
+    }
+
+    /// The files that only that relay confirmed are now missing from those that remain connected.
+    pub(super) fn handle_relay_link_down(&mut self) {
+        self.has_relay_change = true;
     }
 
     /// Another node fetches `blob_id`, so it may be about to keep it.
@@ -104,7 +108,7 @@ impl Replication {
     }
 
     pub(super) fn poll_timeout(&self) -> Option<Instant> {
-        if self.has_new_link || self.has_new_relay || !self.fetch_results.is_empty() {
+        if self.has_new_link || self.has_relay_change || !self.fetch_results.is_empty() {
             return Some(Instant::ZERO);
         }
         self.iter_offer_deadlines()
@@ -185,7 +189,9 @@ impl Engine {
         if std::mem::take(&mut self.files.replication.has_new_link) {
             self.files.replication.tasks.reset_delays(now);
         }
-        if std::mem::take(&mut self.files.replication.has_new_relay) {
+        if std::mem::take(&mut self.files.replication.has_relay_change)
+            && self.files.routes.iter_trusted_relays().next().is_some()
+        {
             self.app
                 .review_own_references(Some(Topic::User(self.app.get_user_id())))?;
         }
