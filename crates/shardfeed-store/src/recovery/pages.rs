@@ -14,12 +14,15 @@ use std::time::Duration;
 
 use rusqlite::types::Value;
 
+use super::rows::Row;
 use crate::DATABASE_FILE_NAME;
 use crate::directory::WAL_FILE_NAME;
 use crate::open::{PAGE_BYTES, RELAY_PAGE_BYTES};
 use crate::wal::{PageVersion, Wal};
 
 const DATABASE_HEADER_BYTES: usize = 100;
+/// The page size follows it in the header.
+const DATABASE_MAGIC: &[u8] = b"SQLite format 3\0";
 const INDEX_INTERIOR_TYPE: u8 = 0x02;
 const INDEX_LEAF_TYPE: u8 = 0x0a;
 const TABLE_LEAF_TYPE: u8 = 0x0d;
@@ -106,19 +109,36 @@ impl PageReader {
         Ok(reader)
     }
 
-    /// Selects the page size that yields the most rows, because the header may be damaged.
+    /// Takes the page size from the header, or if that is damaged, selects the one that yields the most rows
+    /// with a valid checksum. Under a wrong size, any content can look like a page with hundreds of cells.
     fn infer_page_size(&mut self, file_bytes: u64) -> io::Result<()> {
         let set_page_size = |reader: &mut Self, page_bytes: u64| {
             reader.lock_failed_pages().clear();
             reader.page_bytes = page_bytes as usize;
             reader.page_count = (file_bytes / page_bytes) as u32;
         };
-        let mut best = (0, 0);
+        set_page_size(self, PAGE_BYTES);
+        let header_page_bytes = self.read_bytes(1).and_then(|bytes| {
+            let field = bytes.strip_prefix(DATABASE_MAGIC)?.first_chunk()?;
+            Some(u64::from(u16::from_be_bytes(*field)))
+        });
+        if let Some(page_bytes @ (PAGE_BYTES | RELAY_PAGE_BYTES)) = header_page_bytes {
+            set_page_size(self, page_bytes);
+            return Ok(());
+        }
+        let mut best = ((0, 0), 0);
         for page_bytes in [PAGE_BYTES, RELAY_PAGE_BYTES] {
             set_page_size(self, page_bytes);
             let page_numbers = 1..=(SAMPLE_BYTES / page_bytes) as u32;
             let cells = page_numbers.flat_map(|page_number| self.list_cells(page_number));
-            best = best.max((cells.count(), page_bytes));
+            let (mut row_count, mut cell_count) = (0, 0);
+            for (_, cell) in cells {
+                let row = Row::from_cell(cell);
+                row_count +=
+                    usize::from(matches!(row, Some(Row::Entry { .. } | Row::Value { .. })));
+                cell_count += 1;
+            }
+            best = best.max(((row_count, cell_count), page_bytes));
             self.check_failed_reads()?;
         }
         set_page_size(self, best.1);
@@ -402,4 +422,41 @@ fn decode_record(payload: &[u8]) -> Option<Vec<Value>> {
         });
     }
     Some(columns)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Cursor;
+
+    use rand::SeedableRng;
+    use shardfeed_core::SeededRng;
+
+    use super::*;
+    use crate::Store;
+
+    #[test]
+    fn cells_without_a_checksum_do_not_decide_the_page_size() {
+        const CELL_COUNT: u16 = 900;
+        const CELL_OFFSET: u16 = 2040;
+        let directory = tempfile::tempdir().unwrap();
+        let mut store =
+            Store::open_for_relay(directory.path(), &mut SeededRng::seed_from_u64(1)).unwrap();
+        store.put_value("test", b"key", &1).unwrap();
+        store.commit().unwrap();
+        drop(store);
+        // The second half of a further page looks like a smaller page with many cells.
+        let mut half_page = vec![INDEX_LEAF_TYPE, 0, 0];
+        half_page.extend(CELL_COUNT.to_be_bytes().into_iter().chain([0; 3]));
+        half_page.extend(CELL_OFFSET.to_be_bytes().repeat(CELL_COUNT.into()));
+        half_page.resize(CELL_OFFSET.into(), 0);
+        half_page.extend([2, 2, 8, 0, 0, 0, 0, 0]);
+        let mut content = std::fs::read(directory.path().join(DATABASE_FILE_NAME)).unwrap();
+        content.extend([vec![0; half_page.len()], half_page].concat());
+        for damaged_bytes in [0, DATABASE_HEADER_BYTES] {
+            content[..damaged_bytes].fill(0);
+            let file = Some(Cursor::new(content.clone()));
+            let reader = PageReader::from_files(file, None, &Wal::default()).unwrap();
+            assert_eq!(reader.page_bytes as u64, RELAY_PAGE_BYTES);
+        }
+    }
 }
