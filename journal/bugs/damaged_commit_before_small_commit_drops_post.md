@@ -15,4 +15,5 @@ The cost is a read of 32 bytes and an unsynced write of about 22 per commit, and
 An earlier attempt counted frames that are not in ascending order as two commits. It stays, but the script's frames are ascending. Writing page 1 in every commit was rejected
 without a run: a sector of 4 KiB can erase both frame headers at the boundary.
 
-**Test:** `tests/reproductions/fixed/damaged_commit_before_small_commit_drops_post.py`.
+**Test:** `tests/reproductions/fixed/damaged_commit_before_small_commit_drops_post.py`. The remainder is
+`tests/reproductions/open/damaged_commit_before_small_commit_drops_post_without_record.py`, which is expected to fail.

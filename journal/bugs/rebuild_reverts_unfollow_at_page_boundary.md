@@ -11,4 +11,5 @@
 **Fix:** [`store.commit`](damaged_commit_before_small_commit_drops_post.md) lists a hash of each key that was deleted since the key copy was written. A rebuild takes such
 a key neither from the copy nor from an earlier page. Rewriting the copy at each deletion was rejected, because every sent notice deletes a value.
 
-**Test:** `tests/reproductions/fixed/rebuild_reverts_unfollow_at_page_boundary.py`.
+**Test:** `tests/reproductions/fixed/rebuild_reverts_unfollow_at_page_boundary.py`. The remainder is
+`tests/reproductions/open/rebuild_reverts_unfollow_at_page_boundary_without_record.py`, which is expected to fail.
