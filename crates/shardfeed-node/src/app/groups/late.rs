@@ -7,7 +7,7 @@ use std::ops::ControlFlow;
 use std::time::Duration;
 
 use rand::RngExt;
-use shardfeed_core::group::{Author, CutOff, OperationBody, Role, Roster, Visibility};
+use shardfeed_core::group::{Author, CutOff, OperationBody, Role, Roster, Standing, Visibility};
 use shardfeed_core::log::{EntryKind, PayloadHeader};
 use shardfeed_core::{GroupId, Topic};
 use shardfeed_store::{LogKind, LogRow, Store};
@@ -22,6 +22,8 @@ use crate::{App, Result};
 const ACCEPTED_NAMESPACE: &str = "accepted prefixes/v1";
 /// The groups in which this device has accepted more than any witness names.
 const PENDING_NAMESPACE: &str = "pending witnesses/v1";
+/// Its empty key shows that [`App::migrate_leaver_messages`] has run.
+const LEAVER_MIGRATION_NAMESPACE: &str = "leaver message migration/v1";
 /// A witness waits a random time of up to this much per member, so that few members write one.
 const WITNESS_JITTER_PER_MEMBER: Duration = Duration::from_millis(200);
 const WITNESS_JITTER_MAX: Duration = Duration::from_secs(30);
@@ -132,6 +134,44 @@ impl App {
             self.schedule_witnesses()?;
         }
         Ok(Some(accepted))
+    }
+
+    /// Accepts the stored messages of leavers that only a restriction on posting hides. The receiver of a
+    /// handover witnesses those, but did not up to release 0.3.0.
+    pub(in crate::app) fn migrate_leaver_messages(&mut self) -> Result<()> {
+        if (self
+            .store
+            .get_value::<()>(LEAVER_MIGRATION_NAMESPACE, &[])?)
+        .is_some()
+            || self.store.is_disk_nearly_full()
+        {
+            return Ok(());
+        }
+        for group_id in self.groups.registry.list_ids() {
+            if !self.get_details(group_id)?.only_admins_post
+                || (self.get_record(group_id)?.require_role(Role::Member)).is_err()
+            {
+                continue;
+            }
+            let (ledger, topic) = (self.load_ledger(group_id)?, Topic::Group(group_id));
+            let (roster, mut has_accepted) = (&ledger.roster, false);
+            for log in self.store.list_logs_of_kind(&topic, LogKind::Group)? {
+                let (author, log_id) = (self.get_log_author(&log)?, log.head.log_id);
+                if ledger.has_left(author.membership)
+                    && roster.get_user_standing(&log.author) == Standing::Removed(author.membership)
+                    && roster.get_visibility(&author, &log_id) == Visibility::Visible
+                    && !is_device_revoked(roster, &author)
+                    && self.find_accepted_sequence(group_id, &log)? < log.head.sequence
+                {
+                    (self.store).put_value(ACCEPTED_NAMESPACE, &log_id.0, &log.head.sequence)?;
+                    has_accepted = true;
+                }
+            }
+            if has_accepted {
+                self.update_group_visibility(group_id)?;
+            }
+        }
+        Ok(self.store.put_value(LEAVER_MIGRATION_NAMESPACE, &[], &())?)
     }
 
     /// Returns the last sequence of the message `log` that every member accepts, which it may lack.

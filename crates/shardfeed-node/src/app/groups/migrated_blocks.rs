@@ -39,6 +39,7 @@ impl App {
 
     pub(in crate::app) fn migrate_blocks(&mut self) -> Result<()> {
         self.migrate_dropped_invitations()?;
+        self.migrate_leaver_messages()?;
         let user_ids = self.store.take_migrated_blocks()?;
         if user_ids.is_empty() {
             return Ok(());
