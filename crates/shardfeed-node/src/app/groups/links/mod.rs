@@ -23,9 +23,12 @@ const MAX_JOIN_REQUESTS: usize = 1000;
 
 impl App {
     pub(super) fn start_join_requests(&mut self) -> Result<()> {
-        stored::migrate_requests(&mut self.store)?;
+        let has_migrated = stored::migrate_requests(&mut self.store)?;
         self.groups.sent_requests = SentRequests::load(&mut self.store)?;
         self.groups.link_watches = LinkWatches::load(&self.store)?;
+        if has_migrated {
+            self.review_migrated_requests()?;
+        }
         for issuer in self.groups.sent_requests.list_issuers() {
             self.update_root_interest(issuer);
         }

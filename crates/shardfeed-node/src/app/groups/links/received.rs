@@ -196,6 +196,46 @@ impl App {
         }
     }
 
+    /// Marks as answered each of `requests`, the inbox of `issuer` in order of arrival, that precedes a
+    /// closed or stored request of its user. Up to release 0.3.0 only the last one was kept and closed.
+    pub(super) fn close_superseded_requests(
+        &mut self,
+        issuer: UserId,
+        requests: Vec<OpenedRequest>,
+    ) -> Result<()> {
+        let (mut closed_keys, mut stored_keys) = (BTreeSet::new(), BTreeSet::new());
+        for OpenedRequest {
+            user_id, request, ..
+        } in requests.into_iter().rev()
+        {
+            let (group_id, nonce) = (request.group_id, request.nonce);
+            let Some(reset_count) = self.find_link_reset_count(issuer, &request)? else {
+                continue;
+            };
+            let (key, ledger) = ((group_id, user_id), self.load_ledger(group_id)?);
+            let is_stored = (ReceivedRequest::list(&self.store, group_id, Some(user_id))?.iter())
+                .any(|stored| stored.nonce == nonce);
+            let request_id = JoinRequest::compute_id(&user_id, nonce);
+            if (ledger.roster.get_moderation()).is_request_closed(&request_id) {
+                closed_keys.insert(key);
+            } else if closed_keys.contains(&key) || stored_keys.contains(&key) && !is_stored {
+                let superseded = ReceivedRequest {
+                    user_id,
+                    nonce,
+                    admission: ledger.roster.get_next_membership(&user_id).admission,
+                    is_admission_stated: false,
+                    is_answered: true,
+                    reply_key: None,
+                    link: Some((issuer, reset_count)),
+                };
+                superseded.save(&mut self.store, group_id)?;
+            } else if is_stored {
+                stored_keys.insert(key);
+            }
+        }
+        Ok(())
+    }
+
     /// Returns the number of resets before the link of `request`, or `None` if this device does not know the link.
     fn find_link_reset_count(&self, issuer: UserId, request: &JoinRequest) -> Result<Option<u32>> {
         let record = self.get_record(request.group_id).ok();

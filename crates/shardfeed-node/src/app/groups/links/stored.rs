@@ -64,7 +64,9 @@ impl ReceivedRequest {
     }
 }
 
-pub(super) fn migrate_requests(store: &mut Store) -> Result<()> {
+/// Returns whether the store held a request of an earlier release.
+pub(super) fn migrate_requests(store: &mut Store) -> Result<bool> {
+    let mut has_migrated = false;
     let oldest = store.list_values(V1_NAMESPACE, &[])?.into_iter();
     let oldest = oldest.map(|(key, fields)| (V1_NAMESPACE, (key, (fields, None))));
     let older = store.list_values(V2_NAMESPACE, &[])?.into_iter();
@@ -87,8 +89,9 @@ pub(super) fn migrate_requests(store: &mut Store) -> Result<()> {
             &request,
         )?;
         store.delete_value(namespace, &key)?;
+        has_migrated = true;
     }
-    Ok(())
+    Ok(has_migrated)
 }
 
 #[cfg(test)]

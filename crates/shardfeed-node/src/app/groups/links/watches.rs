@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use shardfeed_core::crypto::DecryptionKey;
-use shardfeed_core::group::{EpochId, JoinRequest, Role};
+use shardfeed_core::group::{EpochId, JoinRequest, OpenedRequest, Role};
 use shardfeed_core::{GroupId, UserId};
 use shardfeed_store::Store;
 
@@ -67,6 +67,10 @@ impl LinkWatches {
     }
 }
 
+fn open_request(issuer: UserId, keys: &[DecryptionKey], sealed: &[u8]) -> Option<OpenedRequest> {
+    (keys.iter()).find_map(|key| JoinRequest::open(&issuer, key, sealed))
+}
+
 impl App {
     /// Follows the group's published links, and reads again the requests that may now be valid.
     pub(in crate::app::groups) fn review_link_watch(
@@ -107,14 +111,23 @@ impl App {
         issuer: UserId,
         sealed: &[u8],
     ) -> Result<()> {
-        let keys = self.list_request_keys(issuer)?;
-        match keys
-            .iter()
-            .find_map(|key| JoinRequest::open(&issuer, key, sealed))
-        {
+        match open_request(issuer, &self.list_request_keys(issuer)?, sealed) {
             Some(request) => self.receive_join_request(issuer, request),
             None => Ok(()),
         }
+    }
+
+    /// Applies [`Self::close_superseded_requests`] to each inbox in which this device looks for requests.
+    pub(super) fn review_migrated_requests(&mut self) -> Result<()> {
+        let mut issuers = self.groups.link_watches.list_issuers();
+        issuers.insert(self.get_user_id());
+        for issuer in issuers {
+            let keys = self.list_request_keys(issuer)?;
+            let requests = (self.store.list_envelopes(&issuer)?.into_iter())
+                .filter_map(|(_, sealed)| open_request(issuer, &keys, &sealed));
+            self.close_superseded_requests(issuer, requests.collect())?;
+        }
+        Ok(())
     }
 
     fn list_request_keys(&self, issuer: UserId) -> Result<Vec<DecryptionKey>> {
