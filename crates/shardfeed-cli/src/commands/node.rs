@@ -2,7 +2,7 @@
 
 use std::io::{self, BufRead, BufReader};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use clap::Subcommand;
 use serde_json::{Value, json};
 use shardfeed_node::engine::PeerAddress;
@@ -94,7 +94,7 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
             for line in BufReader::new(client.send(Method::GET, "/v1/events", None, ())?).lines() {
                 line?.strip_prefix("data: ").map(print_line).transpose()?;
             }
-            Ok(())
+            bail!("the node closed the event stream, probably because it stopped")
         }
         Command::Metrics => {
             let text = fetch_metrics(&client)?;
