@@ -3,7 +3,7 @@
 use unicode_normalization::UnicodeNormalization;
 
 /// Folds full-width forms and letter case, and removes white space, invisible characters and the
-/// quotes or sentence punctuation around `text`. An inner `。` becomes `.`.
+/// quotes or sentence punctuation around `text`. An inner `。` becomes `.`, and each dash `-`.
 pub fn normalize_code(text: &str) -> String {
     let is_invisible = |character| {
         matches!(
@@ -16,11 +16,14 @@ pub fn normalize_code(text: &str) -> String {
         .filter(|&character| !character.is_whitespace() && !is_invisible(character))
         .map(|character| match character {
             '。' => '.',
+            '\u{2010}'..='\u{2015}' | '\u{2212}' => '-',
             _ => character.to_ascii_lowercase(),
         })
         .collect();
     folded
-        .trim_matches(|character| ".,;!?、\"'“”‘’「」『』《》<>()".contains(character))
+        .trim_matches(|character| {
+            ".,;!?、\"'“”‘’「」『』《》【】〖〗〔〕〈〉«»<>()".contains(character)
+        })
         .to_owned()
 }
 
@@ -35,6 +38,7 @@ mod tests {
             ("“１９２。168。1。5：7655”。", "192.168.1.5:7655"),
             ("\u{feff}Relay.Example : 7655\r\n", "relay.example:7655"),
             ("[::1]:7655，", "[::1]:7655"),
+            ("【ab\u{2013}cd\u{2011}ef\u{2212}gh】", "ab-cd-ef-gh"),
         ] {
             assert_eq!(normalize_code(text), expected);
         }
