@@ -6,7 +6,8 @@
 
 **Cause.** Every completed fetch recorded a keeper, even one from the device's own cache.
 
-**Fix.** A fetch records no keeper; the device asks for one afterwards. A confirmation that an earlier release recorded this way
-cannot be told from a true one, and stays.
+**Fix.** A fetch records no keeper; the device asks for one afterwards.
+
+**Upgrade.** A confirmation that 0.3.0 recorded this way has no reader tag, so `discard_untagged_confirmations` discards it, and the file is offered again.
 
 **Test.** `file_that_a_device_fetched_has_no_keeper` in `crates/shardfeed-node/tests/node/groups/file_uploads.rs`.

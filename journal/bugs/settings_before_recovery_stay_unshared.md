@@ -9,4 +9,6 @@
 **Fix.** Whenever the keyring gains a recipient, a device repeats the settings that no valid entry seals to all. That also covers the devices that a
 new chain adopts later.
 
+**Upgrade.** The replacement repeats what 0.3.0 left unshared at its first sync after its upgrade. Until it has been online once, no relay holds a copy that the other device can open.
+
 **Test.** `settings_from_before_a_recovery_reach_an_offline_device` in `crates/shardfeed-node/tests/node/identity/keyring_recipients.rs`.

@@ -8,4 +8,6 @@
 
 **Fix.** Changes of mirrors and exclusions apply to every active group of the conversation, and views list their union. A user that is added again is an admin, so that it can do so too.
 
+**Upgrade.** A mirror that 0.3.0 left in one group stays: an upgrade drops nobody from a roster. Both users list it again, and removing it once more ends it in both groups.
+
 **Test.** `mirrors_of_both_twins_are_listed_and_removed` in `crates/shardfeed-node/tests/node/groups/twin_chats.rs`.
