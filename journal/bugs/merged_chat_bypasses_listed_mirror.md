@@ -8,7 +8,7 @@
 
 **Cause:** views merged the mirrors, and writes did not.
 
-**Fix:** a message goes to the group of the conversation that both users have joined and that has the most mirrors, if those include all mirrors of the
+**Fix:** a message goes to the group of the conversation that [all devices](twin_chat_redirects_messages_from_tablet.md) have joined and that has the most mirrors, if those include all mirrors of the
 group that the call named. No roster changes, so no removed mirror can return. The entry's `group_id` may then be the chat's other id. If each group has a
 mirror that the other lacks, a message reaches only those of its own group.
 

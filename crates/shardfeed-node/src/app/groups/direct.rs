@@ -139,11 +139,31 @@ impl App {
                 && selected.iter().all(|mirror_id| offered.contains(mirror_id))
                 && self.get_details(twin_id)?.partner_state == PartnerState::Member
                 && self.require_posting_right(twin_id).is_ok()
+                && self.has_all_readers(twin_id, group_id)?
             {
                 selected_id = twin_id;
             }
         }
         Ok(selected_id)
+    }
+
+    /// Whether every other device that has joined `group_id`, and is not removed, has joined `twin_id`.
+    /// One that has not may learn of that group only from a device that is offline.
+    fn has_all_readers(&mut self, twin_id: GroupId, group_id: GroupId) -> Result<bool> {
+        let mut joined_ids = BTreeSet::from([self.get_device_id()]);
+        for author in self.list_log_authors(twin_id)? {
+            if self.find_recipient_role(twin_id, &author)?.is_some() {
+                joined_ids.insert(author.device_id);
+            }
+        }
+        for author in self.list_log_authors(group_id)? {
+            if !joined_ids.contains(&author.device_id)
+                && self.find_recipient_role(group_id, &author)? >= Some(Role::Member)
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Lists the other groups of the conversation `group_id` that this user has accepted and not left.
