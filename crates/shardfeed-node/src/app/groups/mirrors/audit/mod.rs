@@ -143,6 +143,9 @@ impl App {
     ) -> Result<()> {
         let refusal = (self.store).check_topic_policy(&Topic::Group(group_id), &user_id, false)?;
         inventory.is_full |= refusal.is_some();
+        // The files of a blocked user are never kept, so the requester must not expect them to arrive.
+        inventory.is_full |=
+            !inventory.missing_files.is_empty() && self.store.is_blocked(&user_id)?;
         inventory.file_digest = self.compute_author_digest(group_id, user_id)?;
         Ok(())
     }
