@@ -625,7 +625,8 @@ impl App {
         self.identify_newer_party(session, &peer, &hello)?;
         let standing = self.get_session_standing(session, &peer)?;
         let shares_epoch = session.shares_epoch == Some(true);
-        let is_behind = shares_epoch && self.has_unknown_head(session, &hello)?;
+        let is_behind = (shares_epoch || self.may_precede_restart(session, &peer, &hello)?)
+            && self.has_unknown_head(session, &hello)?;
         if session.withholds_hello && matches!(standing, Standing::Active(..)) {
             let certificates = self.certify_unseen_devices(session.group_id)?;
             session

@@ -177,3 +177,43 @@ fn restarted_chat_merges_with_an_answer_that_only_a_third_device_holds() {
         fixture.wait_for_texts(node, &["first", "answer", "second", "third"]);
     }
 }
+
+#[test]
+fn device_hands_over_to_a_chat_that_restarted_without_it() {
+    // Whether the old phone is retired or revoked, and whether the user leaves before it returns.
+    for (is_retired, has_left) in [
+        (Some(true), false),
+        (Some(true), true),
+        (None, true),
+        (Some(false), false),
+    ] {
+        let mut fixture = Fixture::new(24);
+        let partner = fixture.network.add_device();
+        fixture.open_chat(FOUNDER, partner);
+        fixture.send_message(FOUNDER, "first");
+        let phrase = fixture.call(FOUNDER, |app, _| app.get_recovery_phrase());
+        let old_id = fixture.call(FOUNDER, |app, _| Ok(app.get_device_id()));
+        fixture.disconnect_nodes(&[FOUNDER]);
+        let phone = fixture.add_device(LEFT_RELAY, IdentitySource::Recover(phrase));
+        fixture.wait_for_state(phone, GroupState::Member);
+        fixture.call(phone, |app, _| match is_retired {
+            Some(true) => app.retire_device(old_id),
+            Some(false) => app.revoke_device(old_id),
+            None => Ok(()),
+        });
+        fixture.send_message(phone, "second");
+        fixture.reconnect_nodes(&[partner]);
+        fixture.accept_invitation(partner);
+        fixture.wait_for_texts(partner, &["second"]);
+        if has_left {
+            fixture.call(phone, shardfeed_node::App::leave_group);
+        }
+        fixture.reconnect_nodes(&[]);
+        fixture.reconnect_nodes(&[FOUNDER]);
+        let expected = &["first", "second"][usize::from(is_retired == Some(false))..];
+        for &node in &[partner, phone][..2 - usize::from(has_left)] {
+            fixture.wait_for_texts(node, expected);
+        }
+        assert!(!fixture.list_texts(FOUNDER).contains("second"));
+    }
+}

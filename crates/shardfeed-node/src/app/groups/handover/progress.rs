@@ -11,6 +11,7 @@ use shardfeed_store::LogKind;
 use super::message::Receipt;
 use crate::app::groups::GroupState;
 use crate::app::groups::control::ControlSession;
+use crate::app::identity::DeviceState;
 use crate::{App, Reason, Result};
 
 const PROGRESS_NAMESPACE: &str = "handovers/v1";
@@ -71,12 +72,16 @@ impl App {
             && !progress.is_purge_requested
             && (self.is_local_device_removed()
                 || self.read_group_value::<bool>(group_id, DECLINED_RECORD)?);
+        // A retired device may hold the only copy of the operations.
+        let has_operations = record.state == GroupState::Member
+            && self.get_local_device_state() == Some(DeviceState::Retired);
         Ok(!self.is_own_devices_group(group_id)
             && (!progress.is_complete || is_offered_again)
-            && !self
-                .store
-                .list_logs_of_kind(&Topic::Group(group_id), LogKind::Group)?
-                .is_empty())
+            && (has_operations
+                || !self
+                    .store
+                    .list_logs_of_kind(&Topic::Group(group_id), LogKind::Group)?
+                    .is_empty()))
     }
 
     /// Whether this device was retired or revoked, has completed the handover, and keeps its copy.

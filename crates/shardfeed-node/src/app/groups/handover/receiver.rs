@@ -107,13 +107,29 @@ impl App {
         Ok(())
     }
 
+    /// Whether `peer` is a live or retired device of the founder that hands over. After a restart it
+    /// shares no epoch with any member.
+    pub(in crate::app::groups) fn may_precede_restart(
+        &self,
+        session: &ControlSession,
+        peer: &Author,
+        hello: &Hello,
+    ) -> Result<bool> {
+        Ok(hello.is_handing_over
+            && session.peer_state != DeviceState::Revoked
+            && peer.membership == self.get_record(session.group_id)?.descriptor.founder.into())
+    }
+
     fn is_handover_allowed(
         &mut self,
         session: &ControlSession,
         peer: &Author,
         hello: &Hello,
     ) -> Result<bool> {
-        if !hello.is_handing_over || session.shares_epoch != Some(true) || !self.is_device_linked()
+        if !hello.is_handing_over
+            || session.shares_epoch != Some(true)
+                && !self.may_precede_restart(session, peer, hello)?
+            || !self.is_device_linked()
         {
             return Ok(false);
         }
