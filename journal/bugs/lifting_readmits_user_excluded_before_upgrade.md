@@ -8,6 +8,6 @@
 
 **Cause:** That fix acted only when the exclusion was appended.
 
-**Fix:** Before a lifting, its author excludes each suspended admission that precedes one which ended for good. That needs the right to exclude it, which a more junior admin lacks if the earlier admission was an admin's. An admin that still runs 0.3.0 does not do this.
+**Fix:** Before a lifting, its author excludes each suspended admission that precedes one which ended for good. That needs the right to exclude it, which a more junior admin lacks if the earlier admission was an admin's; its lifting [then fails](junior_lifting_readmits_excluded_admin.md). An admin that still runs 0.3.0 does not do this.
 
 **Test:** `tests/reproductions/fixed/lifting_readmits_user_excluded_before_upgrade.py`.

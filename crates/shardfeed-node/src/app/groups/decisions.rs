@@ -8,7 +8,7 @@ use shardfeed_core::{GroupId, Hash, UserId};
 use utoipa::ToSchema;
 
 use crate::app::Action;
-use crate::{App, Error, Event, Result};
+use crate::{App, Error, Event, Reason, Result};
 
 /// The most removals that one operation names, so that it fits in an entry.
 const MAX_LIFTED_REMOVALS: usize = 1024;
@@ -98,7 +98,7 @@ impl App {
         if removal_ids.is_empty() {
             return Ok(());
         }
-        self.exclude_superseded_admissions(group_id)?;
+        self.exclude_superseded_admissions(group_id, &removal_ids)?;
         for ids in removal_ids.chunks(MAX_LIFTED_REMOVALS) {
             let action = AdminAction::LiftSuspensions(ids.to_vec());
             self.append_operation(group_id, OperationBody::Administer(action))?;
@@ -114,7 +114,12 @@ impl App {
 
     /// Excludes each suspended admission whose user was added again and then left or was excluded. A
     /// removal by release 0.3.0, or by a device that lacked that admission, has not ended it.
-    fn exclude_superseded_admissions(&mut self, group_id: GroupId) -> Result<()> {
+    /// Fails if a lifting of `removal_ids` would restore one that this user cannot exclude.
+    fn exclude_superseded_admissions(
+        &mut self,
+        group_id: GroupId,
+        removal_ids: &[Hash],
+    ) -> Result<()> {
         let (ledger, own) = (
             self.load_ledger(group_id)?,
             self.get_record(group_id)?.membership,
@@ -122,7 +127,7 @@ impl App {
         let roster = &ledger.roster;
         let user_ids =
             (ledger.graph.iter()).filter_map(|operation| operation.change.get_removed_user());
-        let mut has_removal = false;
+        let mut superseded = Vec::new();
         for user_id in BTreeSet::from_iter(user_ids) {
             if roster.iter_active_memberships(&user_id).next().is_some() {
                 continue;
@@ -132,17 +137,27 @@ impl App {
                 .pop_if(|last| roster.is_suspended(last))
                 .is_some()
             {}
-            for membership in memberships {
-                if roster.is_suspended(&membership) && roster.can_exclude(&own, &membership) {
-                    self.append_removal(group_id, membership)?;
-                    has_removal = true;
-                }
+            memberships.retain(|membership| roster.is_suspended(membership));
+            superseded.append(&mut memberships);
+        }
+        for senior in superseded.extract_if(.., |membership| !roster.can_exclude(&own, membership))
+        {
+            let action = AdminAction::LiftSuspensions(removal_ids.to_vec());
+            let lifted = self.preview_operation(group_id, OperationBody::Administer(action))?;
+            if !lifted.roster.is_removed(&senior) {
+                return Err(Reason::SeniorAdmin.to_error(format!(
+                    "the lifting would restore the excluded user_id {} as a more senior admin of group {group_id}; an admin that is senior to it must lift the suspensions",
+                    senior.user_id
+                )));
             }
         }
-        match has_removal {
-            true => self.share_own_removals(group_id),
-            false => Ok(()),
+        if superseded.is_empty() {
+            return Ok(());
         }
+        for membership in superseded {
+            self.append_removal(group_id, membership)?;
+        }
+        self.share_own_removals(group_id)
     }
 
     /// Returns what admins have hidden.

@@ -185,3 +185,35 @@ fn mirror_that_is_added_again_refuses_an_invitee_whose_addition_was_void() {
         fixture.wait_for_texts(invitee, &["members only"]);
     }
 }
+
+#[test]
+fn junior_admin_cannot_lift_a_suspension_that_would_readmit_an_excluded_admin() {
+    let mut fixture = Fixture::new(40);
+    let [remover, target, junior] =
+        [RIGHT_RELAY, LEFT_RELAY, LEFT_RELAY].map(|relay| fixture.add_admin(relay));
+    let other = fixture.add_member(LEFT_RELAY);
+    fixture.start_partition();
+    fixture.call_with_user(FOUNDER, App::demote_admin, remover);
+    for node in [target, other] {
+        fixture.call_with_user(remover, App::exclude_member, node);
+    }
+    fixture.end_partition();
+    fixture.assert_agreement(&[FOUNDER, remover, junior]);
+    fixture.call_with_user(junior, App::invite_member, target);
+    fixture.accept_invitation(target);
+    fixture.call_with_user(junior, App::exclude_member, target);
+    fixture.assert_agreement(&[FOUNDER, remover, junior]);
+    let remover_id = fixture.get_user_id(remover);
+    let result = fixture.try_call(junior, |app, group_id| {
+        app.lift_suspensions(group_id, remover_id)
+    });
+    assert!(
+        result
+            .unwrap_err()
+            .to_string()
+            .contains("more senior admin")
+    );
+    fixture.assert_agreement(&[FOUNDER, remover, junior]);
+    fixture.call_with_user(FOUNDER, App::lift_suspensions, remover);
+    fixture.assert_agreement(&[FOUNDER, remover, junior, other]);
+}
