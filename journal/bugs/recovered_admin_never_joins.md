@@ -1,6 +1,6 @@
 # A recovered admin never joined a group that only an excluded member held
 
-**Status:** the excluded user now learns of its exclusion. The recovered device still stays `joining`: two fixes for that were built and undone, and no automatic one is safe.
+**Status:** open. Three fixes were built and undone, and no automatic join is safe.
 
 **Found by** the simulation, once its roster check no longer excused a joining device in a group whose members were all excluded at some time. It was one of 300 seeds with frequent roster changes, and none of the 500 default ones.
 
@@ -8,9 +8,7 @@
 
 **Cause.** The keyring names the removed parties, and a device does not join through one of them.
 
-**Fix.** A joining admin whose own list names every other party on a peer's roster signs a new notice of that peer's exclusion. It takes and gives no operation or key.
-A lifting now updates that list. The simulation compares members, and none remains, so its seeds pass although the device has not joined.
-Cost: if a thief excluded every other party and the user's devices applied that list, those who were offline become `excluded` too, like those who were online, and nobody can lift that.
+**Fix.** None, except that a lifting now updates the list of removed parties, so that the recovered device joins through the restored member.
 
 **Why the device cannot join by itself.** After the revocation of the lost device, three histories give the recovered one the same keyring, root and sessions:
 
@@ -30,6 +28,10 @@ In db6e077 the device did so only if the keyring stated that its user had been t
 ([recovered_admin_expels_member_and_loses_history](recovered_admin_expels_member_and_loses_history.md)), and the cut-offs of the lost exclusion are unknown
 ([excluded_admin_changes_group_of_recovered_founder](excluded_admin_changes_group_of_recovered_founder.md)).
 
+In ecaabfb1 the device stayed `joining`, and signed a new notice of the exclusion if its list named every other party. No member then remained, so the simulation's seeds passed.
+But the list can be outdated, and the notice then ended a working group ([recovery_excludes_current_member](recovery_excludes_current_member.md)).
+
 **Test.** `recovered_admin_joins_through_the_only_other_holder_that_it_excluded` and `recovered_admin_joins_although_its_lost_device_is_not_removed` in
 `crates/shardfeed-node/tests/node/groups/disputed_exclusions.rs` are expected to fail.
-`recovered_admin_tells_the_only_other_holders_of_their_exclusion` and `recovered_admin_excludes_nobody_whose_suspension_it_had_lifted` beside them, and the simulation script `recovered_admin_repeats_its_exclusion.ron`, test the fix.
+So are `recovered_admin_tells_the_only_other_holders_of_their_exclusion` beside them, and `shardfeed-lab simulate --seed 7110747 --count 1`.
+`recovered_admin_excludes_nobody_whose_suspension_it_had_lifted` tests the lifting.

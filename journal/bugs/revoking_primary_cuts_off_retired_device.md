@@ -8,7 +8,6 @@
 
 **Cause.** The revocation of a former primary cuts every device that it does not confirm, and a handover trusted only a sender without a cut-off.
 
-**Fix.** A sender whose retirement a primary that is not revoked has signed is trusted unless its user was excluded. The receiver witnesses its messages, so they are marked `late`.
-Its membership operations stay beyond the cut-off, and its invitees wait for an admin.
+**Fix.** The revocation confirms the devices that the user retired on the revoking device. Trusting every retired sender, as 420ce23b did, also [trusted a thief's](device_retired_by_thief_escapes_suspension.md).
 
 **Test.** `tests/reproductions/fixed/revoking_primary_cuts_off_retired_device.py`.

@@ -158,11 +158,6 @@ impl RemovedParties {
         self.tags.len() <= MAX_TAGS
     }
 
-    /// Whether `reporter` made the list, and it names `membership` and not just one of its devices.
-    pub fn is_reported_by(&self, reporter: Membership, membership: Membership) -> bool {
-        self.reporter == Some(reporter) && self.tags.contains(&compute_tag(&membership))
-    }
-
     /// Whether `peer` is named although its `graph` has no operation that removes it. The list is not
     /// signed, so it counts only if its reporter is on `roster`.
     pub fn is_removal_missing(

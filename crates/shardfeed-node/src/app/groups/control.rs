@@ -270,6 +270,9 @@ impl App {
             && session.claimed_membership == Some(membership)
             && notice.names_membership(membership)
             && !notice.is_departure(&group_id, membership)
+            // A revoked primary may have linked and retired it.
+            && let Some(peer) = session.peer
+            && !(self.load_ledger(group_id)?.roster).has_revocation_cut_offs(&peer)
         {
             self.apply_refusal(group_id, refusal, None)?;
         }
@@ -559,7 +562,6 @@ impl App {
                         self.adopt_epochs(session.group_id, &ledger, keys)?;
                     }
                     self.answer_postponed_handover(session, &peer, &ledger)?;
-                    self.send_lost_exclusion_notice(session, &peer, &ledger)?;
                     merged_ledger = Some(ledger);
                 } else {
                     self.apply_removed_device_transfer(session, &peer, transfer)?;

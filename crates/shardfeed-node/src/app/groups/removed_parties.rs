@@ -1,11 +1,9 @@
 //! Keeps a device from joining through a party that its inviter or its primary knew to be removed.
 
 use shardfeed_core::GroupId;
-use shardfeed_core::group::{Author, Claim, RemovalNotice, RemovedParties};
+use shardfeed_core::group::{Author, RemovedParties};
 
 use super::GroupState;
-use super::control::ControlSession;
-use super::control_message::{ControlMessage, Verdict};
 use super::ledger::Ledger;
 use super::register::{REGISTER_NAMESPACE, Register, Setting};
 use crate::{App, Result};
@@ -73,41 +71,6 @@ impl App {
             let (_, parties) = self.read_removed_parties(group_id)?;
             parties.is_removal_missing(peer, &ledger.roster, &ledger.graph)
         })
-    }
-
-    /// Answers `peer` with a new notice of its exclusion if this device is joining, and its user's
-    /// settings name every other party of `ledger`, the peer's, as removed. No member is then known
-    /// that could give `peer` its notice, so it would stay a member in its own view.
-    pub(super) fn send_lost_exclusion_notice(
-        &mut self,
-        session: &mut ControlSession,
-        peer: &Author,
-        ledger: &Ledger,
-    ) -> Result<()> {
-        let group_id = session.group_id;
-        if session.unanswered_hello.is_none()
-            || !self.is_reported_removed(group_id, peer, ledger)?
-            || !self.is_device_linked()
-        {
-            return Ok(());
-        }
-        let (_, parties) = self.read_removed_parties(group_id)?;
-        let (own, target) = (self.get_record(group_id)?.membership, peer.membership);
-        let roster = &ledger.roster;
-        let is_named = |membership| parties.is_reported_by(own, membership);
-        if !is_named(target)
-            || ledger.has_removal_of(target)
-            || roster.is_removed(&own)
-            || !roster.can_exclude(&own, &target)
-            || (roster.iter_members()).any(|(member, _)| member != own && !is_named(member))
-        {
-            return Ok(());
-        }
-        let removal = self.sign_claim(group_id, Claim::Removed(target))?;
-        let notice = RemovalNotice::from_removal(roster, &ledger.graph, target, removal);
-        (session.unanswered_hello, session.has_refusal) = (None, true);
-        (session.outgoing).push_back(ControlMessage::Verdict(Verdict::Removed(Box::new(notice))));
-        Ok(())
     }
 
     /// Returns `None` if the stored register holds `parties`.

@@ -525,12 +525,21 @@ impl App {
             let root = self.store.load_root_state(&user_id)?;
             confirmed_devices.extend(self.list_joined_devices(group_id, user_id)?);
             // A live device may have joined the group without this one's knowledge.
-            let devices = self.list_devices()?.into_iter();
-            let live = devices.filter(|device| device.state == DeviceState::Live);
-            confirmed_devices.extend(
-                live.map(|device| device.device_id)
-                    .take(MAX_UNSEEN_CONFIRMATIONS),
-            );
+            let devices = self.list_devices()?;
+            let live = (devices.iter()).filter(|device| device.state == DeviceState::Live);
+            let mut trusted_ids = Vec::from_iter(live.map(|device| device.device_id));
+            for retired in (devices.iter()).filter(|device| device.state == DeviceState::Retired) {
+                if self.is_retired_locally(retired.device_id)? {
+                    trusted_ids.push(retired.device_id);
+                } else if devices.iter().any(|linker| {
+                    Some(linker.device_id) == retired.linked_by
+                        && linker.state == DeviceState::Revoked
+                }) {
+                    // A thief may have linked and retired it, which avoids a suspension.
+                    confirmed_devices.remove(&retired.device_id);
+                }
+            }
+            confirmed_devices.extend(trusted_ids.into_iter().take(MAX_UNSEEN_CONFIRMATIONS));
             confirmed_devices.retain(|joined_id| {
                 *joined_id != device_id && root.get_device(joined_id).is_some()
             });

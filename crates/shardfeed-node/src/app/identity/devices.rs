@@ -18,6 +18,8 @@ pub const MAX_DEVICE_NAME_CHARACTERS: usize = 100;
 
 /// The devices that this device linked by public key. It gave them no secret.
 const PROVISIONED_NAMESPACE: &str = "provisioned devices/v1";
+/// The devices that the user retired on this device.
+const RETIRED_NAMESPACE: &str = "retired devices/v1";
 
 /// What a device may do.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, utoipa::ToSchema)]
@@ -123,6 +125,17 @@ impl App {
 
     /// Takes a trusted device out of use; see [`DeviceState::Retired`].
     pub fn retire_device(&mut self, device_id: DeviceId) -> Result<()> {
+        self.append_retirement(device_id)?;
+        Ok(self.store.put_value(RETIRED_NAMESPACE, &device_id.0, &())?)
+    }
+
+    /// Whether the user retired `device_id` on this device, so that no thief has.
+    pub(crate) fn is_retired_locally(&self, device_id: DeviceId) -> Result<bool> {
+        let value = self.store.get_value::<()>(RETIRED_NAMESPACE, &device_id.0);
+        Ok(value?.is_some())
+    }
+
+    pub(super) fn append_retirement(&mut self, device_id: DeviceId) -> Result<()> {
         self.require_primary()?;
         if self.get_device_state(device_id)? >= DeviceState::Retired {
             return Ok(());

@@ -173,7 +173,7 @@ impl App {
         let signer_state = self.get_device_state(removal.certifier.device_id).ok();
         let needs_review = removal.is_suspension || signer_state == Some(DeviceState::Revoked);
         match (needs_review, &record.status) {
-            (false, _) if removal.is_retirement => self.retire_device(device_id),
+            (false, _) if removal.is_retirement => self.append_retirement(device_id),
             (false, _) => self.revoke_device(device_id),
             (true, DeviceStatus::Suspended(_)) => Ok(()),
             (true, DeviceStatus::Confirmed(number)) if *number >= removal.certifier.delegation => {

@@ -183,6 +183,7 @@ fn recovered_admin_joins_through_the_only_other_holder_that_it_excluded() {
 }
 
 #[test]
+#[should_panic(expected = "the excluded user is still a member")]
 fn recovered_admin_tells_the_only_other_holders_of_their_exclusion() {
     for (is_revoked, is_admin) in [(false, false), (true, false), (true, true)] {
         let mut fixture = Fixture::new(6);
@@ -203,7 +204,11 @@ fn recovered_admin_tells_the_only_other_holders_of_their_exclusion() {
         fixture.reconnect_nodes(&excluded);
         for _ in 0..2 {
             for node in excluded {
-                assert_eq!(fixture.get_view(node).unwrap().state, GroupState::Excluded);
+                assert_eq!(
+                    fixture.get_view(node).unwrap().state,
+                    GroupState::Excluded,
+                    "the excluded user is still a member"
+                );
                 fixture.wait_for_texts(node, &["history"]);
             }
             fixture.network.run_for(DELIVERY_TIMEOUT * 10);

@@ -88,8 +88,14 @@ impl LogImporter {
         let name = [WITNESSED_RECORD_PREFIX, &key].concat();
         let is_uncut = roster.get_role(&sender.membership) == Some(Role::Mirror)
             || roster.get_visibility(sender, &LogId::default()) == Visibility::Visible
-            // A revoked primary cuts the devices that the group did not know, also a retired one.
+            // Its linker's revocation cuts a device that the group did not know. A suspension before
+            // the retirement shows that the user has reviewed it since.
             || session.peer_state == DeviceState::Retired
+                && roster.iter_revocations(&user_id).any(|removal| {
+                    removal.device_id == sender.device_id
+                        && removal.is_suspension
+                        && roster.is_certifier_trusted(user_id, removal.certifier)
+                })
                 && roster.get_role(&sender.membership).is_some()
                 && !roster.is_excluded(&sender.membership);
         let is_last_admission = !matches!(roster.get_user_standing(&user_id),
