@@ -40,6 +40,8 @@ const METADATA_MARKERS: [&[u8]; 11] = [
 ];
 /// Long enough not to occur in image data by chance.
 const APPENDED_DATA_MARKERS: [&[u8]; 2] = [b"Exif\0\0", b"ns.adobe.com"];
+/// The starts of a comment and of a plain text extension.
+const GIF_TEXT_MARKERS: [&[u8]; 2] = [b"!\xfe", b"!\x01\x0c"];
 /// The application extensions that determine how a GIF file looks.
 const GIF_IMAGE_EXTENSIONS: [&[u8]; 3] = [b"\x0bNETSCAPE", b"\x0bANIMEXTS", b"\x0bICCRGBG1"];
 
@@ -54,13 +56,13 @@ pub(super) fn is_photo(bytes: &[u8]) -> bool {
 
 pub(in crate::api) fn remove_photo_metadata(bytes: Vec<u8>) -> Result<Vec<u8>, CleanError> {
     let bytes = Bytes::from(bytes);
-    let stripped = match bytes.starts_with(b"GIF") {
-        true => strip_gif(&bytes).ok().flatten(),
-        false => strip_image(&bytes),
+    let (stripped, format_markers) = match bytes.starts_with(b"GIF") {
+        true => (strip_gif(&bytes).ok().flatten(), &GIF_TEXT_MARKERS[..]),
+        false => (strip_image(&bytes), &[][..]),
     };
     match stripped {
         Some(stripped) => Ok(stripped),
-        None if contains_any(&bytes, &METADATA_MARKERS) => {
+        None if contains_any(&bytes, &METADATA_MARKERS) || contains_any(&bytes, format_markers) => {
             Err(CleanError::Content("a damaged structure"))
         }
         None => Ok(bytes.into()),
@@ -395,6 +397,8 @@ pub(super) mod tests {
         let image = b",\0\0\0\0\x01\0\x01\0\0\x02\x02\x44\x01\0";
         let cleaned = remove_photo_metadata([start, image, b"\0", image, b";"].concat());
         assert_eq!(cleaned.unwrap(), [start, image, image, b";"].concat());
+        remove_photo_metadata([start, b"!\xfe\x0c", CAMERA, b"\0", image, b"?"].concat())
+            .unwrap_err();
         let stray = [start, image, b"?", image, b";"].concat();
         for bytes in [
             &stray[..],
