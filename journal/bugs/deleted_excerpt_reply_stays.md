@@ -8,6 +8,6 @@
 
 **Cause:** A query for deletions covered only the prefix of a log.
 
-**Fix:** It covers the log up to its last stored entry.
+**Fix:** It also [names the excerpts](gap_deletions_delay_reply_deletion.md).
 
 **Test:** `reply_of_a_long_log_arrives_and_is_deleted_behind_later_posts` in `crates/shardfeed-node/tests/node/social/positions.rs`.

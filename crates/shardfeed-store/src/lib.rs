@@ -62,6 +62,7 @@ pub use records::{KeyValue, RecordOwner};
 pub use recovery::{IDENTITY_KEY, IDENTITY_NAMESPACE, UnsignedEntries, VOLATILE_NAMESPACE_PREFIX};
 pub use replica::{
     DeletionCount, EvictedTopic, ImportError, Insertion, MAX_BRANCHES, MAX_INBOX_ENVELOPES,
+    RangeDeletionCount,
 };
 pub use starts::StartRecord;
 pub use transaction::Savepoint;

@@ -54,11 +54,12 @@ impl Engine {
         if self.app.is_deletion_query_due()
             && let Some(&link) = self.list_uplinks().last()
         {
-            match self.app.take_deletion_query() {
+            let accepts_entry_query = self.has_peer_feature(link, Features::ENTRY_QUERY);
+            match self.app.take_deletion_query(accepts_entry_query) {
                 Ok(Some(query)) => self.send_directory_message(link, &query),
                 result => log_failure("query deletions", result.map(drop)),
             }
-            if self.has_peer_feature(link, Features::ENTRY_QUERY) {
+            if accepts_entry_query {
                 match self.app.create_entry_query() {
                     Ok(Some(query)) => self.send_directory_message(link, &query),
                     result => log_failure("query entries", result.map(drop)),
@@ -155,16 +156,15 @@ impl Engine {
                 );
             }
             Ok(DirectoryMessage::DeletionQuery(query)) if self.app.config.is_relay => {
-                match self.app.answer_deletion_query(&query) {
-                    Ok(Some(answer)) => self.send_directory_message(link, &answer),
-                    result => log_failure("answer a query for deletions", result.map(drop)),
-                }
+                let answer = self.app.answer_deletion_query(&query);
+                self.send_answer(link, answer);
+            }
+            Ok(DirectoryMessage::RangeDeletionQuery(query)) if self.app.config.is_relay => {
+                let answer = self.app.answer_deletion_query(&query);
+                self.send_answer(link, answer);
             }
             Ok(DirectoryMessage::EntryQuery(query)) if self.app.config.is_relay => {
-                match self.app.answer_entry_query(&query) {
-                    Ok(Some(answer)) => self.send_directory_message(link, &answer),
-                    result => log_failure("answer a query for entries", result.map(drop)),
-                }
+                self.send_answer(link, self.app.answer_entry_query(&query));
             }
             Ok(DirectoryMessage::Deletions(batches)) if self.is_uplink(link) => {
                 log_failure("import deletions", self.app.import_deletions(&batches));
@@ -184,6 +184,13 @@ impl Engine {
             }
             Ok(_) => self.reject_link(link, &"unexpected directory message"),
             Err(error) => self.reject_link(link, &error),
+        }
+    }
+
+    fn send_answer(&mut self, link: LinkId, answer: Result<Option<DirectoryMessage>>) {
+        match answer {
+            Ok(Some(answer)) => self.send_directory_message(link, &answer),
+            result => log_failure("answer a query about contacts", result.map(drop)),
         }
     }
 

@@ -1,4 +1,6 @@
-//! The deletions in public logs of which a peer keeps a prefix without replicating them.
+//! The deletions in public logs of which a peer keeps a prefix and excerpts without replicating them.
+
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 use shardfeed_core::batch::BatchWriter;
@@ -10,6 +12,8 @@ use crate::{LogKind, LogRow, Store, StoreError};
 
 /// The most logs of one user that are compared.
 const MAX_COUNTED_LOGS: usize = 32;
+/// The most excerpts of one user that are compared.
+const MAX_COUNTED_EXCERPTS: usize = 64;
 
 /// The number of deletion proofs that a store holds for a prefix of a log.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -19,71 +23,131 @@ pub struct DeletionCount {
     proof_count: usize,
 }
 
+/// Like a [`DeletionCount`], for the entries from `first_sequence` on.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct RangeDeletionCount {
+    first_sequence: u64,
+    count: DeletionCount,
+}
+
+impl RangeDeletionCount {
+    /// Returns the count if its range is a prefix.
+    pub fn to_prefix_count(self) -> Option<DeletionCount> {
+        (self.first_sequence == 1).then_some(self.count)
+    }
+}
+
+impl From<DeletionCount> for RangeDeletionCount {
+    fn from(count: DeletionCount) -> Self {
+        Self {
+            first_sequence: 1,
+            count,
+        }
+    }
+}
+
 impl Store {
-    /// Counts the deletions in each stored public log of `user_id`.
-    pub fn count_deletions(&self, user_id: UserId) -> Result<Vec<DeletionCount>, StoreError> {
+    /// Counts the deletions in the newest excerpts, and then in the prefix, of each stored public log of `user_id`.
+    pub fn count_deletions(&self, user_id: UserId) -> Result<Vec<RangeDeletionCount>, StoreError> {
         let mut logs = self.list_logs_of_kind(&Topic::User(user_id), LogKind::Public)?;
         logs.truncate(MAX_COUNTED_LOGS);
         let log_ids = Vec::from_iter(logs.iter().map(|log| log.head.log_id));
-        let counts = logs.iter().map(|log| {
-            // An excerpt lies beyond the head.
-            let sql = "SELECT coalesce(max(sequence), 0) FROM entries WHERE log = ?";
-            let stored_sequence = self.database.query_value(sql, [log.key.0])?;
-            let sequence = log.head.sequence.max(stored_sequence.unwrap_or(0));
-            Ok(DeletionCount {
-                log_id: log.head.log_id,
-                sequence,
-                proof_count: self.list_prefix_tombstones(log, sequence, &log_ids)?.len(),
-            })
-        });
-        counts.collect()
+        let (mut counts, mut free_excerpt_count) = (Vec::new(), MAX_COUNTED_EXCERPTS);
+        for log in &logs {
+            let tombstones = self.list_proof_tombstones(log, &log_ids)?;
+            let excerpts = self.list_excerpt_ranges(log, free_excerpt_count)?;
+            free_excerpt_count -= excerpts.len();
+            for range in excerpts.into_iter().chain([1..=log.head.sequence]) {
+                let sequences = tombstones.iter().map(|tombstone| tombstone.sequence);
+                counts.push(RangeDeletionCount {
+                    first_sequence: *range.start(),
+                    count: DeletionCount {
+                        log_id: log.head.log_id,
+                        sequence: *range.end(),
+                        proof_count: sequences
+                            .filter(|sequence| range.contains(sequence))
+                            .count(),
+                    },
+                });
+            }
+        }
+        Ok(counts)
     }
 
-    /// Returns a batch of about `target_bytes` with the proofs for the logs whose `counts` differ from
-    /// this store's. Each log's proofs start at `offset`, so that repeated calls return all of them.
+    /// Returns a batch of about `target_bytes` with the proofs for the ranges whose `counts` differ from
+    /// this store's. Each range's proofs start at `offset`, so that repeated calls return all of them.
     pub fn export_deletions(
         &self,
         user_id: UserId,
-        counts: &[DeletionCount],
+        counts: &[RangeDeletionCount],
         offset: usize,
         target_bytes: usize,
     ) -> Result<Vec<u8>, StoreError> {
-        let counts = &counts[..counts.len().min(MAX_COUNTED_LOGS)];
-        let log_ids = Vec::from_iter(counts.iter().map(|count| count.log_id));
+        let counts = &counts[..counts.len().min(MAX_COUNTED_LOGS + MAX_COUNTED_EXCERPTS)];
+        let counts_by_log = counts.chunk_by(|left, right| left.count.log_id == right.count.log_id);
+        let counts_by_log = Vec::from_iter(counts_by_log.take(MAX_COUNTED_LOGS));
+        let log_ids = Vec::from_iter(counts_by_log.iter().map(|ranges| ranges[0].count.log_id));
         let mut writer = BatchWriter::default();
-        for count in counts {
-            let log = self.get_log(&Topic::User(user_id), &count.log_id)?;
+        for (log_id, ranges) in log_ids.iter().zip(counts_by_log) {
+            let log = self.get_log(&Topic::User(user_id), log_id)?;
             let Some(log) = log.filter(|log| log.kind == LogKind::Public) else {
                 continue;
             };
-            let mut tombstones = self.list_prefix_tombstones(&log, count.sequence, &log_ids)?;
-            let proof_count = tombstones.len();
-            if proof_count <= count.proof_count {
-                continue;
-            }
-            tombstones.rotate_left(offset % proof_count);
-            for tombstone in &tombstones {
-                if writer.len() < target_bytes
-                    && let Some(proof) = self.read_deletion_proof(&log, tombstone)?
-                {
-                    writer.write_tombstone(&proof);
+            let log_tombstones = self.list_proof_tombstones(&log, &log_ids)?;
+            for RangeDeletionCount {
+                first_sequence,
+                count,
+            } in ranges
+            {
+                let mut tombstones = Vec::from_iter(&log_tombstones);
+                tombstones.retain(|tombstone| {
+                    (*first_sequence..=count.sequence).contains(&tombstone.sequence)
+                });
+                let proof_count = tombstones.len();
+                if proof_count <= count.proof_count {
+                    continue;
+                }
+                tombstones.rotate_left(offset % proof_count);
+                for tombstone in tombstones {
+                    if writer.len() < target_bytes
+                        && let Some(proof) = self.read_deletion_proof(&log, tombstone)?
+                    {
+                        writer.write_tombstone(&proof);
+                    }
                 }
             }
         }
         Ok(writer.into_bytes())
     }
 
-    /// Lists the tombstones in the logs `log_ids` that name an entry of `log` up to `sequence`.
-    fn list_prefix_tombstones(
+    /// Lists the sequences of at most `limit` excerpts of `log`, the last one first.
+    fn list_excerpt_ranges(
         &self,
         log: &LogRow,
-        sequence: u64,
+        limit: usize,
+    ) -> Result<Vec<RangeInclusive<u64>>, StoreError> {
+        let sql = "SELECT first_sequence FROM excerpts WHERE log = ? ORDER BY first_sequence DESC LIMIT ?";
+        let starts: Vec<u64> =
+            (self.database).query_rows(sql, (log.key.0, limit), |row| Ok(row.get(0)?))?;
+        let (mut ranges, mut end) = (Vec::new(), i64::MAX as u64);
+        for start in starts {
+            let sql = "SELECT sequence FROM entries WHERE log = ? AND sequence < ? ORDER BY sequence DESC";
+            let last = self.database.query_value(sql, (log.key.0, end))?;
+            ranges.extend(last.map(|last| start..=last));
+            end = start;
+        }
+        Ok(ranges)
+    }
+
+    /// Lists the tombstones in the logs `log_ids` that name an entry of `log`.
+    fn list_proof_tombstones(
+        &self,
+        log: &LogRow,
         log_ids: &[LogId],
     ) -> Result<Vec<Tombstone>, StoreError> {
         Ok((self.list_proof_starts(log)?.iter())
             .filter(|start| log_ids.contains(&start.run.log_id))
             .filter_map(|start| parse_proof(&start.run))
-            .filter(|tombstone| tombstone.sequence <= sequence)
             .collect())
     }
 }

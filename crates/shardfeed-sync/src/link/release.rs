@@ -18,7 +18,7 @@ impl Features {
     pub const RELAY_INFO: Self = Self(1 << 1);
     /// The directory message that asks for the age of keyring entries.
     pub const KEYRING_QUERY: Self = Self(1 << 4);
-    /// The directory message that asks for single public entries.
+    /// The directory messages that ask for single public entries, and for the deletions in excerpts.
     pub const ENTRY_QUERY: Self = Self(1 << 5);
     /// The features of this release.
     pub const SUPPORTED: Self =

@@ -9,7 +9,7 @@ use rand::RngExt;
 use rand::seq::IteratorRandom;
 use shardfeed_core::replica::{Origin, Replica};
 use shardfeed_core::{Instant, Subscription, Topic, UserId};
-use shardfeed_store::DeletionCount;
+use shardfeed_store::RangeDeletionCount;
 
 use super::DirectoryMessage;
 use crate::{App, Result};
@@ -63,8 +63,12 @@ impl App {
         self.social.deletion_queries.is_due
     }
 
-    /// Returns the query that is due, unless every contact is subscribed, and schedules the next.
-    pub(crate) fn take_deletion_query(&mut self) -> Result<Option<DirectoryMessage>> {
+    /// Returns the query that is due, unless every contact is subscribed, and schedules the next. It
+    /// covers excerpts if the relay `accepts_ranges`.
+    pub(crate) fn take_deletion_query(
+        &mut self,
+        accepts_ranges: bool,
+    ) -> Result<Option<DirectoryMessage>> {
         let (contacts, queries) = (&self.social.contacts, &mut self.social.deletion_queries);
         queries.is_due = false;
         let (mut user_ids, other_ids): (Vec<_>, Vec<_>) = (contacts.iter())
@@ -80,22 +84,33 @@ impl App {
         self.schedule_social_timer();
         let counts = (user_ids.into_iter())
             .map(|user_id| Ok((user_id, self.store.count_deletions(user_id)?)));
+        let counts: Vec<_> = counts.collect::<Result<_>>()?;
+        if accepts_ranges {
+            return Ok(Some(DirectoryMessage::RangeDeletionQuery(counts)));
+        }
+        let prefix_counts = counts.into_iter().map(|(user_id, ranges)| {
+            let prefixes = ranges
+                .into_iter()
+                .filter_map(RangeDeletionCount::to_prefix_count);
+            (user_id, prefixes.collect())
+        });
         Ok(Some(DirectoryMessage::DeletionQuery(
-            counts.collect::<Result<_>>()?,
+            prefix_counts.collect(),
         )))
     }
 
     /// Returns a relay's answer, or `None` if the device lacks no proof.
     pub(crate) fn answer_deletion_query(
         &mut self,
-        query: &[(UserId, Vec<DeletionCount>)],
+        query: &[(UserId, Vec<impl Into<RangeDeletionCount> + Copy>)],
     ) -> Result<Option<DirectoryMessage>> {
         let (mut batches, mut free_bytes) = (Vec::new(), ANSWER_TARGET_BYTES);
         for (user_id, counts) in query.iter().take(MAX_QUERY_CONTACTS) {
             let offset = self.rng.random::<u32>() as usize;
+            let counts = Vec::from_iter(counts.iter().map(|count| (*count).into()));
             let batch = self
                 .store
-                .export_deletions(*user_id, counts, offset, free_bytes)?;
+                .export_deletions(*user_id, &counts, offset, free_bytes)?;
             free_bytes = free_bytes.saturating_sub(batch.len());
             batches.extend((!batch.is_empty()).then_some((*user_id, batch)));
         }

@@ -75,6 +75,8 @@ pub(crate) enum DirectoryMessage {
     KeyringPrefixes(KeyringPrefixes),
     /// Sent only to a relay that announces [`shardfeed_sync::link::Features::ENTRY_QUERY`].
     EntryQuery(Vec<super::notice::EntryPosition>),
+    /// Replaces a deletion query for such a relay, and also covers excerpts.
+    RangeDeletionQuery(Vec<(UserId, Vec<shardfeed_store::RangeDeletionCount>)>),
 }
 
 struct IndexedProfile {

@@ -2,13 +2,16 @@
 
 use super::*;
 
-fn publish_posts(village: &mut Village, node: NodeIndex, post_count: usize) {
+fn publish_posts(village: &mut Village, node: NodeIndex, post_count: usize) -> Vec<Hash> {
     let content = json!({"text": "x".repeat(1_000)});
     let post = NewEntry::new(Audience::Public(POSTS_PURPOSE.into()), &content);
+    let mut entry_ids = Vec::new();
     for posts in vec![post; post_count].chunks(1_000) {
-        village.call(node, |app| app.publish_entries(posts));
+        let published = village.call(node, |app| app.publish_entries(posts));
+        entry_ids.extend(published.iter().map(|entry| entry.entry_id));
     }
     village.settle();
+    entry_ids
 }
 
 fn count_replies(village: &mut Village, node: NodeIndex) -> usize {
@@ -23,7 +26,7 @@ fn reply_of_a_long_log_arrives_and_is_deleted_behind_later_posts() {
     for later_post_count in [50, 0] {
         let mut village = Village::new();
         let (author, post_id, [lan]) = village.create_post(["Lan"]);
-        publish_posts(&mut village, lan, 9_000);
+        let entry_ids = publish_posts(&mut village, lan, 9_000);
         village.network.disconnect(author, village.relay);
         let reply_id = village.reply(lan, post_id, "reply");
         publish_posts(&mut village, lan, later_post_count);
@@ -34,7 +37,10 @@ fn reply_of_a_long_log_arrives_and_is_deleted_behind_later_posts() {
             "the reply is missing"
         );
         village.network.disconnect(author, village.relay);
-        village.call(lan, |app| app.delete_entry(reply_id));
+        // The author's device never had the other deleted posts.
+        for entry_id in entry_ids[7_000..8_000].iter().chain([&reply_id]) {
+            village.call(lan, |app| app.delete_entry(*entry_id));
+        }
         publish_posts(&mut village, lan, 50);
         village.network.connect(author, village.relay);
         assert_eq!(
