@@ -9,6 +9,6 @@
 **Cause:** A rebuild read only the last version of each page, and copied a log only up to the head in its row.
 
 **Fix:** It also reads the versions that a damaged commit replaced, for the rows that the last one lacks. A value of the key copy is taken from them only if they are newer than that copy.
-A head advances over the intact entries that follow it. Every entry is still verified. The damaged commit's own deletion of a file reference or a record may be undone.
+A head advances over the intact entries that follow it. Every entry is still verified. This [undid deletions](rebuild_restores_rows_that_commit_deleted.md) at first.
 
 **Test:** `tests/reproductions/fixed/damaged_frame_loses_earlier_rows.py`.

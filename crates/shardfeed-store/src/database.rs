@@ -20,7 +20,7 @@ pub(crate) struct Database {
     /// transaction by itself after a failure, so every later write and the commit must fail too.
     failure: RefCell<Option<StoreError>>,
     /// The data directory of a database in a file.
-    directory: Option<PathBuf>,
+    pub(crate) directory: Option<PathBuf>,
     /// Returns the header of a hosted database's WAL, or fewer bytes if that is unreadable.
     pub(crate) read_wal_header: Option<fn() -> Vec<u8>>,
     /// Whether each commit of a transaction fails with [`StoreError::DiskFull`].

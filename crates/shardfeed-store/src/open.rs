@@ -173,9 +173,16 @@ impl Store {
         }
         store.reload_state()?;
         let (incarnation, stored_identity) = store.read_stored_identity()?;
+        // Peers may have the entries of those commits, so the store counts as restored.
+        let has_lost_commits = store.has_lost_commits(incarnation);
+        if has_lost_commits {
+            tracing::warn!(
+                "the store lacks confirmed commits: its write-ahead log was truncated or deleted, or its files were restored"
+            );
+        }
         store.pending_start = Some(Start {
             id: new_incarnation,
-            incarnation: match stored_identity == file_identity {
+            incarnation: match stored_identity == file_identity && !has_lost_commits {
                 true => incarnation,
                 false if is_same_inode(&stored_identity, file_identity) => {
                     renew_lower_bits(incarnation, new_incarnation)

@@ -3,7 +3,7 @@
 //! SQLite takes the first invalid frame for the end of the log, and a valid commit frame for a
 //! commit. Neither holds after damage or a failed fsync.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, BufReader, Read};
 use std::path::Path;
@@ -68,6 +68,19 @@ pub(crate) struct PageVersion {
     pub(crate) page_number: u32,
     /// The offset of its content in the WAL, or `None` for the version in the database file.
     pub(crate) wal_offset: Option<u64>,
+}
+
+/// What the damaged commits of a WAL wrote.
+#[derive(Default)]
+pub(crate) struct DamagedCommits {
+    /// The page versions that they replaced, newest first.
+    pub(crate) replaced_versions: Vec<PageVersion>,
+    /// The WAL offset of the last version of each page that an intact commit wrote.
+    pub(crate) intact_offsets: BTreeMap<u32, u64>,
+    /// The pages whose last frame has an invalid checksum.
+    pub(crate) invalid_pages: BTreeSet<u32>,
+    /// Whether they also wrote pages whose numbers are unknown.
+    pub(crate) has_lost_frames: bool,
 }
 
 impl Wal {
@@ -165,9 +178,13 @@ impl Wal {
                     && compute_wal_length(*count as u64, page_bytes as u64) <= record_length
             })
             .count();
+        // A file that ends with a commit is consistent, and may be a copy from before the record.
+        let is_truncated = record_salts == salts
+            && compute_wal_length(frames.len() as u64, page_bytes as u64) < record_length
+            && (frames.last()).is_some_and(|frame| is_valid(frame) && frame.page_count == 0);
         // Earlier frames in that range belong to a copy of the file from before the record.
-        let has_damaged_synced_frame =
-            (frames[..synced_count].iter().skip(valid_count)).any(|frame| !is_earlier(frame));
+        let has_damaged_synced_frame = is_truncated
+            || (frames[..synced_count].iter().skip(valid_count)).any(|frame| !is_earlier(frame));
         // A crash leaves the end of the file or an earlier frame after the start of a commit. Anything else
         // may be the damaged header of the frame that completed it.
         let has_damaged_end = matches!(
@@ -233,41 +250,39 @@ impl Wal {
         salts != self.salts || version.wal_offset > Some(length)
     }
 
-    /// Lists the versions that damaged commits replaced, newest first, for each page that no intact commit wrote
-    /// later. They have the earlier rows that the damage overwrote, or that the commit moved to a lost page.
-    pub(crate) fn list_replaced_versions(&self) -> Vec<PageVersion> {
-        let (mut intact_offsets, mut replaced_offsets) = (BTreeMap::new(), BTreeMap::new());
-        let mut next_index = 0;
+    /// Lists the page versions that damaged commits replaced. They have the earlier rows that the damage
+    /// overwrote, or that such a commit moved to a lost page.
+    pub(crate) fn inspect_damaged_commits(&self) -> DamagedCommits {
+        let (mut commits, mut offsets, mut next_index) =
+            (DamagedCommits::default(), BTreeMap::new(), 0);
         let is_commit_end = |(_, frame): &(u64, Frame)| frame.page_count > 0;
         for commit in self.frames.split_inclusive(is_commit_end) {
-            let is_intact = commit.last().is_some_and(is_commit_end)
-                && (commit.iter().zip(next_index..)).all(|((index, frame), expected)| {
-                    *index == expected && frame.has_valid_checksum
-                });
+            let has_all_frames = commit.last().is_some_and(is_commit_end)
+                && (commit.iter().zip(next_index..))
+                    .all(|((index, frame), expected)| *index == expected && frame.page_number > 0);
+            let is_intact =
+                has_all_frames && commit.iter().all(|(_, frame)| frame.has_valid_checksum);
+            commits.has_lost_frames |= !has_all_frames;
             for (index, frame) in commit.iter().filter(|(_, frame)| frame.page_number > 0) {
                 let (page_number, offset) = (frame.page_number, self.compute_page_offset(*index));
+                let wal_offset = offsets.insert(page_number, offset);
                 if is_intact {
-                    intact_offsets.insert(page_number, offset);
-                    replaced_offsets.remove(&page_number);
+                    commits.intact_offsets.insert(page_number, offset);
                 } else {
-                    let offsets: &mut Vec<_> = (replaced_offsets.entry(page_number))
-                        .or_insert_with(|| vec![intact_offsets.get(&page_number).copied()]);
-                    offsets.push(Some(offset));
+                    commits.replaced_versions.push(PageVersion {
+                        page_number,
+                        wal_offset,
+                    });
                 }
+                match frame.has_valid_checksum {
+                    true => commits.invalid_pages.remove(&page_number),
+                    false => commits.invalid_pages.insert(page_number),
+                };
             }
             next_index = commit.last().map_or(next_index, |(index, _)| index + 1);
         }
-        // The last offset of each page is that of its current version.
-        let list_versions = |(page_number, offsets): (u32, Vec<Option<u64>>)| {
-            (offsets.into_iter().rev().skip(1)).map(move |wal_offset| PageVersion {
-                page_number,
-                wal_offset,
-            })
-        };
-        replaced_offsets
-            .into_iter()
-            .flat_map(list_versions)
-            .collect()
+        commits.replaced_versions.reverse();
+        commits
     }
 
     /// Returns the file offset of the page in the frame with `index`.
@@ -322,7 +337,7 @@ pub(crate) fn check_wal(directory: &Path) -> Result<(), StoreError> {
         WalState::Intact => {}
         WalState::Damaged => {
             return Err(StoreError::Damaged(format!(
-                "{WAL_FILE_NAME} has an invalid frame in a completed commit"
+                "{WAL_FILE_NAME} has an invalid or missing frame in a completed commit"
             )));
         }
         // Peers may have the entries of that commit, so the store counts as restored.

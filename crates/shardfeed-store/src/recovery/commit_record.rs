@@ -29,6 +29,9 @@ pub(crate) struct CommitRecord {
     pub(crate) page_count: u32,
     /// The keys that were deleted since the key copy was written, and have no value at `mark`.
     deleted_key_hashes: BTreeSet<KeyHash>,
+    incarnation: u64,
+    /// The last arrival position, which never decreases within `incarnation`.
+    position: u64,
 }
 
 /// The state from which a store writes its next [`CommitRecord`].
@@ -100,6 +103,16 @@ impl Store {
         }
     }
 
+    /// Whether this newly opened store, whose last start had `incarnation`, lacks arrivals of a recorded commit.
+    /// The WAL cannot show that if it is missing or was truncated at the end of a commit.
+    pub(crate) fn has_lost_commits(&self, incarnation: u64) -> bool {
+        (self.database.directory.as_deref())
+            .map(CommitRecord::read_file)
+            .is_some_and(|record| {
+                record.incarnation == incarnation && record.position > self.counters.position
+            })
+    }
+
     /// Commits the transaction and records that before the automatic checkpoint. Once a checkpoint has
     /// copied a part of a commit into the database, dropping that commit would lose earlier rows.
     pub(crate) fn commit_with_record(&mut self) -> Result<(), StoreError> {
@@ -145,6 +158,7 @@ impl Store {
         let record = &mut self.commit_recorder.record;
         record.mark = read_wal_mark(directory, length).unwrap_or_default();
         record.page_count = page_count.unwrap_or(0);
+        (record.incarnation, record.position) = (self.incarnation, self.counters.position);
         record.write_file(directory)
     }
 }

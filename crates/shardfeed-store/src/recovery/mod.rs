@@ -12,6 +12,7 @@ mod own_shards;
 mod pages;
 mod rebuild;
 mod redaction;
+mod replaced;
 mod rows;
 mod salvage;
 mod source;

@@ -18,12 +18,13 @@ use super::rows::Row;
 use crate::DATABASE_FILE_NAME;
 use crate::directory::WAL_FILE_NAME;
 use crate::open::{PAGE_BYTES, RELAY_PAGE_BYTES};
-use crate::wal::{PageVersion, Wal};
+use crate::wal::{DamagedCommits, PageVersion, Wal};
 
 const DATABASE_HEADER_BYTES: usize = 100;
 /// The page size follows it in the header.
 const DATABASE_MAGIC: &[u8] = b"SQLite format 3\0";
 const INDEX_INTERIOR_TYPE: u8 = 0x02;
+const TABLE_INTERIOR_TYPE: u8 = 0x05;
 const INDEX_LEAF_TYPE: u8 = 0x0a;
 const TABLE_LEAF_TYPE: u8 = 0x0d;
 /// No row is longer. The limit ends a cycle of overflow pages.
@@ -61,8 +62,8 @@ pub(super) struct PageReader {
     database_file: Option<Mutex<Box<dyn ReadSeek>>>,
     wal_file: Option<Mutex<Box<dyn ReadSeek>>>,
     wal_offsets: BTreeMap<u32, u64>,
-    /// The result of [`Wal::list_replaced_versions`]. They are read by the numbers after `page_count`.
-    replaced_versions: Vec<PageVersion>,
+    /// Its replaced versions are read by the numbers after `page_count`.
+    pub(super) damaged_commits: DamagedCommits,
     page_bytes: usize,
     pub(super) page_count: u32,
     /// The pages of which a read failed with an I/O error.
@@ -98,7 +99,7 @@ impl PageReader {
             database_file: database_file.map(wrap_file),
             wal_file: wal_file.map(wrap_file),
             wal_offsets: wal.list_page_offsets(),
-            replaced_versions: wal.list_replaced_versions(),
+            damaged_commits: wal.inspect_damaged_commits(),
             page_bytes: wal.page_bytes,
             page_count: wal.get_page_count().unwrap_or(0),
             failed_pages: Mutex::default(),
@@ -152,13 +153,17 @@ impl PageReader {
 
     /// Returns the numbers by which the page versions from before a damaged commit are read.
     pub(super) fn get_replaced_page_numbers(&self) -> RangeInclusive<u32> {
-        self.page_count + 1..=self.page_count + self.replaced_versions.len() as u32
+        self.page_count + 1..=self.page_count + self.damaged_commits.replaced_versions.len() as u32
     }
 
     /// Returns the version that is read by `page_number`, or `None` beyond the end.
     pub(super) fn find_version(&self, page_number: u32) -> Option<PageVersion> {
         match page_number.checked_sub(1)?.checked_sub(self.page_count) {
-            Some(index) => self.replaced_versions.get(index as usize).copied(),
+            Some(index) => self
+                .damaged_commits
+                .replaced_versions
+                .get(index as usize)
+                .copied(),
             None => Some(PageVersion {
                 page_number,
                 wal_offset: self.wal_offsets.get(&page_number).copied(),
@@ -184,6 +189,28 @@ impl PageReader {
     pub(super) fn count_index_leaf_cells(&self, page_number: u32) -> Option<usize> {
         let page = self.read_page(page_number)?;
         (page.page_type == INDEX_LEAF_TYPE).then_some(page.cell_offsets.len())
+    }
+
+    /// Returns the number of cells of a leaf page.
+    pub(super) fn count_leaf_cells(&self, page_number: u32) -> Option<usize> {
+        let page = self.read_page(page_number)?;
+        (page.page_type != INDEX_INTERIOR_TYPE).then_some(page.cell_offsets.len())
+    }
+
+    /// Returns the page numbers of the children of an interior page.
+    pub(super) fn list_children(&self, page_number: u32) -> Option<Vec<u32>> {
+        let bytes = self.read_bytes(page_number)?;
+        if !matches!(*bytes.first()?, INDEX_INTERIOR_TYPE | TABLE_INTERIOR_TYPE) {
+            return None;
+        }
+        let cell_count = u16::from_be_bytes(*bytes.get(3..)?.first_chunk()?);
+        let cell_offsets = (bytes.get(12..)?.as_chunks().0.iter())
+            .take(cell_count.into())
+            .map(|offset| usize::from(u16::from_be_bytes(*offset)));
+        // The header has the rightmost child at offset 8.
+        let children = (cell_offsets.chain([8]))
+            .filter_map(|offset| Some(u32::from_be_bytes(*bytes.get(offset..)?.first_chunk()?)));
+        Some(children.collect())
     }
 
     /// Like [`PageReader::list_cells`], with the location of each cell's record.

@@ -12,6 +12,7 @@ use shardfeed_core::{Hash, Topic, UserId};
 
 use super::key_copy::{VOLATILE_NAMESPACE_PREFIX, ValueFilter, ValueKey, Values};
 use super::pages::PageReader;
+use super::replaced::{ReplacedRows, list_rows};
 use super::rows::Row;
 use crate::database::Database;
 use crate::log_row::encode_head;
@@ -138,16 +139,26 @@ impl DamagedDatabase {
             has_other_candidate: false,
             has_outdated_pages: filter.is_some(),
         };
+        let replaced_rows = ReplacedRows::new(&pages);
+        let mut flagged_users = BTreeSet::new();
         // The first copy of a row counts, so a replaced version only supplies the missing ones.
         for page_number in (1..=pages.page_count).chain(pages.get_replaced_page_numbers()) {
             let is_replaced = page_number > pages.page_count;
             let filter = filter.as_ref().zip(pages.find_version(page_number));
             let is_recent = filter.and_then(|(filter, version)| filter.is_after_key_copy(version));
             let mut has_values = false;
-            for row in pages
-                .list_cells(page_number)
-                .filter_map(|(_, cell)| Row::from_cell(cell))
-            {
+            let rows = match is_replaced {
+                true => replaced_rows.list_missing_rows(page_number),
+                false => list_rows(&pages, page_number),
+            };
+            for (row_id, mut row) in rows {
+                // Only a row of the table has flags, and only such a row has a `row_id`.
+                if let (Some(_), Row::Author { user_id, lists, .. }) = (row_id, &mut row)
+                    && !flagged_users.insert(*user_id)
+                    && is_replaced
+                {
+                    lists.clear();
+                }
                 if let Row::Value { namespace, key, .. } = &row
                     && !namespace.starts_with(VOLATILE_NAMESPACE_PREFIX)
                 {
