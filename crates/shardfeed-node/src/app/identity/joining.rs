@@ -10,8 +10,9 @@ use crate::app::feed::{PROFILE_PURPOSE, PageRequest};
 use crate::{App, Error, Reason, Result};
 
 /// The values that belong to the machine or the store, and not to the user.
-const RETAINED_NAMESPACE_PREFIXES: [&str; 4] = [
+const RETAINED_NAMESPACE_PREFIXES: [&str; 5] = [
     "peers",
+    "removed peers",
     "storage",
     "volatile/checkpoints",
     "volatile/mirrored group sizes",
