@@ -8,6 +8,6 @@
 
 **Cause:** A hint brings only the allowance from the start of a log, and its last 20 entries.
 
-**Fix:** An author with over 1 MiB also sends a notice with the position of the entry, which the recipient asks its relay for. Cost: a second inbox slot for each such reply or like, one optional directory message and a feature bit. It needs a relay of this release. Third readers of the thread still get only what the hint brings.
+**Fix:** The hint of an author with over 1 MiB names the position of the entry, which the recipient asks its relay for. Cost: one optional directory message and a feature bit. It needs a relay of this release. Third readers of the thread still get only what the hint brings.
 
 **Test:** `reply_of_a_long_log_arrives_and_is_deleted_behind_later_posts` in `crates/shardfeed-node/tests/node/social/positions.rs`.

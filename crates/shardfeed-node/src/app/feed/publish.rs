@@ -140,10 +140,9 @@ impl App {
         let group_id = match audience {
             Audience::Public(purpose) => {
                 let purpose = parse_purpose(purpose)?;
-                self.send_hints(&purpose, contents)?;
                 let spec = self.get_public_spec(&purpose)?;
                 let published = self.append_entries(&spec, EntryKind::Content, contents)?;
-                self.send_positions(&purpose, contents, &published)?;
+                self.send_hints(&purpose, contents, &published)?;
                 return Ok(published);
             }
             Audience::Group(group_id) if Some(*group_id) == self.get_own_devices_group_id() => {
@@ -255,7 +254,7 @@ impl App {
                     &[[parent_id.0, entry_id.0].concat()],
                 )?;
             }
-            self.send_hints(purpose, &[plaintext.content])?;
+            self.send_hints(purpose, &[plaintext.content], &[])?;
         }
         let tombstone = Tombstone {
             log_id: item.log.head.log_id,

@@ -22,6 +22,8 @@ pub(super) const ALLOWANCE_BYTES: u64 = 2 << 20;
 const REPEATED_ALLOWANCE_BYTES: u64 = 48 << 10;
 /// After this much from one contact, it is not subscribed for the rest of the window.
 const MAX_CONTACT_WINDOW_BYTES: u64 = 3 << 20;
+/// After this much in answers about one contact, none of its entries is queried for the rest of the window.
+const MAX_CONTACT_ANSWER_BYTES: usize = 256 << 10;
 /// After this much from all contacts, none is subscribed for the rest of the window.
 const MAX_WINDOW_BYTES: u64 = 16 << 20;
 const WINDOW_DURATION: Duration = Duration::from_secs(3600);
@@ -46,6 +48,7 @@ pub(super) struct Contacts {
     window_end: Option<Instant>,
     window_bytes: u64,
     window_bytes_by_user: BTreeMap<UserId, u64>,
+    answer_bytes_by_user: BTreeMap<UserId, usize>,
 }
 
 /// The result of [`Contacts::apply_limits`].
@@ -78,10 +81,19 @@ impl Contacts {
         self.by_user.keys().copied()
     }
 
-    /// Whether `user_id`, or all contacts together, have sent all that they may in this window.
-    pub(super) fn is_window_exhausted(&self, user_id: &UserId) -> bool {
-        self.window_bytes >= MAX_WINDOW_BYTES
-            || self.get_window_bytes(user_id) >= MAX_CONTACT_WINDOW_BYTES
+    /// Whether `user_id` is a contact without a subscription, whose single entries may be fetched.
+    pub(super) fn may_query_entries(&self, user_id: &UserId) -> bool {
+        self.contains(user_id)
+            && !self.is_subscribed(user_id)
+            && self.window_bytes < MAX_WINDOW_BYTES
+            && (self.answer_bytes_by_user.get(user_id))
+                .is_none_or(|bytes| *bytes < MAX_CONTACT_ANSWER_BYTES)
+    }
+
+    /// Counts the `byte_count` of a relay's answer about `user_id`.
+    pub(super) fn charge_answer(&mut self, user_id: UserId, byte_count: usize, now: Instant) {
+        self.window_end.get_or_insert(now + WINDOW_DURATION);
+        *self.answer_bytes_by_user.entry(user_id).or_default() += byte_count;
     }
 
     fn get_window_bytes(&self, user_id: &UserId) -> u64 {
@@ -154,6 +166,7 @@ impl Contacts {
         if self.window_end.take_if(|end| *end <= now).is_some() {
             self.window_bytes = 0;
             self.window_bytes_by_user.clear();
+            self.answer_bytes_by_user.clear();
         }
         let mut changes = ContactChanges::default();
         while let Some(user_id) = self.select_eviction() {
@@ -162,7 +175,9 @@ impl Contacts {
         }
         let mut candidates = Vec::from_iter(&self.by_user);
         candidates.retain(|(user_id, contact)| {
-            contact.allowance_bytes > 0 && !self.is_window_exhausted(user_id)
+            contact.allowance_bytes > 0
+                && self.window_bytes < MAX_WINDOW_BYTES
+                && self.get_window_bytes(user_id) < MAX_CONTACT_WINDOW_BYTES
         });
         candidates.sort_unstable_by_key(|(_, contact)| std::cmp::Reverse(contact.sequence));
         let subscribed = (candidates.into_iter().enumerate())

@@ -40,7 +40,7 @@ impl DeletionQueries {
         }
     }
 
-    /// Records that the contact `user_id` was unsubscribed or has named an entry, which makes a query due.
+    /// Records that the contact `user_id` was unsubscribed or may have an entry to fetch, which makes a query due.
     pub(super) fn insert_contact(&mut self, user_id: UserId, now: Instant) {
         self.recent_ids.retain(|other| *other != user_id);
         self.recent_ids.push_front(user_id);
@@ -126,6 +126,13 @@ impl App {
                     batch,
                     Origin::BACKLOG,
                 )?;
+                let contacts = &mut self.social.contacts;
+                contacts.charge_answer(*user_id, batch.len(), self.now);
+                // The answer may have been cut short.
+                if contacts.may_query_entries(user_id) {
+                    (self.social.deletion_queries).insert_contact(*user_id, self.now);
+                    self.schedule_social_timer();
+                }
             }
         }
         Ok(())

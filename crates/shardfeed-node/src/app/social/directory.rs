@@ -74,7 +74,7 @@ pub(crate) enum DirectoryMessage {
     KeyringQuery(KeyringQuery),
     KeyringPrefixes(KeyringPrefixes),
     /// Sent only to a relay that announces [`shardfeed_sync::link::Features::ENTRY_QUERY`].
-    EntryQuery(Vec<super::notice::EntryPosition>),
+    EntryQuery(Vec<super::positions::EntryPosition>),
     /// Replaces a deletion query for such a relay, and also covers excerpts.
     RangeDeletionQuery(Vec<(UserId, Vec<shardfeed_store::RangeDeletionCount>)>),
 }

@@ -3,7 +3,7 @@
 //! A reply concerns the author of its thread's first post, which this device may lack. It then fetches
 //! the missing posts one after another, and sends a hint for each.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use shardfeed_core::{Hash, Topic, UserId};
@@ -12,6 +12,7 @@ use shardfeed_store::Store;
 use super::notice::{Hint, ThreadTag, compute_thread_tag};
 use super::threads::PostReference;
 use super::{NotificationKind, contacts, read_reaction};
+use crate::app::feed::PublishedEntry;
 use crate::{App, Result};
 
 /// Holds all [`MissingAncestor`] values under an empty key.
@@ -37,25 +38,25 @@ pub(super) fn load_missing_ancestors(store: &Store) -> Result<Vec<MissingAncesto
 
 impl App {
     /// Tells the authors concerned that this user published or deleted the replies or likes among
-    /// `contents`.
+    /// `contents`. `published` has the entry of each, and is empty for a deletion.
     pub(crate) fn send_hints(
         &mut self,
         purpose: &str,
         contents: &[impl AsRef<[u8]>],
+        published: &[PublishedEntry],
     ) -> Result<()> {
-        let reactions: BTreeSet<_> = contents
-            .iter()
-            .filter_map(|content| {
-                read_reaction(
-                    Some(purpose),
-                    &serde_json::from_slice(content.as_ref()).ok()?,
-                )
-            })
-            .collect();
+        let mut reactions = BTreeMap::new();
+        for (index, content) in contents.iter().enumerate() {
+            if let Ok(content) = serde_json::from_slice(content.as_ref())
+                && let Some(reaction) = read_reaction(Some(purpose), &content)
+            {
+                reactions.entry(reaction).or_insert(index);
+            }
+        }
         // Each lookup of a target would scan all entries that are not indexed.
         while reactions.len() > MAX_UNINDEXED_LOOKUPS && !self.update_search_index()? {}
-        let mut hints = BTreeSet::new();
-        for (kind, target_id, author) in reactions {
+        let mut hints = BTreeMap::new();
+        for ((kind, target_id, author), index) in reactions {
             let is_reply = kind == NotificationKind::Reply;
             let chain = match is_reply {
                 true => self.list_ancestors(target_id, author)?,
@@ -63,33 +64,36 @@ impl App {
             };
             if let (Some(parent), Some(first)) = (chain.first(), chain.last()) {
                 let thread = is_reply.then(|| compute_thread_tag(&first.entry_id));
-                hints.extend([(parent.author, thread), (first.author, thread)]);
+                for recipient in [parent.author, first.author] {
+                    let first_index = hints.entry((recipient, thread)).or_insert(index);
+                    *first_index = index.min(*first_index);
+                }
                 if is_reply {
                     self.fetch_missing_ancestor(first)?;
                 }
             }
         }
-        self.send_hint_notices(hints)
+        self.send_hint_notices(hints, published)
     }
 
-    /// Whether this user's public logs may be too long for the recipient of a hint to fetch.
-    pub(super) fn may_exceed_allowance(&self) -> Result<bool> {
-        let topic = Topic::User(self.get_user_id());
-        Ok((self.store).exceeds_size(&topic, contacts::ALLOWANCE_BYTES / 2)?)
-    }
-
-    fn send_hint_notices(&mut self, hints: BTreeSet<(UserId, Option<ThreadTag>)>) -> Result<()> {
+    /// `hints` maps each recipient and thread to the index in `published` of the first entry that concerns it.
+    fn send_hint_notices(
+        &mut self,
+        hints: BTreeMap<(UserId, Option<ThreadTag>), usize>,
+        published: &[PublishedEntry],
+    ) -> Result<()> {
         let user_id = self.get_user_id();
         // Long logs use up the allowance of an earlier hint, which ends the subscription.
-        let is_unique = !hints.is_empty() && self.may_exceed_allowance()?;
-        for (recipient, thread) in hints
-            .into_iter()
-            .filter(|(recipient, _)| *recipient != user_id)
-        {
-            self.send_notice(
-                recipient,
-                Hint::new(user_id, thread, self.wall_clock_ms, is_unique).encode(),
-            )?;
+        let is_unique = !hints.is_empty()
+            && (self.store).exceeds_size(&Topic::User(user_id), contacts::ALLOWANCE_BYTES / 2)?;
+        for ((recipient, thread), index) in hints {
+            let mut hint = Hint::new(user_id, thread, self.wall_clock_ms, is_unique);
+            if let Some(entry) = published.get(index).filter(|_| is_unique) {
+                hint.set_position(&entry.log_id, entry.sequence);
+            }
+            if recipient != user_id {
+                self.send_notice(recipient, hint.encode())?;
+            }
         }
         Ok(())
     }
@@ -127,7 +131,7 @@ impl App {
                 }
                 [_, .., first] => {
                     let thread = compute_thread_tag(&first.entry_id);
-                    self.send_hint_notices([(first.author, Some(thread))].into())?;
+                    self.send_hint_notices([((first.author, Some(thread)), 0)].into(), &[])?;
                     self.fetch_missing_ancestor(first)?;
                 }
                 _ => {}

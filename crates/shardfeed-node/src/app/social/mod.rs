@@ -30,7 +30,7 @@ use shardfeed_store::{ContentEntry, EntryFilter, LogCache, Relation};
 use self::contacts::Contacts;
 pub(crate) use self::directory::DirectoryMessage;
 pub use self::directory::{PeopleList, Person};
-use self::notice::{EntryPosition, FollowNotice, Hint};
+use self::notice::{FollowNotice, Hint};
 pub(super) use self::notifications::Record as NotificationRecord;
 use self::notifications::{MAX_NOTIFICATIONS, Notifications, Record};
 pub use self::notifications::{Notification, NotificationKind, NotificationList};
@@ -246,8 +246,9 @@ impl App {
                 if is_own || self.social.threads.matches_hint(owner, &hint) {
                     self.add_contact(hint.author)?;
                 }
-            } else if is_own && let Some(position) = EntryPosition::decode(&envelope) {
-                (self.social.deletion_queries).insert_contact(position.author, self.now);
+                if is_own && hint.has_position() {
+                    (self.social.deletion_queries).insert_contact(hint.author, self.now);
+                }
             } else if is_own {
                 envelopes.push(envelope);
             }

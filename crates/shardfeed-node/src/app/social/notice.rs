@@ -13,12 +13,14 @@ use crate::app::attachments::FileLossNotice;
 /// The first bytes of the kinds. Invitations use values below 0x80.
 const HINT_TAG: u8 = 0x80;
 const FOLLOW_TAG: u8 = 0x81;
-const POSITION_TAG: u8 = 0x83;
 const ENTRY_LOSS_TAG: u8 = LOSS_NOTICE_TAGS[0];
 const FILE_LOSS_TAG: u8 = LOSS_NOTICE_TAGS[1];
 /// Releases up to 0.3.0 sent it for the loss of entries and of a phone's files.
 const LEGACY_LOSS_TAG: u8 = 0x82;
 const DAY_MS: u64 = 86_400_000;
+/// Marks a hint's period as a position: 16 bits of a log id, followed by [`SEQUENCE_BIT_COUNT`] of a sequence.
+const POSITION_FLAG: u64 = 1 << 62;
+const SEQUENCE_BIT_COUNT: u32 = 40;
 
 /// An envelope on its way to an inbox.
 #[derive(Debug, Serialize, Deserialize)]
@@ -90,6 +92,21 @@ impl Hint {
         }
     }
 
+    /// Makes the hint unique by naming the entry at `sequence` of `log_id`.
+    pub(super) fn set_position(&mut self, log_id: &LogId, sequence: u64) {
+        self.period = encode_position(log_id, sequence);
+    }
+
+    /// Returns the sequence that the hint names, if it may be one of `log_id`.
+    pub(super) fn find_sequence(&self, log_id: &LogId) -> Option<u64> {
+        (self.period == encode_position(log_id, self.period))
+            .then_some(self.period % (1 << SEQUENCE_BIT_COUNT))
+    }
+
+    pub(super) fn has_position(&self) -> bool {
+        self.period & POSITION_FLAG != 0
+    }
+
     pub(super) fn encode(&self) -> Vec<u8> {
         encode_value(&(HINT_TAG, self))
     }
@@ -99,22 +116,9 @@ impl Hint {
     }
 }
 
-/// An unsigned statement that an entry of `author` is a reply or a like. It only causes a query.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct EntryPosition {
-    pub(super) author: UserId,
-    pub(super) log_id: LogId,
-    pub(super) sequence: u64,
-}
-
-impl EntryPosition {
-    pub(super) fn encode(&self) -> Vec<u8> {
-        encode_value(&(POSITION_TAG, self))
-    }
-
-    pub(super) fn decode(envelope: &[u8]) -> Option<Self> {
-        decode_value(envelope.strip_prefix(&[POSITION_TAG])?).ok()
-    }
+fn encode_position(log_id: &LogId, sequence: u64) -> u64 {
+    let log_tag = u64::from(u16::from_be_bytes([log_id.0[0], log_id.0[1]]));
+    POSITION_FLAG | (log_tag << SEQUENCE_BIT_COUNT) | (sequence % (1 << SEQUENCE_BIT_COUNT))
 }
 
 /// A signed statement that the signer follows the recipient. Only the recipient can read it.

@@ -1,69 +1,52 @@
 //! The replies and likes of a contact whose logs exceed the allowance.
 //!
-//! The recipient of a hint gets only the start and the end of such logs. A further notice names the
+//! The recipient of a hint gets only the start and the end of such logs. Such a hint names the
 //! entry, and the recipient asks its relay for it.
 
 use rand::seq::IteratorRandom;
-use shardfeed_core::Topic;
+use serde::{Deserialize, Serialize};
+use shardfeed_core::{LogId, Topic, UserId};
+use shardfeed_store::LogKind;
 
-use super::notice::EntryPosition;
-use super::{DirectoryMessage, read_reaction};
-use crate::app::feed::PublishedEntry;
+use super::DirectoryMessage;
+use super::notice::Hint;
 use crate::{App, Result};
 
 const MAX_QUERY_POSITIONS: usize = 16;
 /// An answer ends with the entry that reaches this size.
 const ANSWER_TARGET_BYTES: usize = 32 << 10;
 
-impl App {
-    /// Tells the author of each post that `contents` answer or like where `published` has them.
-    pub(crate) fn send_positions(
-        &mut self,
-        purpose: &str,
-        contents: &[impl AsRef<[u8]>],
-        published: &[PublishedEntry],
-    ) -> Result<()> {
-        let reactions = contents
-            .iter()
-            .zip(published)
-            .filter_map(|(content, entry)| {
-                let content = serde_json::from_slice(content.as_ref()).ok()?;
-                Some((read_reaction(Some(purpose), &content)?, entry))
-            });
-        let (reactions, author) = (Vec::from_iter(reactions), self.get_user_id());
-        if reactions.is_empty() || !self.may_exceed_allowance()? {
-            return Ok(());
-        }
-        for ((_, target_id, target_author), entry) in reactions {
-            let target = self
-                .list_nearest_ancestors(target_id, target_author, 1)?
-                .pop();
-            if let Some(target) = target.filter(|target| target.author != author) {
-                let position = EntryPosition {
-                    author,
-                    log_id: entry.log_id,
-                    sequence: entry.sequence,
-                };
-                self.send_notice(target.author, position.encode())?;
-            }
-        }
-        Ok(())
-    }
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct EntryPosition {
+    author: UserId,
+    log_id: LogId,
+    sequence: u64,
+}
 
+impl App {
     /// Returns a query for entries that the inbox names and that no subscription will bring.
     pub(crate) fn create_entry_query(&mut self) -> Result<Option<DirectoryMessage>> {
         let (contacts, mut positions) = (&self.social.contacts, Vec::new());
         for (_, envelope) in self.store.list_envelopes(&self.get_user_id())? {
-            if let Some(position) = EntryPosition::decode(&envelope)
-                && contacts.contains(&position.author)
-                && !contacts.is_subscribed(&position.author)
-                && !contacts.is_window_exhausted(&position.author)
-                && let Some(log) =
-                    (self.store).get_log(&Topic::User(position.author), &position.log_id)?
-                && (log.head.sequence + 1..1 << 62).contains(&position.sequence)
-                && self.store.get_entry(log.key, position.sequence)?.is_none()
-            {
-                positions.push(position);
+            let Some(hint) = Hint::decode(&envelope).filter(Hint::has_position) else {
+                continue;
+            };
+            let author = hint.author;
+            if !contacts.may_query_entries(&author) {
+                continue;
+            }
+            for log in (self.store).list_logs_of_kind(&Topic::User(author), LogKind::Public)? {
+                let log_id = log.head.log_id;
+                if let Some(sequence) = hint.find_sequence(&log_id)
+                    && sequence > log.head.sequence
+                    && self.store.get_entry(log.key, sequence)?.is_none()
+                {
+                    positions.push(EntryPosition {
+                        author,
+                        log_id,
+                        sequence,
+                    });
+                }
             }
         }
         let positions = (positions.into_iter()).sample(&mut self.rng, MAX_QUERY_POSITIONS);
