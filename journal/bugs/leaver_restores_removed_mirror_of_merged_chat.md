@@ -8,6 +8,6 @@
 
 **Cause:** A write copied the mirrors of the chat's other groups, and only the writer removed a stale copy, while it was an admin.
 
-**Fix:** A write no longer copies mirrors. [merged_chat_bypasses_listed_mirror](merged_chat_bypasses_listed_mirror.md) has another fix.
+**Fix:** A write no longer copies mirrors, which reopens [merged_chat_bypasses_listed_mirror](merged_chat_bypasses_listed_mirror.md).
 
 **Test:** `tests/reproductions/fixed/leaver_restores_removed_mirror_of_merged_chat.py`.

@@ -8,7 +8,7 @@
 
 **Cause:** The fix of [merged_chat_bypasses_listed_mirror](merged_chat_bypasses_listed_mirror.md) moved a message once any device of the partner had joined that group.
 
-**Fix:** A message moves only if every device with a log in the named group has one in the other. Until then it bypasses the mirror, as before. A device
-that joins the named group later gets the moved messages once it has heard of the other group from its user's settings.
+**Fix:** Messages no longer move. Requiring every device of the named group in the other was
+[not enough](twin_chat_redirects_message_to_deleted_chat.md).
 
 **Test:** `tests/reproductions/fixed/twin_chat_redirects_messages_from_tablet.py`.

@@ -154,7 +154,6 @@ impl App {
         };
         self.require_posting_right(group_id)?;
         self.extend_direct_group(group_id)?;
-        let group_id = self.select_message_group(group_id)?;
         self.announce_name(group_id, NameUpdate::IfChanged)?;
         let sealed = contents
             .iter()

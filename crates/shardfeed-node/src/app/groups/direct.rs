@@ -121,51 +121,6 @@ impl App {
         Ok(())
     }
 
-    /// Returns the group that takes a message to `group_id`: the one of its conversation that both users
-    /// have joined and that has the most mirrors, if those include all of its own. No roster changes.
-    pub(crate) fn select_message_group(&mut self, group_id: GroupId) -> Result<GroupId> {
-        let mut selected_id = group_id;
-        let twin_ids = self.list_shown_twins(group_id);
-        if !twin_ids.contains(&group_id) {
-            return Ok(group_id);
-        }
-        for twin_id in twin_ids.into_iter().filter(|id| *id != group_id) {
-            self.review_changed_roster(twin_id)?;
-            let (selected, offered) = (
-                self.list_mirror_ids(selected_id)?,
-                self.list_mirror_ids(twin_id)?,
-            );
-            if offered.len() > selected.len()
-                && selected.iter().all(|mirror_id| offered.contains(mirror_id))
-                && self.get_details(twin_id)?.partner_state == PartnerState::Member
-                && self.require_posting_right(twin_id).is_ok()
-                && self.has_all_readers(twin_id, group_id)?
-            {
-                selected_id = twin_id;
-            }
-        }
-        Ok(selected_id)
-    }
-
-    /// Whether every other device that has joined `group_id`, and is not removed, has joined `twin_id`.
-    /// One that has not may learn of that group only from a device that is offline.
-    fn has_all_readers(&mut self, twin_id: GroupId, group_id: GroupId) -> Result<bool> {
-        let mut joined_ids = BTreeSet::from([self.get_device_id()]);
-        for author in self.list_log_authors(twin_id)? {
-            if self.find_recipient_role(twin_id, &author)?.is_some() {
-                joined_ids.insert(author.device_id);
-            }
-        }
-        for author in self.list_log_authors(group_id)? {
-            if !joined_ids.contains(&author.device_id)
-                && self.find_recipient_role(group_id, &author)? >= Some(Role::Member)
-            {
-                return Ok(false);
-            }
-        }
-        Ok(true)
-    }
-
     /// Lists the other groups of the conversation `group_id` that this user has accepted and not left.
     pub(super) fn list_active_twins(&self, group_id: GroupId) -> Vec<GroupId> {
         let mut twin_ids = self.list_merged_groups(group_id);
