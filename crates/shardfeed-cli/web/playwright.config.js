@@ -34,6 +34,7 @@ const BROWSERS = {
       // a command that Firefox 157 lacks.
       channel: "moz-firefox",
       executablePath: findExecutable("firefox", "firefox-esr"),
+      env: { ...process.env, MOZ_CRASHREPORTER_DISABLE: "1" },
       firefoxUserPrefs: {
         "media.navigator.streams.fake": true,
         "media.navigator.permission.disabled": true,
