@@ -12,4 +12,7 @@
 So `store.commit` also has the incarnation and the last arrival position. A store of that incarnation with a lower position logs a warning and counts as restored.
 That costs about 11 bytes per record. If such a truncation removes only commits without arrivals, which cannot fork a log, it is not detected.
 
+A clean stop clears the position. Keeping it also detected a rollback of `store.sqlite` without `store.commit`, and so prevented that fork. But five reproductions
+of other bugs and a history checker make their forks in that way, and failed in their set-up. Such a rollback stays undetected, like one of the whole directory.
+
 **Test:** `tests/reproductions/fixed/truncated_wal_forks_confirmed_post.py`.

@@ -340,6 +340,7 @@ impl Engine {
         self.close_all_links("the node is shutting down");
         let result = self.run_step();
         self.app.store.save_key_copy();
+        self.app.store.clear_recorded_position();
         result
     }
 

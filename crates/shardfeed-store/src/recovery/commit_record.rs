@@ -113,6 +113,17 @@ impl Store {
             })
     }
 
+    /// Called before a clean close, whose checkpoint leaves no WAL that could lose a commit.
+    pub fn clear_recorded_position(&mut self) {
+        let record = &mut self.commit_recorder.record;
+        record.position = 0;
+        if let Some(directory) = &self.directory
+            && let Err(error) = record.write_file(&directory.path)
+        {
+            tracing::debug!(%error, "cannot update {FILE_NAME}");
+        }
+    }
+
     /// Commits the transaction and records that before the automatic checkpoint. Once a checkpoint has
     /// copied a part of a commit into the database, dropping that commit would lose earlier rows.
     pub(crate) fn commit_with_record(&mut self) -> Result<(), StoreError> {
