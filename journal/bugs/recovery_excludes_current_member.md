@@ -1,6 +1,6 @@
 # A recovery excluded a current member
 
-**Status:** fixed. The new phone stays `joining` in this sequence, as in [recovered_admin_never_joins](recovered_admin_never_joins.md).
+**Status:** fixed. The new phone stays `joining` in this sequence, see [stale_removal_list_blocks_recovery](stale_removal_list_blocks_recovery.md).
 
 **Found by** an independent check of the fixes for devices at 420ce23b, by a model that wrote none of the code.
 

@@ -292,8 +292,11 @@ impl App {
             return Ok(false);
         };
         let roster = &self.load_ledger(group_id)?.roster;
+        // A recovery certifies the user's other devices again, but only the primary replaced the signer.
+        let is_own_replacement = signer.author.membership == membership && self.is_primary();
         let is_signer = peer.author == signer.author
-            || peer.author.membership == signer.author.membership
+            || !is_own_replacement
+                && peer.author.membership == signer.author.membership
                 && peer.delegation_number > signer.delegation_number;
         Ok(is_signer && roster.may_hold_keys(&peer.author) && !roster.is_removed(&membership))
     }

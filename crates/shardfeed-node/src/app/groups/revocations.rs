@@ -502,11 +502,26 @@ impl App {
         Ok(record.has_synced
             && record.state == GroupState::Member
             && user_id == self.get_user_id()
-            && self
+            && (self
                 .store
                 .get_value::<()>(REVOKED_NAMESPACE, &device_id.0)?
                 .is_some()
-            && self.is_revocation_signer(device_id)?)
+                && self.is_revocation_signer(device_id)?
+                || self.is_retired_unconfirmed(group_id, device_id)?))
+    }
+
+    /// Whether this device signed the retirement of `device_id` during a suspension on the roster. It
+    /// may be a thief's, so its handover must not make operations valid.
+    fn is_retired_unconfirmed(&mut self, group_id: GroupId, device_id: DeviceId) -> Result<bool> {
+        let user_id = self.get_user_id();
+        let certificate = self.store.certify_device(&user_id, device_id)?;
+        Ok(certificate.is_some_and(|certificate| {
+            let status = certificate.record().map(|record| &record.status);
+            certificate.root_entry().delegation.primary == self.get_device_id()
+                && status == Some(&DeviceStatus::Retired)
+        }) && (self.load_ledger(group_id)?.roster)
+            .iter_revocations(&user_id)
+            .any(|removal| removal.device_id == device_id && removal.is_suspension))
     }
 
     fn append_revocation(
@@ -531,11 +546,12 @@ impl App {
             for retired in (devices.iter()).filter(|device| device.state == DeviceState::Retired) {
                 if self.is_retired_locally(retired.device_id)? {
                     trusted_ids.push(retired.device_id);
-                } else if devices.iter().any(|linker| {
-                    Some(linker.device_id) == retired.linked_by
-                        && linker.state == DeviceState::Revoked
-                }) {
-                    // A thief may have linked and retired it, which avoids a suspension.
+                } else if devices
+                    .iter()
+                    .any(|linker| Some(linker.device_id) == retired.linked_by && !linker.is_local)
+                {
+                    // A thief may have linked and retired it, which avoids a suspension. A confirmation
+                    // would outlast a later revocation of its linker.
                     confirmed_devices.remove(&retired.device_id);
                 }
             }

@@ -222,6 +222,53 @@ fn recovered_admin_tells_the_only_other_holders_of_their_exclusion() {
     }
 }
 
+/// A second device excludes the offline `target` and is revoked by the founder, which has only its
+/// list of removed parties. Returns the founder's recovered device, with `target` online.
+fn recover_after_revoked_exclusion(
+    fixture: &mut Fixture,
+    target: NodeIndex,
+    witnesses: &[NodeIndex],
+) -> NodeIndex {
+    let phrase = fixture.call(FOUNDER, |app, _| app.get_recovery_phrase());
+    let tablet = fixture.link_device(FOUNDER, LEFT_RELAY);
+    fixture.disconnect_nodes(&[FOUNDER, target]);
+    fixture.call_with_user(tablet, App::exclude_member, target);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.disconnect_nodes(&[&[tablet], witnesses].concat());
+    fixture.reconnect_nodes(&[FOUNDER]);
+    revoke_device(fixture, FOUNDER, tablet);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.disconnect_nodes(&[FOUNDER]);
+    let recovered = fixture.add_device(LEFT_RELAY, IdentitySource::Recover(phrase));
+    fixture.reconnect_nodes(&[target]);
+    fixture.network.run_for(DELIVERY_TIMEOUT * 3);
+    recovered
+}
+
+#[test]
+#[should_panic(expected = "the recovered device has not joined")]
+fn recovered_device_joins_through_a_member_whose_exclusion_reached_nobody() {
+    let mut fixture = Fixture::new(14);
+    let member = fixture.add_member(LEFT_RELAY);
+    let recovered = recover_after_revoked_exclusion(&mut fixture, member, &[]);
+    assert_eq!(
+        fixture.get_view(recovered).unwrap().state,
+        GroupState::Member,
+        "the recovered device has not joined"
+    );
+}
+
+#[test]
+fn recovered_device_does_not_join_through_a_user_that_a_revoked_device_excluded() {
+    let mut fixture = Fixture::new(14);
+    let [excluded, member] = [LEFT_RELAY; 2].map(|relay| fixture.add_member(relay));
+    let recovered = recover_after_revoked_exclusion(&mut fixture, excluded, &[member]);
+    assert_eq!(
+        fixture.get_view(recovered).unwrap().state,
+        GroupState::Joining
+    );
+}
+
 #[test]
 fn recovered_admin_excludes_nobody_whose_suspension_it_had_lifted() {
     let mut fixture = Fixture::new(12);

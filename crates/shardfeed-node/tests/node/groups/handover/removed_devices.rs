@@ -205,12 +205,66 @@ fn device_that_is_retired_during_its_suspension_hands_over() {
             assert_eq!(texts.contains("message"), is_retired, "flags {flags}");
         }
         fixture.wait_for_texts(tablet, &["message"]);
-        // The revocation of its linker cuts the operations of a device that the group does not know.
+        // The user never confirmed the device, so its operations are beyond a cut-off.
         let invitee_id = fixture.get_user_id(invitee);
-        assert_eq!(
-            fixture.list_user_ids(member).contains(&invitee_id),
-            is_retired && !is_log_unknown,
+        assert!(
+            !fixture.list_user_ids(member).contains(&invitee_id),
             "flags {flags}"
         );
     }
+}
+
+/// Has `tablet`, which is offline, invite an accomplice and connect. Asserts that it reads nothing.
+fn assert_invitation_is_void(fixture: &mut Fixture, tablet: NodeIndex, member: NodeIndex) {
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.send_message(member, "members only");
+    let accomplice = fixture.add_device(LEFT_RELAY, IdentitySource::NewUser);
+    let invitation = fixture.call_with_user(tablet, App::invite_member, accomplice);
+    fixture.reconnect_nodes(&[tablet]);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.call(accomplice, |app, _| app.join_group_by_code(&invitation));
+    fixture.network.run_for(DELIVERY_TIMEOUT * 3);
+    for node in [accomplice, tablet] {
+        assert!(
+            !fixture.list_texts(node).contains("members only"),
+            "node {node:?} read the message"
+        );
+    }
+    let accomplice_id = fixture.get_user_id(accomplice);
+    assert!(!fixture.list_user_ids(member).contains(&accomplice_id));
+}
+
+#[test]
+fn device_retired_by_thief_admits_nobody_after_an_unrelated_revocation() {
+    let mut fixture = Fixture::new(41);
+    let member = fixture.add_member(LEFT_RELAY);
+    let phrase = fixture.call(FOUNDER, |app, _| app.get_recovery_phrase());
+    let [laptop, tablet] = [LEFT_RELAY; 2].map(|relay| fixture.link_device(FOUNDER, relay));
+    fixture.disconnect_nodes(&[laptop, tablet]);
+    retire_device(&mut fixture, tablet);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.disconnect_nodes(&[FOUNDER]);
+    let phone = fixture.add_device(LEFT_RELAY, IdentitySource::Recover(phrase));
+    fixture.assert_agreement(&[phone, member]);
+    for target in [laptop, FOUNDER] {
+        revoke_device(&mut fixture, phone, target);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+    }
+    assert_invitation_is_void(&mut fixture, tablet, member);
+}
+
+#[test]
+fn device_that_is_retired_during_its_suspension_admits_nobody() {
+    let mut fixture = Fixture::new(42);
+    let member = fixture.add_member(LEFT_RELAY);
+    let phrase = fixture.call(FOUNDER, |app, _| app.get_recovery_phrase());
+    let tablet = fixture.link_device(FOUNDER, LEFT_RELAY);
+    fixture.disconnect_nodes(&[tablet, FOUNDER]);
+    let phone = fixture.add_device(LEFT_RELAY, IdentitySource::Recover(phrase));
+    fixture.assert_agreement(&[phone, member]);
+    revoke_device(&mut fixture, phone, FOUNDER);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    let tablet_id = fixture.call(tablet, |app, _| Ok(app.get_device_id()));
+    fixture.call(phone, |app, _| app.retire_device(tablet_id));
+    assert_invitation_is_void(&mut fixture, tablet, member);
 }

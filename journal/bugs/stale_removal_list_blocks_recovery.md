@@ -1,0 +1,16 @@
+# An outdated list of removed parties keeps a recovered device from joining
+
+**Status:** open.
+
+**Found by** an independent check of the fixes for devices at 420ce23b, by a model that wrote none of the code.
+
+**Symptom.** A stolen device excluded a member, and the exclusion reached nobody; or a restore undid an exclusion. A later recovered device stays `joining` while only that member is online.
+
+**Cause.** The keyring still names the member as removed, and a device does not join through a named party.
+
+**Failed attempt.** The primary published its own list at each revocation. The recovered device then joined. But it also joined through a user whose exclusion by the revoked device
+had reached another member, and would have written under a key that this user holds. The primary has the same keyring and roster in both histories.
+A correction after a restore has the same ambiguity, and was not built.
+
+**Test.** `recovered_device_joins_through_a_member_whose_exclusion_reached_nobody` in `crates/shardfeed-node/tests/node/groups/disputed_exclusions.rs` is expected to fail.
+`recovered_device_does_not_join_through_a_user_that_a_revoked_device_excluded` beside it failed with the attempt.
