@@ -44,3 +44,8 @@ the first message of a joiner, which therefore gets none. Claims still make memb
 
 **Test.** `large_write_during_concurrent_removals_passes_with_every_seed` runs 100 seeds. `groups::slow_links::a_delta_crosses_a_slow_link_once`,
 `a_post_passes_a_backlog_on_a_slow_link` and `large_write_during_concurrent_removals_mostly_arrives_within_45_s` cover the earlier changes.
+
+**Remaining failures.** About one seed in 200 still misses 60 s: 2 of 500 at 0fe6f77 (offsets 157 and 231; mean 37.0 s), and 2 of 156 at 5a5bebb (offsets 99 and 152; mean 36.3 s).
+In offset 99 the author's upload slows its control sessions while members start further epochs, so it gets the last key 32 s after healing.
+A rekey jitter 4 or 8 times as long had no failure in 200 seeds each, but raised the mean to 38.4 and 38.0 s, and the runs above 50 s from 19 of 500 to 16 and 9 of 200.
+That adds no margin and delays every rekey, so it was not kept.
