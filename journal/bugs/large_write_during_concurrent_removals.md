@@ -1,6 +1,6 @@
 # A large write during concurrent removals misses the delivery time
 
-**Status:** fixed.
+**Status:** open for about one seed in 200.
 
 **Found by** the simulation.
 
