@@ -24,13 +24,25 @@ pub(crate) struct EntryPosition {
 }
 
 impl App {
-    /// Returns a query for entries that the inbox names and that no subscription will bring.
+    /// Lists the hints with a position in this user's inbox, and those of the open threads.
+    fn list_position_hints(&self) -> Result<Vec<Hint>> {
+        let (own_id, threads) = (self.get_user_id(), &self.social.threads);
+        let (mut owners, mut hints) = (threads.list_authors(), Vec::new());
+        owners.insert(own_id);
+        for owner in owners {
+            for (_, envelope) in self.store.list_envelopes(&owner)? {
+                hints.extend(Hint::decode(&envelope).filter(|hint| {
+                    hint.has_position() && (owner == own_id || threads.matches_hint(owner, hint))
+                }));
+            }
+        }
+        Ok(hints)
+    }
+
+    /// Returns a query for entries that hints name and that no subscription will bring.
     pub(crate) fn create_entry_query(&mut self) -> Result<Option<DirectoryMessage>> {
         let (contacts, mut positions) = (&self.social.contacts, Vec::new());
-        for (_, envelope) in self.store.list_envelopes(&self.get_user_id())? {
-            let Some(hint) = Hint::decode(&envelope).filter(Hint::has_position) else {
-                continue;
-            };
+        for hint in self.list_position_hints()? {
             let author = hint.author;
             if !contacts.may_query_entries(&author) {
                 continue;

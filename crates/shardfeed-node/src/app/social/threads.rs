@@ -57,6 +57,10 @@ impl OpenThreads {
         self.deadlines.keys().any(|(other, _)| other == author)
     }
 
+    pub(super) fn list_authors(&self) -> BTreeSet<UserId> {
+        self.deadlines.keys().map(|(author, _)| *author).collect()
+    }
+
     /// Whether `hint`, from the inbox of `author`, belongs to an open thread.
     pub(super) fn matches_hint(&self, author: UserId, hint: &Hint) -> bool {
         hint.thread

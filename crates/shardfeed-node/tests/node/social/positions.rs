@@ -50,3 +50,17 @@ fn reply_of_a_long_log_arrives_and_is_deleted_behind_later_posts() {
         );
     }
 }
+
+#[test]
+fn reader_of_a_thread_gets_a_reply_of_a_long_log_behind_later_posts() {
+    let mut village = Village::new();
+    let (_, post_id, [lan, reader]) = village.create_post(["Lan", "Reader"]);
+    publish_posts(&mut village, lan, 9_000);
+    village.reply(lan, post_id, "reply");
+    publish_posts(&mut village, lan, 50);
+    for _ in 0..2 {
+        village.list_replies(reader, post_id);
+        village.network.run_for(DELIVERY_TIMEOUT / 2);
+    }
+    assert_eq!(village.list_replies(reader, post_id), ["reply"]);
+}
