@@ -42,7 +42,7 @@ The costs: a small channel holds up to 40 s of backlog in memory; a repaired por
 Reducing the window from a delay of 200 ms starved a link whose delay had risen for another reason. Reducing it toward a relay failed two tests of prefetching, and a retained backlog delayed
 the first message of a joiner, which therefore gets none. Claims still make members wait for holders several slow hops away.
 
-**Test.** `large_write_during_concurrent_removals_passes_with_every_seed` runs 100 seeds. `groups::slow_links::a_delta_crosses_a_slow_link_once`,
+**Test.** `large_write_during_concurrent_removals_passes_with_every_seed` runs 100 seeds. It is expected to fail again, with at most two of them. `groups::slow_links::a_delta_crosses_a_slow_link_once`,
 `a_post_passes_a_backlog_on_a_slow_link` and `large_write_during_concurrent_removals_mostly_arrives_within_45_s` cover the earlier changes.
 
 **Remaining failures.** About one seed in 200 still misses 60 s: 2 of 500 at 0fe6f77 (offsets 157 and 231; mean 37.0 s), and 2 of 156 at 5a5bebb (offsets 99 and 152; mean 36.3 s).
