@@ -1,4 +1,5 @@
 import { existsSync } from "node:fs";
+import { availableParallelism } from "node:os";
 import { delimiter, join } from "node:path";
 import { defineConfig } from "@playwright/test";
 
@@ -51,7 +52,7 @@ export default defineConfig({
   testDir: "tests",
   timeout: 240_000,
   expect: { timeout: 90_000 },
-  workers: "50%",
+  workers: Math.ceil(availableParallelism() / 2),
   fullyParallel: true,
   projects: [
     { name: "native-host" },
