@@ -10,7 +10,10 @@
 
 **Failed attempt.** The primary published its own list at each revocation. The recovered device then joined. But it also joined through a user whose exclusion by the revoked device
 had reached another member, and would have written under a key that this user holds. The primary has the same keyring and roster in both histories.
-A correction after a restore has the same ambiguity, and was not built.
+
+**Failed attempt for the restore.** A restored device that read its own earlier list from the keyring published the list of its present roster. The recovered device then joined through the member whose exclusion was lost.
+But in a second sequence the admin added another member after the backup, and that member received the exclusion and went offline. The recovered device joined through the excluded user, which read its next message.
+Without the attempt it stays `joining` there. The restored roster lists the same two users in both sequences, so the attempt was discarded.
 
 **Test.** `recovered_device_joins_through_a_member_whose_exclusion_reached_nobody` in `crates/shardfeed-node/tests/node/groups/disputed_exclusions.rs` is expected to fail.
 `recovered_device_does_not_join_through_a_user_that_a_revoked_device_excluded` beside it failed with the attempt.

@@ -40,14 +40,6 @@ fn assert_script_passes(text: &str) {
 }
 
 #[test]
-#[should_panic(expected = "node 1 is Some(Joining) in group 3")]
-fn stale_admin_joins_again_after_it_excluded_its_inviter() {
-    assert_script_passes(include_str!(
-        "open_scripts/stale_admin_excludes_its_inviter.ron"
-    ));
-}
-
-#[test]
 #[should_panic(expected = "node 5 lacks user 2 in group 1, whom nobody removed")]
 fn restored_revoker_lists_the_mirror_that_the_revoked_device_added() {
     assert_script_passes(include_str!(

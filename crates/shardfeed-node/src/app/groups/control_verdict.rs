@@ -11,6 +11,7 @@ use shardfeed_core::replica::{LogRequest, Replica};
 use shardfeed_core::tree::DeviceCertificate;
 use shardfeed_core::{DeviceId, GroupId, Topic, UserId};
 
+use super::GroupState;
 use super::control::ControlSession;
 use super::control_message::{ControlMessage, Hello, Verdict, blind_id};
 use super::ledger::{Ledger, get_membership_subscription};
@@ -211,6 +212,14 @@ impl App {
                 self.queue_membership_entries(session, &hello)?;
                 Verdict::Accepted(Vec::new())
             }
+            // A refusal may not convince a member, and no other device may hold the exclusion.
+            Standing::Unknown
+                if session.has_sent_hello()
+                    && self.is_inviter_exclusion_missing(session, &hello, peer, &ledger)? =>
+            {
+                self.queue_membership_entries(session, &hello)?;
+                Verdict::Accepted(Vec::new())
+            }
             // Another member or the revocation's cut-offs may yet show that the addition is valid.
             Standing::Unknown
                 if merged_ledger.is_some_and(|merged| merged.has_new_barred_addition(&ledger)) =>
@@ -246,6 +255,38 @@ impl App {
         session.has_refusal |= !matches!(verdict, Verdict::Accepted(_));
         session.outgoing.push_back(ControlMessage::Verdict(verdict));
         Ok(())
+    }
+
+    /// Whether `peer` is another device of this user that is a member in its own view, in an admission
+    /// that is void on `ledger`, and lacks this device's valid exclusion of an inviter.
+    fn is_inviter_exclusion_missing(
+        &self,
+        session: &ControlSession,
+        hello: &Hello,
+        peer: &Author,
+        ledger: &Ledger,
+    ) -> Result<bool> {
+        let (record, Ledger { roster, graph, .. }) = (self.get_record(session.group_id)?, ledger);
+        if !hello.is_member
+            || record.state != GroupState::Joining
+            || record.membership != peer.membership
+            || !matches!(
+                roster.get_device_standing(&peer.membership.user_id, &peer.device_id),
+                Standing::Removed(_)
+            )
+            || roster.is_device_barred(peer)
+            || !ledger.is_addition_void(peer)
+            || self.is_reported_removed(session.group_id, peer, ledger)?
+        {
+            return Ok(false);
+        }
+        let inviters = graph.list_inviters(peer.membership, |_| true);
+        Ok(roster.iter_valid_operations(graph).any(|operation| {
+            operation.source.author.device_id == self.get_device_id()
+                && matches!(&operation.change, Change::Remove { membership, .. }
+                    if inviters.iter().any(|inviter| inviter.membership == *membership))
+                && !covers_operation(session, hello, operation)
+        }))
     }
 
     fn queue_membership_entries(

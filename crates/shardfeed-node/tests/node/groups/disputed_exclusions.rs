@@ -428,3 +428,23 @@ fn decline_that_first_reaches_an_excluded_member_stays_in_force() {
         fixture.assert_agreement(&[FOUNDER]);
     }
 }
+
+#[test]
+fn devices_agree_after_a_stale_admin_excluded_its_inviter() {
+    let mut fixture = Fixture::new(0);
+    let member = fixture.add_member(LEFT_RELAY);
+    let tablet = fixture.link_device(FOUNDER, LEFT_RELAY);
+    fixture.send_message(member, "history");
+    fixture.disconnect_nodes(&[FOUNDER]);
+    fixture.call(tablet, App::leave_group);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.call_with_user(FOUNDER, App::exclude_member, member);
+    let code = fixture.call_with_user(member, App::invite_member, FOUNDER);
+    fixture.call(FOUNDER, |app, _| app.join_group_by_code(&code));
+    fixture.reconnect_nodes(&[FOUNDER]);
+    for _ in 0..3 {
+        fixture.network.run_for(DELIVERY_TIMEOUT * 3);
+        let states = [FOUNDER, tablet, member].map(|node| fixture.get_view(node).unwrap().state);
+        assert_eq!(states, [GroupState::Excluded; 3]);
+    }
+}
