@@ -12,7 +12,7 @@ use crate::{LogKind, LogRow, Store, StoreError};
 
 /// The most logs of one user that are compared.
 const MAX_COUNTED_LOGS: usize = 32;
-/// The most excerpts of one user that are compared.
+/// The most ranges for the excerpts of one user. Beyond that, adjacent excerpts share a range.
 const MAX_COUNTED_EXCERPTS: usize = 64;
 
 /// The number of deletion proofs that a store holds for a prefix of a log.
@@ -47,17 +47,21 @@ impl From<DeletionCount> for RangeDeletionCount {
 }
 
 impl Store {
-    /// Counts the deletions in the newest excerpts, and then in the prefix, of each stored public log of `user_id`.
+    /// Counts the deletions in the excerpts, and then in the prefix, of each stored public log of `user_id`.
     pub fn count_deletions(&self, user_id: UserId) -> Result<Vec<RangeDeletionCount>, StoreError> {
         let mut logs = self.list_logs_of_kind(&Topic::User(user_id), LogKind::Public)?;
         logs.truncate(MAX_COUNTED_LOGS);
         let log_ids = Vec::from_iter(logs.iter().map(|log| log.head.log_id));
-        let (mut counts, mut free_excerpt_count) = (Vec::new(), MAX_COUNTED_EXCERPTS);
-        for log in &logs {
+        let excerpts = logs.iter().map(|log| self.list_excerpt_ranges(log));
+        let excerpts = excerpts.collect::<Result<Vec<_>, _>>()?;
+        let excerpt_log_count = excerpts.iter().filter(|ranges| !ranges.is_empty()).count();
+        let range_count_max = MAX_COUNTED_EXCERPTS / excerpt_log_count.max(1);
+        let mut counts = Vec::new();
+        for (log, ranges) in logs.iter().zip(excerpts) {
             let tombstones = self.list_proof_tombstones(log, &log_ids)?;
-            let excerpts = self.list_excerpt_ranges(log, free_excerpt_count)?;
-            free_excerpt_count -= excerpts.len();
-            for range in excerpts.into_iter().chain([1..=log.head.sequence]) {
+            let excerpts = (ranges.chunks(ranges.len().div_ceil(range_count_max).max(1)))
+                .map(|chunk| *chunk[chunk.len() - 1].start()..=*chunk[0].end());
+            for range in excerpts.chain([1..=log.head.sequence]) {
                 let sequences = tombstones.iter().map(|tombstone| tombstone.sequence);
                 counts.push(RangeDeletionCount {
                     first_sequence: *range.start(),
@@ -120,15 +124,11 @@ impl Store {
         Ok(writer.into_bytes())
     }
 
-    /// Lists the sequences of at most `limit` excerpts of `log`, the last one first.
-    fn list_excerpt_ranges(
-        &self,
-        log: &LogRow,
-        limit: usize,
-    ) -> Result<Vec<RangeInclusive<u64>>, StoreError> {
-        let sql = "SELECT first_sequence FROM excerpts WHERE log = ? ORDER BY first_sequence DESC LIMIT ?";
+    /// Lists the sequences of each excerpt of `log`, the last one first.
+    fn list_excerpt_ranges(&self, log: &LogRow) -> Result<Vec<RangeInclusive<u64>>, StoreError> {
+        let sql = "SELECT first_sequence FROM excerpts WHERE log = ? ORDER BY first_sequence DESC";
         let starts: Vec<u64> =
-            (self.database).query_rows(sql, (log.key.0, limit), |row| Ok(row.get(0)?))?;
+            (self.database).query_rows(sql, [log.key.0], |row| Ok(row.get(0)?))?;
         let (mut ranges, mut end) = (Vec::new(), i64::MAX as u64);
         for start in starts {
             let sql = "SELECT sequence FROM entries WHERE log = ? AND sequence < ? ORDER BY sequence DESC";

@@ -157,7 +157,8 @@ impl App {
     ) -> Result<()> {
         let item = list_profile_entries(&mut self.store, user_id, 1)?.pop();
         let is_newer = (item.as_ref()).is_some_and(|item| read_timestamp(item) < changed_ms)
-            && !self.follows_all_purposes(&user_id);
+            && !self.follows_all_purposes(&user_id)
+            && !matches!(self.social.get_contact_selection(&user_id), Some((_, true)));
         if is_newer {
             self.store.put_value(OUTDATED_NAMESPACE, &user_id.0, &())?;
         } else if item.is_none() {

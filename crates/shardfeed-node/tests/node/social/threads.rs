@@ -169,6 +169,8 @@ fn unindexed_reactions_are_listed_on_a_full_disk() {
             // A store in memory learns of free space only from a commit.
             village.publish(author, POSTS_PURPOSE, json!({"text": "second"}));
         }
+        // A read meets the full disk before the background scan does.
+        village.list_replies(author, post_id);
         village.settle();
         assert_eq!(village.list_replies(author, post_id), ["reply", "nested"]);
         village.settle();
