@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use shardfeed_core::group::{AdminAction, HiddenContent, LateChange, OperationBody, Role, Roster};
+use shardfeed_core::group::{
+    AdminAction, Change, HiddenContent, LateChange, Membership, OperationBody, Role, Roster,
+};
 use shardfeed_core::{GroupId, Hash, UserId};
 use utoipa::ToSchema;
 
@@ -114,7 +116,8 @@ impl App {
 
     /// Excludes each suspended admission whose user was added again and then left or was excluded. A
     /// removal by release 0.3.0, or by a device that lacked that admission, has not ended it.
-    /// Fails if a lifting of `removal_ids` would restore one that this user cannot exclude.
+    /// Also repeats each removal other than a suspension that a lifting of `removal_ids` would void.
+    /// Fails, without appending, if that lifting would restore an admission that this user cannot exclude.
     fn exclude_superseded_admissions(
         &mut self,
         group_id: GroupId,
@@ -125,30 +128,46 @@ impl App {
             self.get_record(group_id)?.membership,
         );
         let roster = &ledger.roster;
+        let action = AdminAction::LiftSuspensions(removal_ids.to_vec());
+        let lifted = self.preview_operation(group_id, OperationBody::Administer(action))?;
+        // A user's record of its exclusion by a demoted admin is liftable, but is not listed as a suspension.
+        let recorded: BTreeSet<_> = (roster.iter_valid_operations(&ledger.graph))
+            .filter_map(|operation| match operation.change {
+                Change::Remove { membership, .. } => operation.excluder.map(|_| membership),
+                _ => None,
+            })
+            .collect();
+        let is_liftable = |membership: &Membership| {
+            roster.is_suspended(membership) || recorded.contains(membership)
+        };
         let user_ids =
             (ledger.graph.iter()).filter_map(|operation| operation.change.get_removed_user());
-        let mut superseded = Vec::new();
+        let mut superseded = BTreeSet::new();
         for user_id in BTreeSet::from_iter(user_ids) {
             if roster.iter_active_memberships(&user_id).next().is_some() {
                 continue;
             }
-            let mut memberships = Vec::from_iter(roster.iter_memberships(&user_id));
-            while memberships
-                .pop_if(|last| roster.is_suspended(last))
-                .is_some()
-            {}
-            memberships.retain(|membership| roster.is_suspended(membership));
-            superseded.append(&mut memberships);
-        }
-        for senior in superseded.extract_if(.., |membership| !roster.can_exclude(&own, membership))
-        {
-            let action = AdminAction::LiftSuspensions(removal_ids.to_vec());
-            let lifted = self.preview_operation(group_id, OperationBody::Administer(action))?;
-            if !lifted.roster.is_removed(&senior) {
-                return Err(Reason::SeniorAdmin.to_error(format!(
-                    "the lifting would restore the excluded user_id {} as a more senior admin of group {group_id}; an admin that is senior to it must lift the suspensions",
-                    senior.user_id
-                )));
+            let last_ended = (roster.iter_memberships(&user_id))
+                .filter(|membership| !is_liftable(membership))
+                .last();
+            superseded.extend(roster.iter_memberships(&user_id).filter(|membership| {
+                Some(*membership) < last_ended
+                    && roster.is_suspended(membership)
+                    && roster.can_exclude(&own, membership)
+            }));
+            for restored in lifted.roster.iter_active_memberships(&user_id) {
+                if !roster.is_removed(&restored)
+                    || is_liftable(&restored) && Some(restored) > last_ended
+                {
+                    continue;
+                }
+                // The lifting can change roles, and the exclusion must be valid after it.
+                if !lifted.roster.can_exclude(&own, &restored) {
+                    return Err(Reason::SeniorAdmin.to_error(format!(
+                        "the lifting would restore the excluded user_id {user_id} as a more senior admin of group {group_id}; an admin that is senior to it must lift the suspensions"
+                    )));
+                }
+                superseded.insert(restored);
             }
         }
         if superseded.is_empty() {

@@ -217,3 +217,39 @@ fn junior_admin_cannot_lift_a_suspension_that_would_readmit_an_excluded_admin() 
     fixture.call_with_user(FOUNDER, App::lift_suspensions, remover);
     fixture.assert_agreement(&[FOUNDER, remover, junior, other]);
 }
+
+#[test]
+fn lifting_of_a_demotion_readmits_no_user_that_a_junior_admin_excluded() {
+    for is_reinvited in [false, true] {
+        let mut fixture = Fixture::new(40);
+        let [remover, target, junior] =
+            [RIGHT_RELAY, LEFT_RELAY, LEFT_RELAY].map(|relay| fixture.add_admin(relay));
+        let other = fixture.add_member(LEFT_RELAY);
+        fixture.start_partition();
+        fixture.call_with_user(FOUNDER, App::demote_admin, remover);
+        fixture.call_with_user(remover, App::demote_admin, target);
+        fixture.call_with_user(remover, App::exclude_member, other);
+        if is_reinvited {
+            fixture.call_with_user(remover, App::exclude_member, target);
+        }
+        fixture.end_partition();
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        if is_reinvited {
+            fixture.call_with_user(junior, App::invite_member, target);
+            fixture.accept_invitation(target);
+        }
+        fixture.call_with_user(junior, App::exclude_member, target);
+        fixture.assert_agreement(&[FOUNDER, remover, junior]);
+        let remover_id = fixture.get_user_id(remover);
+        let result = fixture.try_call(junior, |app, group_id| {
+            app.lift_suspensions(group_id, remover_id)
+        });
+        let message = result.unwrap_err().to_string();
+        assert!(message.contains("more senior admin"), "{message}");
+        fixture.call_with_user(FOUNDER, App::lift_suspensions, remover);
+        fixture.assert_agreement(&[FOUNDER, remover, junior, other]);
+        fixture.send_message(junior, "members only");
+        fixture.wait_for_texts(other, &["members only"]);
+        fixture.wait_for_texts(target, &[]);
+    }
+}
