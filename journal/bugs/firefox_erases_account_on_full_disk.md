@@ -1,6 +1,6 @@
 # Firefox erases the account on a small full disk
 
-**Status:** fixed, unless the app is opened three times offline by an origin that still has its offline copy.
+**Status:** fixed for persistent storage that was online near its quota. Open for an origin that still has its offline copy.
 
 **Found by:** the model that fixed [the start on a full disk](firefox_does_not_start_on_full_disk.md).
 
@@ -15,9 +15,9 @@ At first the rule also covered storage that is not persistent. Such an origin ha
 It keeps its offline copy and the risk; the app tells its user that the browser may delete the data.
 
 Such an origin was erased in 1 of 3 runs that opened the app three times online. A page that Firefox has loaded from the network despite an active worker now unregisters that worker if the
-origin is near its quota, so the count of failures ends at one. Offline, no script of the app runs between the failures, and only giving up the offline copy prevents them.
+origin is near its quota, which should end the count of failures at one. That is not enough: the account was erased again in 1 of 7 runs, for a reason that was not traced. Offline, no script of the app runs between the failures, and only giving up the offline copy prevents them.
 
 A service worker that answers from the network when its cache fails was built first, and did not help: its own script is in that cache.
 
-**Test:** `tests/reproductions/fixed/firefox_erases_account_on_full_disk.mjs` and `firefox_erases_unpersisted_account_on_full_disk.mjs`. In `tests/reproductions/open`,
-`firefox_erases_offline_account_on_full_disk.mjs` shows the remaining loss and `firefox_near_quota_needs_relay.mjs` the cost. Both are expected to fail.
+**Test:** `tests/reproductions/fixed/firefox_erases_account_on_full_disk.mjs`. In `tests/reproductions/open`, `firefox_erases_unpersisted_account_on_full_disk.mjs`, which depends on timing, and
+`firefox_erases_offline_account_on_full_disk.mjs` show the remaining loss, and `firefox_near_quota_needs_relay.mjs` the cost. They are expected to fail.
