@@ -499,6 +499,15 @@ impl Roster {
             .any(|revocation| revocation.applies_to(author, &self.confirmations))
     }
 
+    /// Whether a revoked primary may have linked the device of `author`, and no other one confirms it.
+    pub fn is_device_unconfirmed(&self, author: &Author) -> bool {
+        self.iter_revocations(&author.membership.user_id)
+            .filter(|revocation| revocation.requires_confirmation())
+            .any(|revocation| {
+                !(self.confirmations).is_confirmed(author, revocation.certifier.delegation)
+            })
+    }
+
     /// Whether a certificate by `certifier` confirms a device of `user_id`.
     pub fn is_certifier_trusted(&self, user_id: UserId, certifier: Certifier) -> bool {
         self.iter_revocations(&user_id)

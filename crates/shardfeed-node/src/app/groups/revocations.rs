@@ -22,6 +22,8 @@ use crate::app::identity::DeviceState;
 
 /// The devices that were revoked on this device, which therefore names their cut-offs.
 const REVOKED_NAMESPACE: &str = "group revocations/v1";
+/// The devices that another device linked and retired, and whose linker was then revoked on this one.
+const UNREVIEWED_NAMESPACE: &str = "unreviewed retirements/v1";
 /// The most devices without a log in the group that a revocation confirms, so that it fits in an entry.
 const MAX_UNSEEN_CONFIRMATIONS: usize = 256;
 /// More logs of one user than any storage policy accepts by default.
@@ -60,6 +62,7 @@ impl App {
 
     /// Called after this device suspended, retired or revoked `device_ids` in its user's root.
     pub(crate) fn handle_devices_removed(&mut self, device_ids: &[DeviceId]) -> Result<()> {
+        let mut unreviewed_ids = Vec::new();
         for device_id in device_ids {
             let certificate = self.store.certify_device(&self.get_user_id(), *device_id)?;
             let record = certificate
@@ -67,11 +70,35 @@ impl App {
                 .and_then(|certificate| certificate.record());
             if record.is_some_and(|record| matches!(record.status, DeviceStatus::Revoked(_))) {
                 self.store.put_value(REVOKED_NAMESPACE, &device_id.0, &())?;
+                unreviewed_ids.extend(self.mark_unreviewed_retirements(*device_id)?);
             }
         }
         // The devices also know the control secrets of groups that the user may join later.
         let group_ids = self.groups.registry.list_ids();
-        self.bar_devices(&group_ids, device_ids)
+        self.bar_devices(&group_ids, device_ids)?;
+        for group_id in group_ids {
+            for &device_id in &unreviewed_ids {
+                if self.is_retired_unconfirmed(group_id, device_id)? {
+                    self.bar_devices(&[group_id], &[device_id])?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Records and returns the devices that `linker_id` linked and that were not retired on this device.
+    fn mark_unreviewed_retirements(&mut self, linker_id: DeviceId) -> Result<Vec<DeviceId>> {
+        let mut device_ids = Vec::new();
+        for device in self.list_devices()? {
+            if device.state == DeviceState::Retired
+                && device.linked_by == Some(linker_id)
+                && !self.is_retired_locally(device.device_id)?
+            {
+                (self.store).put_value(UNREVIEWED_NAMESPACE, &device.device_id.0, &())?;
+                device_ids.push(device.device_id);
+            }
+        }
+        Ok(device_ids)
     }
 
     /// Bars the user's revoked devices from a group that this device joins, because an invite code
@@ -510,18 +537,27 @@ impl App {
                 || self.is_retired_unconfirmed(group_id, device_id)?))
     }
 
-    /// Whether this device signed the retirement of `device_id` during a suspension on the roster. It
+    /// Whether this device signed the retirement of `device_id` during a suspension on the roster, or
+    /// had confirmed it there before another device retired it and its linker was revoked. It
     /// may be a thief's, so its handover must not make operations valid.
     fn is_retired_unconfirmed(&mut self, group_id: GroupId, device_id: DeviceId) -> Result<bool> {
-        let user_id = self.get_user_id();
+        let (user_id, own_id) = (self.get_user_id(), self.get_device_id());
+        let marker = self
+            .store
+            .get_value::<()>(UNREVIEWED_NAMESPACE, &device_id.0)?;
         let certificate = self.store.certify_device(&user_id, device_id)?;
         Ok(certificate.is_some_and(|certificate| {
             let status = certificate.record().map(|record| &record.status);
-            certificate.root_entry().delegation.primary == self.get_device_id()
+            certificate.root_entry().delegation.primary == own_id
                 && status == Some(&DeviceStatus::Retired)
         }) && (self.load_ledger(group_id)?.roster)
             .iter_revocations(&user_id)
-            .any(|removal| removal.device_id == device_id && removal.is_suspension))
+            .any(|removal| {
+                removal.device_id == device_id && removal.is_suspension
+                    || marker.is_some()
+                        && removal.certifier.device_id == own_id
+                        && removal.confirmed_devices.contains(&device_id)
+            }))
     }
 
     fn append_revocation(

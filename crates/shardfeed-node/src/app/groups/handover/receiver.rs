@@ -108,16 +108,22 @@ impl App {
     }
 
     /// Whether `peer` is a live or retired device of the founder that hands over. After a restart it
-    /// shares no epoch with any member.
+    /// shares no epoch with any member. An unconfirmed device waits for the cut-offs, which a restart
+    /// defers and which would otherwise include what it hands over.
     pub(in crate::app::groups) fn may_precede_restart(
-        &self,
+        &mut self,
         session: &ControlSession,
         peer: &Author,
         hello: &Hello,
     ) -> Result<bool> {
-        Ok(hello.is_handing_over
-            && session.peer_state != DeviceState::Revoked
-            && peer.membership == self.get_record(session.group_id)?.descriptor.founder.into())
+        if !hello.is_handing_over
+            || session.peer_state == DeviceState::Revoked
+            || peer.membership != self.get_record(session.group_id)?.descriptor.founder.into()
+        {
+            return Ok(false);
+        }
+        let roster = &self.load_ledger(session.group_id)?.roster;
+        Ok(!roster.is_device_unconfirmed(peer) || roster.has_revocation_cut_offs(peer))
     }
 
     fn is_handover_allowed(
