@@ -8,6 +8,6 @@
 
 **Cause.** A receiver took a handover only from a sender that proved one of its epoch keys, and a restart shares none.
 
-**Fix.** A live or retired device of the founder needs no such proof, because only the founder restarts a group.
+**Fix.** A live or retired device of the founder needs no such proof, because only the founder restarts a group. That also admitted a thief's device; see `restarted_group_admits_device_retired_by_thief.md`.
 
 **Test.** `tests/reproductions/fixed/restart_strands_messages_of_retired_device.py`, and `device_hands_over_to_a_chat_that_restarted_without_it` in `crates/shardfeed-node/tests/node/groups/restarts.rs`.

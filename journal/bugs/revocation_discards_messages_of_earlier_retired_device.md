@@ -1,0 +1,14 @@
+# A revocation discards the messages of a device that an earlier primary retired
+
+**Status:** open. It is a regression of f20ebd64, which stays because it closes a leak.
+
+**Found by** an independent check of the fixes for groups and devices, by a model that wrote none of the code.
+
+**Symptom.** A tablet with an unsent group message is retired while it is off. The phone is lost, and the user recovers and revokes it. The message reaches nobody and is not listed as late. Only the tablet keeps it.
+
+**Cause.** `append_revocation` does not confirm a device that another primary retired, because a thief may have. Receivers decline its entries beyond the cut-off.
+
+**Attempt.** Storing a retired sender's own entries beyond the cut-off, without a witness, was built and run. The thief's message stayed hidden, but the script still failed: no reader showed the honest message, and the new phone listed no late entry.
+It was not kept. A fix also needs a way for the user to review a retired device's group messages, which was not built.
+
+**Test.** `tests/reproductions/open/revocation_discards_messages_of_earlier_retired_device.py`, an expected failure.
