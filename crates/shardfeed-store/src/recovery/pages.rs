@@ -23,6 +23,8 @@ use crate::wal::{DamagedCommits, PageVersion, Wal};
 const DATABASE_HEADER_BYTES: usize = 100;
 /// The page size follows it in the header.
 const DATABASE_MAGIC: &[u8] = b"SQLite format 3\0";
+/// The offset in the header of the database's size in pages.
+const PAGE_COUNT_OFFSET: usize = 28;
 const INDEX_INTERIOR_TYPE: u8 = 0x02;
 const TABLE_INTERIOR_TYPE: u8 = 0x05;
 const INDEX_LEAF_TYPE: u8 = 0x0a;
@@ -110,8 +112,9 @@ impl PageReader {
         Ok(reader)
     }
 
-    /// Takes the page size from the header, or if that is damaged, selects the one that yields the most rows
-    /// with a valid checksum. Under a wrong size, any content can look like a page with hundreds of cells.
+    /// Takes the page size from the header if the header's page count and `file_bytes` confirm it. Otherwise it
+    /// selects the one that yields the most rows with a valid checksum, and the header only
+    /// breaks a tie. The cell count comes last: under a wrong size, any content can look like hundreds of cells.
     fn infer_page_size(&mut self, file_bytes: u64) -> io::Result<()> {
         let set_page_size = |reader: &mut Self, page_bytes: u64| {
             reader.lock_failed_pages().clear();
@@ -119,15 +122,20 @@ impl PageReader {
             reader.page_count = (file_bytes / page_bytes) as u32;
         };
         set_page_size(self, PAGE_BYTES);
-        let header_page_bytes = self.read_bytes(1).and_then(|bytes| {
-            let field = bytes.strip_prefix(DATABASE_MAGIC)?.first_chunk()?;
-            Some(u64::from(u16::from_be_bytes(*field)))
+        let header_fields = self.read_bytes(1).and_then(|bytes| {
+            let page_bytes =
+                u16::from_be_bytes(*bytes.strip_prefix(DATABASE_MAGIC)?.first_chunk()?);
+            let page_count = u32::from_be_bytes(*bytes.get(PAGE_COUNT_OFFSET..)?.first_chunk()?);
+            Some((u64::from(page_bytes), u64::from(page_count)))
         });
-        if let Some(page_bytes @ (PAGE_BYTES | RELAY_PAGE_BYTES)) = header_page_bytes {
+        if let Some((page_bytes @ (PAGE_BYTES | RELAY_PAGE_BYTES), page_count)) = header_fields
+            && page_bytes * page_count == file_bytes
+        {
             set_page_size(self, page_bytes);
             return Ok(());
         }
-        let mut best = ((0, 0), 0);
+        let header_page_bytes = header_fields.map(|(page_bytes, _)| page_bytes);
+        let mut best = ((0, false, 0), 0);
         for page_bytes in [PAGE_BYTES, RELAY_PAGE_BYTES] {
             set_page_size(self, page_bytes);
             let page_numbers = 1..=(SAMPLE_BYTES / page_bytes) as u32;
@@ -139,7 +147,8 @@ impl PageReader {
                     usize::from(matches!(row, Some(Row::Entry { .. } | Row::Value { .. })));
                 cell_count += 1;
             }
-            best = best.max(((row_count, cell_count), page_bytes));
+            let matches_header = header_page_bytes == Some(page_bytes);
+            best = best.max(((row_count, matches_header, cell_count), page_bytes));
             self.check_failed_reads()?;
         }
         set_page_size(self, best.1);
