@@ -114,7 +114,11 @@ impl Store {
     }
 
     /// Called before a clean close, whose checkpoint leaves no WAL that could lose a commit.
+    /// It has no effect until `pending_start` is committed, because the next start must detect the same loss.
     pub fn clear_recorded_position(&mut self) {
+        if self.pending_start.is_some() {
+            return;
+        }
         let record = &mut self.commit_recorder.record;
         record.position = 0;
         if let Some(directory) = &self.directory
