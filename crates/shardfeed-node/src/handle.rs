@@ -91,14 +91,17 @@ impl PendingReplies {
                 .drain(..)
                 .for_each(|reply| reply(result.clone()));
         }
-        // On a full disk, each reload repeats the writes that no commit has saved.
+        // On a full disk, each reload repeats the writes that no commit has saved. A read need not
+        // wait for those, but must not return an uncommitted entry or an earlier call's write.
         let reloaded_row_count = (engine.get_store().is_disk_full()
-            && engine.reload_if_stale().is_ok())
-        .then(|| engine.get_store().count_written_rows());
+            && self.replies.is_empty()
+            && engine.reload_if_stale().is_ok()
+            && !engine.get_store().has_uncommitted_arrivals())
+        .then(|| engine.get_store().count_operation_rows());
         let reply = call(engine);
         // A query of durable state does not depend on the commit.
         if engine.has_uncommitted_writes()
-            && reloaded_row_count != Some(engine.get_store().count_written_rows())
+            && reloaded_row_count != Some(engine.get_store().count_operation_rows())
         {
             self.replies.push(reply)
         } else {

@@ -91,6 +91,8 @@ pub struct Store {
     redaction: recovery::Redaction,
     /// Set until a commit has recorded that the store was opened.
     pending_start: Option<starts::Start>,
+    /// The number of rows that [`Store::create_savepoint`] has flushed.
+    savepoint_row_count: u64,
     /// Whether the WAL holds deleted bytes, or a snapshot has suspended checkpoints.
     needs_checkpoint: bool,
     /// The WAL length at which a commit runs a checkpoint.

@@ -224,6 +224,7 @@ impl Store {
             is_salvaging: false,
             redaction: Default::default(),
             pending_start: None,
+            savepoint_row_count: 0,
             is_hosted: false,
             key_copy: KeyCopyState::Stale,
             commit_recorder: Default::default(),

@@ -99,6 +99,17 @@ impl Store {
         self.database.connection.total_changes()
     }
 
+    /// Like [`Store::count_written_rows`], without the batched state that [`Store::create_savepoint`] flushes.
+    /// A read inside a savepoint therefore does not change the result.
+    pub fn count_operation_rows(&self) -> u64 {
+        (self.count_written_rows()).saturating_sub(self.savepoint_row_count)
+    }
+
+    /// Whether an arrival position was assigned since the last commit.
+    pub fn has_uncommitted_arrivals(&self) -> bool {
+        self.counters.position != self.committed_position
+    }
+
     /// Whether a statement has failed, so that the next commit fails too. SQLite may already have
     /// rolled back the earlier writes, which [`Store::has_uncommitted_writes`] then omits.
     pub fn has_failed_statement(&self) -> bool {
@@ -134,7 +145,9 @@ impl Store {
         self.database.check_failure()?;
         let is_nested = self.has_uncommitted_writes();
         if is_nested {
+            let previous_row_count = self.count_written_rows();
             self.flush_state()?;
+            self.savepoint_row_count += self.count_written_rows() - previous_row_count;
             self.database.execute("SAVEPOINT operation", [])?;
         }
         Ok(Savepoint {
