@@ -1,6 +1,6 @@
 # A departure was lost with a replaced phone
 
-**Status:** fixed, except for a user that left with an earlier release, or on a device that had not joined.
+**Status:** fixed, except for a user that left with an earlier release.
 
 **Found by** an independent check of groups at 7a91121, by a model that wrote none of the code.
 
