@@ -247,3 +247,75 @@ links (3.6 to 4.5 MB) and send 0.8 to 5.3% more to the devices, and devices use 
 the catch-up are each worse in two rounds of three. In every round of `short-outage`, devices use 4 to 8% more CPU time and the relay peak memory
 is 2 to 5 MiB higher. The median CPU time of a whole round is 13% higher (3, 6 and 19% by round). No cause was traced. The physical host has
 other tenants: the older commit waited longer for it in the first two rounds and the newer in the third, which may affect the differences.
+
+## The cost of the bug fixes: `fc745e9` and `c37bc0e2`
+
+```sh
+cargo build --release --locked -p shardfeed-lab
+target/release/shardfeed-lab run scenarios/valley-rejoin-1k.toml --set seed=61201 --set topology.relay_valleys=4 \
+  --set run.lead_time_s=10 --set run.duration_s=170 --data-dir /dev/shm/lab --report valley-rejoin-1k.json
+rm -rf /dev/shm/lab
+target/release/shardfeed-lab run scenarios/short-outage.toml --set topology.relay_valleys=4 \
+  --set run.lead_time_s=10 --set run.duration_s=25 --data-dir /dev/shm/lab --report short-outage.json
+rm -rf /dev/shm/lab
+```
+
+The scenarios ran one at a time on all 32 cores of an AMD EPYC virtual machine with 125 GiB usable, with 8 relays, stores on tmpfs and
+no warm-up round. The tables have every run. None had a violation or an unfinished device, or saturated the machine.
+Each commit ran its own lab, and that of `c37bc0e2` exempts fewer deliveries from the deadline during a rejoin.
+Commits after `c37bc0e2` were not measured, and tmpfs hides the cost of any added fsync.
+
+`valley-rejoin-1k` had the seeds 61201 to 61203, one per round.
+
+| | `fc745e9` | `c37bc0e2` |
+|---|---|---|
+| p50, s | 60.5, 61.4, 68.4 | 59.5, 63.4, 67.6 |
+| p99, s | 70.4, 71.2, 79.3 | 70.8, 74.9, 77.6 |
+| Maximum, s | 73.3, 72.9, 81.2 | 71.8, 78.1, 78.5 |
+| Bound, s | 48.4, 51.0, 55.2 | 48.4, 51.0, 55.2 |
+| From relays, MB | 109.5, 112.3, 123.2 | 110.9, 118.0, 121.4 |
+| Of those, circuits, MB | 2.3, 2.0, 4.5 | 6.0, 5.1, 4.2 |
+| To relays, MB | 11.8, 10.5, 13.2 | 16.1, 13.6, 13.5 |
+| All links, MB | 1,100, 1,036, 1,038 | 1,141, 1,046, 1,063 |
+| Slowest of 20 joins, first message, s | 14.8, 21.9, 36.0 | 30.7, 26.1, 33.4 |
+| The same, all announcements, s | 20.5, 24.1, 38.1 | 32.9, 28.3, 35.5 |
+| Live delivery during catch-up, p99, s | 22.9, 24.8, 31.5 | 31.5, 28.5, 34.7 |
+| Relay peak memory, MiB | 186, 193, 183 | 189, 196, 192 |
+| CPU of the busiest relay, s | 29.6, 29.3, 35.4 | 28.6, 30.9, 30.1 |
+| CPU per device, s | 0.850, 0.797, 0.906 | 0.898, 0.960, 0.892 |
+
+`short-outage` had seed 1 in every round. It has no joins, and only 16 to 32 live deliveries during the catch-up.
+
+| | `fc745e9` | `c37bc0e2` |
+|---|---|---|
+| p50, s | 1.55, 1.60, 1.59 | 1.69, 1.95, 1.63 |
+| p99, s | 2.65, 2.71, 2.76 | 2.82, 3.04, 2.81 |
+| Maximum, s | 4.41, 2.95, 4.47 | 3.17, 3.25, 3.09 |
+| Bound, s | 1.89 | 1.89 |
+| From relays, MB | 7.5, 7.8, 7.7 | 8.1, 8.5, 7.8 |
+| To relays, MB | 1.8, 1.9, 2.0 | 2.1, 2.1, 1.9 |
+| All links, MB | 35, 34, 39 | 37, 38, 36 |
+| Live delivery during catch-up, p99, s | 0.30, 0.44, 0.25 | 0.43, 0.34, 0.22 |
+| Relay peak memory, MiB | 136, 141, 136 | 139, 140, 140 |
+| CPU of the busiest relay, s | 3.7, 3.8, 4.1 | 3.7, 4.3, 3.6 |
+| CPU per device, s | 0.133, 0.135, 0.147 | 0.172, 0.194, 0.169 |
+
+Both scenarios together, with their set-up and audit:
+
+| | `fc745e9` | `c37bc0e2` |
+|---|---|---|
+| Wall time, s | 266, 270, 285 | 271, 287, 283 |
+| CPU time, s | 3,167, 3,092, 3,284 | 3,316, 3,744, 3,542 |
+| Virtual cores waiting for the physical host, s | 20, 132, 74 | 11, 203, 23 |
+
+For the same seed, the p99 of `valley-rejoin-1k` is 0.5% higher, 5.2% higher and 2.1% lower. In every round, the p99 of live delivery during
+the catch-up is higher (37, 15 and 10%), relays receive more on access links (36, 29 and 2%), and the relay peak memory is 3 to 9 MiB higher.
+In the first two rounds, circuits carry 2.6 times the bytes, devices use 6 and 20% more CPU time, and the slowest join is worse. In the third,
+these three are 2 to 7% lower.
+
+`short-outage` is slower in every round, and the ranges of the two commits do not overlap: the p50 is 9, 22 and 2% higher, and the p99 6, 12
+and 2%. Devices use 29, 44 and 15% more CPU time, against 4 to 8% in the comparison with `9f83b5f`, and receive 1 to 9% more from relays.
+The maximum is lower in two rounds of three.
+
+The median CPU time of a whole round is 12% higher (5, 21 and 8% by round). No cause was traced. The physical host has other tenants: the
+newer commit waited longer for it in the second round and the older in the other two, which may affect the differences.
