@@ -49,7 +49,9 @@ device.get_status = dict
 device.start()
 statuses = []
 for _ in range(5):
-    statuses += [device.send_bytes("GET", f"/v1/{name}")[0] for name in ("status", "timeline", "entries")]
+    statuses += [
+        device.send_bytes("GET", f"/v1/{name}")[0] for name in ("status", "timeline", "entries")
+    ]
     time.sleep(1)
 print(statuses)
 report_failures("failed reads, of 15", sum(status != 200 for status in statuses))
