@@ -391,7 +391,7 @@ No sweep of 20,000 fresh seeds has passed yet. These are all that followed the 2
 | `27d2897` | 3220000 | 1,500 | 3220280 |
 | `9f83b5f` | 7100000 | 13,000 | 7101997, 7103689, 7103998, 7104672, 7105989, 7107666, 7110747, 7111817, 7111881, 7112348, 7112686 |
 | `592f0b0` | 7113000 | 7,000 | 7115753, in which a device stays `joining`; not reduced |
-| `592f0b0` | 8000000 | 5,000 | 8001788, 8002615 and 8003856, [recovered admins](bugs/recovered_admin_never_joins.md); 8002552, a [defect of the simulation](bugs/simulated_user_skips_late_deletion.md) |
+| `592f0b0` | 8000000 | 5,500 | 8001788, 8002615 and 8003856, [recovered admins](bugs/recovered_admin_never_joins.md); 8002552, a [defect of the simulation](bugs/simulated_user_skips_late_deletion.md) |
 | `5a5bebb`, with a rule for recovered admins that was then undone | 8100000 | 11,500 | 8104197, fixed; 8107272, [open](bugs/restored_revoker_omits_mirror.md) |
 
 Of the row of `9f83b5f`, 7103689, 7104672 and 7111881 pass at `592f0b0`, which [fixed](bugs/simulated_relay_misses_public_entry.md) the reduced scripts of the first two. 7112348 is
