@@ -1,0 +1,13 @@
+# A restarted group refuses the history of a retired device
+
+**Status:** open.
+
+**Found by:** an independent check of the last batch of fixes at c5d5635, by a model that wrote none of the code.
+
+**Symptom:** A switched-off tablet is retired, and its user's phone is lost and recovered. If that phone had revoked any device, or is revoked, a restarted one-member group or unanswered chat gets none of its history from the tablet. The tablet keeps it.
+
+**Cause:** The fix of [restarted_group_admits_device_retired_by_thief](restarted_group_admits_device_retired_by_thief.md) makes such a device wait for cut-offs, which no later operation names. It takes back part of the fix of [restart_strands_messages_of_retired_device](restart_strands_messages_of_retired_device.md).
+
+**Fix:** None was tried. That fix stays: without it a thief's accomplice reads new messages, and at 0fe6f77 this history was stranded too.
+
+**Test:** `tests/reproductions/open/restart_refuses_history_of_retired_device.py`, which is expected to fail.
