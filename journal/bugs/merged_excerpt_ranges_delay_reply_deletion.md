@@ -1,0 +1,13 @@
+# Deletions between merged excerpts delay that of a reply
+
+**Status:** open.
+
+**Found by:** an independent check of the last batch of fixes at c5d5635, by a model that wrote none of the code.
+
+**Symptom:** With over 64 excerpts of one stranger, who deletes 3,800 posts between them, deleted replies are still shown after 65 s. With 1,900 deletions they are not.
+
+**Cause:** A regression from the fix of [deletion_skips_replies_before_64_excerpts](deletion_skips_replies_before_64_excerpts.md): a shared range also covers its gaps, whose proofs compete for each answer.
+
+**Fix:** None was tried. That fix stays, because without it the oldest of those replies were never deleted.
+
+**Test:** None. The finder's script takes five minutes and can pass by chance.
