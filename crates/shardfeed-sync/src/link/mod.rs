@@ -40,7 +40,7 @@ use crate::noise::TAG_BYTES;
 use crate::{PeerInfo, Priority, Role};
 
 /// The version of the wire format, sent in the clear as the first byte in each direction.
-pub const WIRE_VERSION: u8 = 5;
+pub const WIRE_VERSION: u8 = 6;
 /// The versions of all past and future releases. No TLS record or HTTP message starts with one.
 pub const WIRE_VERSIONS: std::ops::RangeInclusive<u8> = 1..=19;
 /// A link that sent nothing for this long sends an empty record.
