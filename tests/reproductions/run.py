@@ -97,8 +97,12 @@ def main() -> None:
     default_job_count = max(2, len(os.sched_getaffinity(0)) * 5 // 8)
     parser.add_argument("--jobs", type=int, default=default_job_count, help="scripts at a time")
     parser.add_argument("--exclude", nargs="+", default=[], help="names of scripts to leave out")
+    parser.add_argument("--list", action="store_true", help="print the paths and run nothing")
     arguments = parser.parse_args()
     paths = [path for path in list_scripts(arguments.names) if path.stem not in arguments.exclude]
+    if arguments.list:
+        print(*paths, sep="\n")
+        return
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     executor = ThreadPoolExecutor(arguments.jobs)
     try:

@@ -30,7 +30,9 @@ pub(crate) fn create_router() -> Router<ApiState> {
 }
 
 fn serve_file(path: &str) -> Response {
-    let Some(file) = StaticFiles::get(path) else {
+    // A debug build reads the file system, where `get` would follow a symbolic link outside the directory.
+    let is_listed = StaticFiles::iter().any(|name| name == path);
+    let Some(file) = is_listed.then(|| StaticFiles::get(path)).flatten() else {
         return ApiError::new(
             StatusCode::NOT_FOUND,
             format!("the web app has no file {path:?}"),

@@ -1,4 +1,4 @@
-//! The embedded files.
+//! The files that a release build embeds, and that a debug build reads from the checkout.
 
 use rust_embed::{Embed, EmbeddedFile};
 
@@ -8,6 +8,7 @@ struct HostFiles;
 
 #[derive(Embed)]
 #[folder = "$ENGINE_DIRECTORY"]
+#[allow_missing = true]
 struct EngineFiles;
 
 /// Lists the host's scripts and the engine by file name, or returns `None` if this build has no engine.
