@@ -1,4 +1,4 @@
--- The tables and indexes that schema version 4 adds. Every start runs this file, so each statement
+-- The tables and indexes that schema versions 4 and 5 add. Every start runs this file, so each statement
 -- must do nothing when it is repeated.
 
 -- The entries that became visible after they were stored. position replaces entries.position for clients.

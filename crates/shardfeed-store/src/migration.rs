@@ -1,4 +1,4 @@
-//! The migrations from schema versions 1 to 3.
+//! The migrations from schema versions 1 to 4.
 //!
 //! One transaction changes the tables and sets the version, so a failure leaves a store that the
 //! earlier release opens. After version 1, further ones delete the old indexes and build the
@@ -120,10 +120,12 @@ impl Store {
             ..3 => self.migrate_to_version_3()?,
             _ => self.reload_state()?,
         }
-        self.copy_user_lists()?;
-        self.mark_terms_outdated()?;
-        self.settle_stored_forks()?;
-        self.restore_root_fork_flags()?;
+        if version < 4 {
+            self.copy_user_lists()?;
+            self.mark_terms_outdated()?;
+            self.settle_stored_forks()?;
+            self.restore_root_fork_flags()?;
+        }
         self.execute_script(&format!("PRAGMA user_version = {SCHEMA_VERSION}"))?;
         self.write_version_copy()?;
         self.commit().map(drop)

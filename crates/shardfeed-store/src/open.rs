@@ -24,7 +24,7 @@ pub(crate) const SCHEMA: &str = concat!(
     include_str!("indexes.sql"),
     include_str!("additions.sql")
 );
-pub(crate) const SCHEMA_VERSION: u32 = 4;
+pub(crate) const SCHEMA_VERSION: u32 = 5;
 /// The page size of a new database. A live entry changes seven pages, and each is written whole.
 pub(crate) const PAGE_BYTES: u64 = 2048;
 /// A relay commits many entries at once, for which larger pages take fewer system calls.

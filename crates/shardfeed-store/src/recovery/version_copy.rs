@@ -11,6 +11,8 @@ use std::path::Path;
 use crate::open::SCHEMA_VERSION;
 use crate::{DATABASE_FILE_NAME, Store, StoreError};
 
+/// The first schema version that has the copy.
+const COPIED_VERSION_MIN: u32 = 4;
 const HEADER_BYTES: usize = 100;
 const USER_VERSION_OFFSET: usize = 60;
 const APPLICATION_ID_OFFSET: usize = 68;
@@ -19,7 +21,8 @@ const SQLITE_VERSION_OFFSET: usize = 96;
 impl Store {
     /// Updates the copy in the current transaction. Each transaction that changes `user_version` must call it.
     pub(crate) fn write_version_copy(&self) -> Result<(), StoreError> {
-        let copy = encode_version_copy(rusqlite::version_number().cast_unsigned()).cast_signed();
+        let sqlite_version = rusqlite::version_number().cast_unsigned();
+        let copy = encode_version_copy(sqlite_version, SCHEMA_VERSION).cast_signed();
         if self.database.query_value("PRAGMA application_id", [])? != Some(copy) {
             self.database
                 .execute(&format!("PRAGMA application_id = {copy}"), [])?;
@@ -28,7 +31,7 @@ impl Store {
     }
 }
 
-/// Whether the database file in `directory` has the unsupported `version`, and a copy of [`SCHEMA_VERSION`].
+/// Whether the database file in `directory` has the unsupported `version`, and a copy of a supported one.
 /// No connection to it may be open.
 pub(super) fn is_version_damaged(directory: &Path, version: u32) -> bool {
     let mut header = [0; HEADER_BYTES];
@@ -37,10 +40,12 @@ pub(super) fn is_version_damaged(directory: &Path, version: u32) -> bool {
     let read_field = |offset: usize| u32::from_be_bytes(header[offset..].as_chunks().0[0]);
     result.is_ok()
         && read_field(USER_VERSION_OFFSET) == version
-        && read_field(APPLICATION_ID_OFFSET)
-            == encode_version_copy(read_field(SQLITE_VERSION_OFFSET))
+        && (COPIED_VERSION_MIN..=SCHEMA_VERSION).any(|schema_version| {
+            read_field(APPLICATION_ID_OFFSET)
+                == encode_version_copy(read_field(SQLITE_VERSION_OFFSET), schema_version)
+        })
 }
 
-fn encode_version_copy(sqlite_version: u32) -> u32 {
-    sqlite_version << 8 | SCHEMA_VERSION
+fn encode_version_copy(sqlite_version: u32, schema_version: u32) -> u32 {
+    sqlite_version << 8 | schema_version
 }

@@ -88,7 +88,7 @@ fn version_that_a_newer_release_or_another_program_wrote_is_refused() {
         let path = directory.path().join(DATABASE_FILE_NAME);
         let mut content = fs::read(&path).unwrap();
         content[63] += 1;
-        content[offset] ^= 1;
+        content[offset] += 1;
         fs::write(&path, &content).unwrap();
         let result = Store::open(directory.path(), &mut create_rng(2));
         assert!(matches!(result, Err(StoreError::UnsupportedVersion { .. })));
