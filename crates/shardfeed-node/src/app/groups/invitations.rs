@@ -19,7 +19,7 @@ const REINSTATEMENT_NAMESPACE: &str = "group reinstatements/v1";
 /// The most epoch secrets in one envelope. The invitee requests any others.
 const MAX_ENVELOPE_KEYS: usize = 64;
 
-/// How often one offer is inserted again after a full inbox evicted it. The bound ends the
+/// How often in a row one offer is inserted again after a full inbox evicted it. The bound pauses the
 /// competition between more inviters than an inbox holds.
 const MAX_OFFER_REPEATS: u32 = 8;
 
@@ -242,6 +242,18 @@ impl App {
             }
         }
         Ok(())
+    }
+
+    /// Allows each offer that has reached [`MAX_OFFER_REPEATS`] one more repetition.
+    pub(super) fn resume_exhausted_offers(&mut self) -> Result<()> {
+        let mut user_ids = BTreeSet::new();
+        for ((user_id, _), offer) in &mut self.groups.offers {
+            if offer.repeat_count >= MAX_OFFER_REPEATS {
+                offer.repeat_count = MAX_OFFER_REPEATS - 1;
+                user_ids.insert(*user_id);
+            }
+        }
+        (user_ids.into_iter()).try_for_each(|user_id| self.repeat_evicted_offers(user_id))
     }
 
     /// Withdraws the offers to invitees that are not on the roster, and all offers once this user is removed.

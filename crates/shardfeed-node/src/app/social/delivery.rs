@@ -5,15 +5,8 @@ use shardfeed_core::{Hash, Topic, UserId};
 
 use super::notice::{Notice, compute_receipt};
 use super::outbox::MAX_BATCH_COUNT;
+use super::repetitions::ConfirmedNotice;
 use crate::{App, Result};
-
-/// Maps a recipient and a receipt to a [`ConfirmedNotice`].
-const CONFIRMED_NAMESPACE: &str = "volatile/confirmed notices";
-/// Above this, the oldest confirmed notices are deleted.
-const MAX_CONFIRMED_NOTICES: usize = 512;
-
-/// The time of the first receipt in milliseconds, and the notice.
-type ConfirmedNotice = (u64, Notice);
 
 impl App {
     /// Keeps `envelope` until a relay has it in the inbox of `recipient`.
@@ -43,6 +36,7 @@ impl App {
     pub(crate) fn handle_relay_connected(&mut self) {
         self.push_action(crate::app::Action::SendKeyringQueries);
         self.social.outbox.handle_relay_connected(self.now);
+        (self.social.repetition_timer).handle_relay_connected(self.now);
         for recipient in self.social.outbox.list_recipients() {
             self.update_inbox_subscription(recipient);
         }
@@ -108,48 +102,43 @@ impl App {
 
     /// Sends the confirmed notices again, because a relay has a new store. Its inbox may have been the only copy.
     pub(crate) fn repeat_confirmed_notices(&mut self) -> Result<()> {
-        for (_, (_, notice)) in self.list_confirmed_notices()? {
+        for ConfirmedNotice { notice, .. } in ConfirmedNotice::list(&self.store)? {
             self.send_notice(notice.recipient, notice.envelope)?;
         }
         Ok(())
     }
 
-    /// Lists the keys and values of [`CONFIRMED_NAMESPACE`], oldest first.
-    fn list_confirmed_notices(&self) -> Result<Vec<(Vec<u8>, ConfirmedNotice)>> {
-        let mut values = self
-            .store
-            .list_values::<ConfirmedNotice>(CONFIRMED_NAMESPACE, &[])?;
-        values.sort_by_key(|(_, (time_ms, _))| *time_ms);
-        Ok(values)
+    /// Shortens the delay before the next repetition, because an envelope now awaits an answer.
+    pub(crate) fn restart_repetition_timer(&mut self) {
+        self.social.repetition_timer.restart(self.now);
+        self.schedule_social_timer();
     }
 
-    fn save_confirmed_notices(&mut self, receipts: &[(UserId, Hash)]) -> Result<()> {
-        for (recipient, receipt) in receipts {
-            let key = [recipient.0, receipt.0].concat();
-            if let Some(notice) = self.social.outbox.find_notice(*recipient, receipt)
-                && self
-                    .store
-                    .get_value::<ConfirmedNotice>(CONFIRMED_NAMESPACE, &key)?
-                    .is_none()
-            {
-                self.store
-                    .put_value(CONFIRMED_NAMESPACE, &key, &(self.wall_clock_ms, notice))?;
+    /// Sends the envelopes again whose repetition is due.
+    pub(super) fn repeat_due_envelopes(&mut self) -> Result<()> {
+        let elapsed_delay = self.social.repetition_timer.take_elapsed_delay(self.now);
+        let Some(delay) = elapsed_delay.filter(|_| !self.store.is_disk_nearly_full()) else {
+            return Ok(());
+        };
+        self.repeat_unanswered_envelopes()?;
+        // Old notices must not compete with a catch-up.
+        if !delay.is_zero() && !self.is_relay_congested {
+            for confirmed in ConfirmedNotice::list(&self.store)? {
+                if confirmed.is_repetition_due(&self.store, self.wall_clock_ms)? {
+                    self.social.outbox.queue_repetition(confirmed.notice);
+                }
             }
-        }
-        for (key, _) in self
-            .list_confirmed_notices()?
-            .iter()
-            .rev()
-            .skip(MAX_CONFIRMED_NOTICES)
-        {
-            self.store.delete_value(CONFIRMED_NAMESPACE, key)?;
         }
         Ok(())
     }
 
     pub(crate) fn accept_receipts(&mut self, receipts: &[(UserId, Hash)]) -> Result<()> {
         let receipts = &receipts[..receipts.len().min(MAX_BATCH_COUNT)];
-        self.save_confirmed_notices(receipts)?;
+        for receipt in receipts {
+            let pending = self.social.outbox.find_notice(receipt.0, &receipt.1);
+            ConfirmedNotice::record_receipt(&mut self.store, receipt, pending, self.wall_clock_ms)?;
+        }
+        ConfirmedNotice::delete_oldest(&mut self.store)?;
         for recipient in self
             .social
             .outbox

@@ -18,6 +18,7 @@ mod notifications;
 mod outbox;
 mod own_posts;
 mod positions;
+mod repetitions;
 mod threads;
 
 use std::collections::BTreeSet;
@@ -50,6 +51,7 @@ pub(crate) struct Social {
     notifications: Notifications,
     outbox: Outbox,
     own_posts: own_posts::OwnPosts,
+    repetition_timer: repetitions::RepetitionTimer,
     threads: threads::OpenThreads,
     /// The users whose inbox another module needs.
     inbox_interests: BTreeSet<UserId>,
@@ -89,6 +91,7 @@ impl App {
             outbox: Outbox::load(&self.store, self.now)?,
             ..Social::default()
         };
+        self.social.repetition_timer.restart(self.now);
         if self.config.is_relay {
             self.store
                 .track_envelope_senders(self.wall_clock_ms.rotate_left(32));
@@ -139,6 +142,7 @@ impl App {
 
     /// Ends the subscriptions that expired or exceed a limit, and starts those that are due.
     pub(super) fn review_social_limits(&mut self) -> Result<()> {
+        self.repeat_due_envelopes()?;
         let changes = self
             .social
             .contacts
@@ -172,6 +176,7 @@ impl App {
             contacts,
             deletion_queries,
             outbox,
+            repetition_timer,
             threads,
             ..
         } = &self.social;
@@ -179,6 +184,7 @@ impl App {
             contacts.poll_timeout(),
             deletion_queries.poll_timeout(),
             outbox.poll_timeout(),
+            repetition_timer.poll_timeout(),
             threads.poll_timeout(),
         ];
         if let Some(deadline) = deadlines.into_iter().flatten().min() {

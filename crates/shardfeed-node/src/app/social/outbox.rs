@@ -133,6 +133,11 @@ impl Outbox {
         Ok(dropped)
     }
 
+    /// Sends the confirmed `notice` once more, if a relay is connected.
+    pub(super) fn queue_repetition(&mut self, notice: Notice) {
+        self.unsent.push_back(notice);
+    }
+
     /// Sends every notice again, and stops replicating inboxes meanwhile.
     pub(super) fn handle_relay_connected(&mut self, now: Instant) {
         self.unsent.clear();

@@ -1,9 +1,12 @@
 //! The list of requests to join follows the roster, in whatever order both arrive.
 
+use std::time::Duration;
+
 use shardfeed_node::app::groups::GroupState;
 use shardfeed_node::app::identity::IdentitySource;
 use shardfeed_node::testing::NodeIndex;
 use shardfeed_node::{App, Event};
+use shardfeed_store::MAX_INBOX_ENVELOPES;
 
 use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY};
 
@@ -107,4 +110,27 @@ fn block_that_changes_the_listed_requests_emits_a_group_event() {
             assert!(events.contains(&Event::Group { group_id }), "{events:?}");
         }
     }
+}
+
+#[test]
+fn requests_that_the_inbox_evicted_reach_the_admin() {
+    const REQUESTER_COUNT: usize = 300;
+    let mut fixture = Fixture::new(5);
+    let code = fixture.call(FOUNDER, App::create_group_link);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.disconnect_nodes(&[FOUNDER]);
+    let requesters = [(); REQUESTER_COUNT].map(|()| {
+        let requester = fixture.add_device(LEFT_RELAY, IdentitySource::NewUser);
+        fixture.call(requester, |app, _| app.join_group_by_code(&code));
+        fixture.network.run_for(Duration::from_secs(3));
+        (requester, fixture.network.stop_node(requester))
+    });
+    fixture.reconnect_nodes(&[FOUNDER]);
+    assert_eq!(count_requests(&mut fixture, FOUNDER), MAX_INBOX_ENVELOPES);
+    for (requester, store) in requesters {
+        fixture.network.start_node(requester, store).unwrap();
+        fixture.network.run_for(Duration::from_secs(3));
+        fixture.network.stop_node(requester);
+    }
+    assert_eq!(count_requests(&mut fixture, FOUNDER), REQUESTER_COUNT);
 }

@@ -6,8 +6,8 @@ use shardfeed_core::batch::{BatchWriter, Envelope, INITIAL_PRIORITY_CEILING};
 use shardfeed_core::replica::{Origin, Replica};
 
 use rand::SeedableRng;
-use shardfeed_core::SeededRng;
-use shardfeed_node::app::groups::NewGroup;
+use shardfeed_core::{GroupId, SeededRng};
+use shardfeed_node::app::groups::{NewGroup, RefusalReason};
 
 use super::*;
 
@@ -126,4 +126,104 @@ fn second_flood_evicts_no_invitation_that_followed_the_first() {
     for is_at_ceiling in [false, true] {
         check_invitations_after_flood(is_at_ceiling, true);
     }
+}
+
+/// Replaces the relay's invitations and notices for `user_id`, apart from the early invitations.
+fn evict_envelopes(village: &mut Village, user_id: UserId, flood_index: u8) {
+    village.call(village.relay, |app| {
+        for (tag, index) in [0, 0xff]
+            .into_iter()
+            .flat_map(|tag| (0..=255).map(move |index| (tag, index)))
+        {
+            app.get_store()
+                .insert_envelope(&user_id, &[tag, index, flood_index])?;
+        }
+        Ok(())
+    });
+}
+
+fn create_group(village: &mut Village, admin: NodeIndex) -> GroupId {
+    village.call(admin, |app| {
+        app.create_group(NewGroup {
+            name: "Market".into(),
+            ..NewGroup::default()
+        })
+    })
+}
+
+#[test]
+fn evicted_request_and_refusal_are_sent_again() {
+    let mut village = Village::new();
+    let [admin, requester] = ["Mei", "Lan"].map(|name| village.add_user(name));
+    let [admin_id, requester_id] = [admin, requester].map(|node| village.get_user_id(node));
+    let group_id = create_group(&mut village, admin);
+    let code = village.call(admin, |app| app.create_group_link(group_id));
+    village.settle();
+    village.network.disconnect(admin, village.relay);
+    for user_id in [admin_id, requester_id] {
+        evict_envelopes(&mut village, user_id, 0);
+    }
+    village.call(requester, |app| app.join_group_by_code(&code));
+    village.network.run_for(Duration::from_secs(5));
+    evict_envelopes(&mut village, admin_id, 1);
+    village.network.connect(admin, village.relay);
+    village.settle();
+    assert_eq!(
+        village
+            .call(admin, |app| app.list_join_requests(group_id))
+            .len(),
+        1
+    );
+
+    village.network.disconnect(requester, village.relay);
+    village.call(admin, |app| {
+        app.dismiss_join_request(group_id, requester_id)
+    });
+    village.settle();
+    evict_envelopes(&mut village, requester_id, 1);
+    village.network.connect(requester, village.relay);
+    village.network.run_for(Duration::from_secs(26 * 3600));
+    let group = village.call(requester, |app| app.get_group(group_id));
+    assert_eq!(group.refusal, Some(RefusalReason::Declined));
+}
+
+#[test]
+fn evicted_reply_hint_and_follow_notice_are_sent_again() {
+    let mut village = Village::new();
+    let (author, post_id, []) = village.create_post([]);
+    let (reader, author_id) = (village.add_user("Lan"), village.get_user_id(author));
+    village.network.disconnect(author, village.relay);
+    village.call(reader, |app| app.follow_user(author_id, None));
+    village.settle();
+    village.reply(reader, post_id, "reply");
+    village.settle();
+    evict_envelopes(&mut village, author_id, 0);
+    village.network.connect(author, village.relay);
+    village.settle();
+    assert_eq!(village.list_notifications(author), []);
+    village.network.run_for(Duration::from_secs(26 * 3600));
+    assert_eq!(village.list_notifications(author).len(), 2);
+}
+
+#[test]
+fn invitation_that_many_floods_evicted_arrives_after_its_sender_reconnects() {
+    let mut village = Village::new();
+    let [invitee, admin] = ["Mei", "Lan"].map(|name| village.add_user(name));
+    let invitee_id = village.get_user_id(invitee);
+    village.settle();
+    village.network.disconnect(invitee, village.relay);
+    evict_envelopes(&mut village, invitee_id, 0);
+    let group_id = create_group(&mut village, admin);
+    village.call(admin, |app| app.invite_member(group_id, invitee_id));
+    for flood_index in 1..=12 {
+        village.network.run_for(Duration::from_secs(2));
+        evict_envelopes(&mut village, invitee_id, flood_index);
+    }
+    village.network.disconnect(admin, village.relay);
+    village.settle();
+    for node in [admin, invitee] {
+        village.network.connect(node, village.relay);
+    }
+    village.settle();
+    village.call(invitee, |app| app.get_group(group_id));
 }

@@ -35,7 +35,19 @@ impl App {
         for issuer in self.groups.link_watches.list_issuers() {
             self.update_invitee_subscriptions(issuer);
         }
+        if self.store.is_disk_nearly_full() {
+            return Ok(());
+        }
         self.seal_join_requests()
+    }
+
+    /// Sends the unanswered requests to join and invitations again, which an inbox may have evicted.
+    pub(crate) fn repeat_unanswered_envelopes(&mut self) -> Result<()> {
+        self.seal_join_requests()?;
+        for (issuer, envelope) in self.groups.sent_requests.list_unanswered_envelopes() {
+            self.send_notice(issuer, envelope)?;
+        }
+        self.resume_exhausted_offers()
     }
 
     /// Returns the code of a link with which anyone can ask to join. It works until an admin resets

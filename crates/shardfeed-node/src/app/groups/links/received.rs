@@ -15,6 +15,9 @@ use crate::app::groups::commands::check_member_count;
 use crate::app::groups::ledger::Ledger;
 use crate::{App, Error, Result};
 
+/// Has the groups that had no slot for a request. That request may still be in an inbox.
+const OVERFLOW_NAMESPACE: &str = "join request overflows/v1";
+
 /// A user who asks for an invitation.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct Requester {
@@ -134,7 +137,8 @@ impl App {
         Ok(collect_user_ids(&self.list_unanswered_requests(group_id)?))
     }
 
-    /// Refuses the unanswered requests whose link has stopped working.
+    /// Refuses the unanswered requests whose link has stopped working, and reads those again for which
+    /// the group had no slot.
     pub(super) fn review_join_requests(
         &mut self,
         group_id: GroupId,
@@ -143,6 +147,19 @@ impl App {
         for request in self.list_unanswered_requests(group_id)? {
             if !self.is_link_valid(group_id, &request, ledger)? {
                 self.refuse_request(group_id, request, true)?;
+            }
+        }
+        if (self
+            .store
+            .get_value::<()>(OVERFLOW_NAMESPACE, &group_id.0)?)
+        .is_some()
+            && self.list_unanswered_requests(group_id)?.len() < MAX_JOIN_REQUESTS
+        {
+            self.store.delete_value(OVERFLOW_NAMESPACE, &group_id.0)?;
+            let mut issuers = self.groups.link_watches.list_issuers();
+            issuers.insert(self.get_user_id());
+            for issuer in issuers {
+                self.open_stored_requests(issuer)?;
             }
         }
         Ok(())
@@ -351,6 +368,7 @@ impl App {
                 return request.delete(&mut self.store, group_id);
             }
         }
+        self.store.put_value(OVERFLOW_NAMESPACE, &group_id.0, &())?;
         Ok(false)
     }
 

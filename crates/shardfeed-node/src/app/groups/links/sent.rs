@@ -15,6 +15,8 @@ use crate::{App, Error, Event, Result};
 
 /// Maps a group to a [`SentRequest`] and the request key of its link.
 const NAMESPACE: &str = "sent join requests/v2";
+/// Maps a group to the envelope of its [`SentRequest`]. Up to release 0.4.0 it was not kept.
+const ENVELOPE_NAMESPACE: &str = "sent join envelopes/v1";
 /// Release 0.2.0 kept no nonce, so its requests are sent again.
 const LEGACY_NAMESPACE: &str = "sent join requests/v1";
 /// Maps a group to the link, with its request key, whose use accepted a held invitation.
@@ -37,6 +39,9 @@ struct SentRequest {
     nonce: Option<u64>,
     created_ms: u64,
     refusal: Option<RefusalReason>,
+    /// The sealed request, which is sent until it is answered.
+    #[serde(skip)]
+    envelope: Option<Vec<u8>>,
 }
 
 impl SentRequest {
@@ -46,6 +51,7 @@ impl SentRequest {
             nonce: None,
             created_ms,
             refusal: None,
+            envelope: None,
         }
     }
 }
@@ -61,6 +67,7 @@ impl SentRequests {
             store.list_values::<(SentRequest, _)>(NAMESPACE, &[])?
         {
             request.link.request_key = request_key;
+            request.envelope = store.get_value(ENVELOPE_NAMESPACE, &request.link.group_id.0)?;
             requests.0.insert(request.link.group_id, request);
         }
         for (key, (link, _, created_ms)) in
@@ -78,6 +85,9 @@ impl SentRequests {
             &request.link.group_id.0,
             &(&request, request.link.request_key),
         )?;
+        if let Some(envelope) = &request.envelope {
+            store.put_value(ENVELOPE_NAMESPACE, &request.link.group_id.0, envelope)?;
+        }
         self.0.insert(request.link.group_id, request);
         Ok(())
     }
@@ -85,13 +95,27 @@ impl SentRequests {
     fn remove(&mut self, store: &mut Store, group_id: GroupId) -> Result<Option<SentRequest>> {
         let request = self.0.remove(&group_id);
         if request.is_some() {
-            store.delete_value(NAMESPACE, &group_id.0)?;
+            for namespace in [NAMESPACE, ENVELOPE_NAMESPACE] {
+                store.delete_value(namespace, &group_id.0)?;
+            }
         }
         Ok(request)
     }
 
     fn iter_unsealed(&self) -> impl Iterator<Item = &SentRequest> {
-        self.0.values().filter(|request| request.nonce.is_none())
+        self.iter_unanswered()
+            .filter(|request| request.envelope.is_none())
+    }
+
+    fn iter_unanswered(&self) -> impl Iterator<Item = &SentRequest> {
+        self.0.values().filter(|request| request.refusal.is_none())
+    }
+
+    /// Lists the recipient and the envelope of each sealed request that has no answer.
+    pub(super) fn list_unanswered_envelopes(&self) -> Vec<(UserId, Vec<u8>)> {
+        self.iter_unanswered()
+            .filter_map(|request| Some((request.link.issuer, request.envelope.clone()?)))
+            .collect()
     }
 
     pub(super) fn list_issuers(&self) -> Vec<UserId> {
@@ -221,7 +245,7 @@ impl App {
                 continue;
             }
             let (nonce, name) = (
-                self.rng.random(),
+                sent.nonce.unwrap_or_else(|| self.rng.random()),
                 self.get_profile(self.get_user_id())?.name,
             );
             let request = JoinRequest {
@@ -241,9 +265,11 @@ impl App {
                     .saturating_add(record.has_ended().into())
             });
             let envelope = request.seal(&proof, admission, &issuer, keys, &mut self.rng);
-            self.send_notice(issuer, envelope)?;
+            self.send_notice(issuer, envelope.clone())?;
+            self.restart_repetition_timer();
             let sent = SentRequest {
                 nonce: Some(nonce),
+                envelope: Some(envelope),
                 ..sent
             };
             self.groups.sent_requests.insert(&mut self.store, sent)?;

@@ -98,11 +98,15 @@ impl App {
         issuers.extend(self.groups.link_watches.list_issuers());
         for issuer in issuers {
             self.update_invitee_subscriptions(issuer);
-            for (_, sealed) in self.store.list_envelopes(&issuer)? {
-                self.open_join_request(issuer, &sealed)?;
-            }
+            self.open_stored_requests(issuer)?;
         }
         Ok(())
+    }
+
+    /// Applies [`Self::open_join_request`] to the inbox of `issuer`.
+    pub(super) fn open_stored_requests(&mut self, issuer: UserId) -> Result<()> {
+        (self.store.list_envelopes(&issuer)?.iter())
+            .try_for_each(|(_, sealed)| self.open_join_request(issuer, sealed))
     }
 
     /// Receives `sealed`, an envelope in the inbox of `issuer`, if it is a request that this device opens.
