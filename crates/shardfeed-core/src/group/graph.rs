@@ -153,6 +153,8 @@ pub enum Change {
     },
     /// The author had accepted these prefixes of message logs.
     Witness(Vec<CutOff>),
+    /// The author's user keeps these prefixes of its own message logs.
+    KeepOwnMessages(Vec<CutOff>),
     /// The author acts as an admin.
     Administer(AdminAction),
     /// Replaces, during a replay, the record of an exclusion that has no effect.
@@ -297,6 +299,7 @@ impl VerifiedOperation {
                 sealed_secrets,
             },
             OperationBody::Witness(prefixes) => Change::Witness(prefixes),
+            OperationBody::KeepOwnMessages(prefixes) => Change::KeepOwnMessages(prefixes),
             OperationBody::Administer(action) => Change::Administer(action),
         };
         Ok(Self {

@@ -33,7 +33,7 @@ pub use graph::{Change, OperationGraph, OperationSource, Revocation, VerifiedOpe
 pub use invitation::{Invitation, InvitationPreview, InviteCodeError};
 pub use keys::{EpochId, EpochKey, EpochKeys, SEALED_OVERHEAD_BYTES};
 pub use link::{GroupLink, JoinRefusal, JoinRequest, LinkToken, OpenedRequest};
-pub use moderation::Moderation;
+pub use moderation::{Moderation, WitnessedPrefix};
 pub use notice::RemovalNotice;
 pub use operation::{
     AdminAction, Author, CutOff, HiddenContent, MAX_PREDECESSORS, Membership, Operation,

@@ -8,10 +8,22 @@ use crate::{Hash, LogId, UserId};
 /// A device that was restored from a backup can accept more than its first witness names.
 const WITNESS_COUNT_PER_REMOVAL: usize = 2;
 
+/// A prefix of a message log that members show although it exceeds a cut-off.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct WitnessedPrefix {
+    /// The last entry of the prefix.
+    pub head: CutOff,
+    /// The device that named it.
+    pub witness: Author,
+    /// Whether it counts only if the user of `witness` wrote the log, which no operation proves.
+    pub requires_own_log: bool,
+}
+
 /// Witnessed prefixes, hidden messages and the restriction of posting.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Moderation {
-    witnessed_prefixes: BTreeMap<LogId, Vec<CutOff>>,
+    witnessed_prefixes: BTreeMap<LogId, Vec<WitnessedPrefix>>,
+    dismissed_memberships: BTreeSet<Membership>,
     witness_counts: BTreeMap<Author, usize>,
     /// The operations that can make messages late.
     removal_count: usize,
@@ -61,14 +73,16 @@ impl Moderation {
         match &operation.change {
             Change::Witness(prefixes) if self.may_witness(&author) => {
                 *self.witness_counts.entry(author).or_default() += 1;
-                for prefix in prefixes {
-                    self.witnessed_prefixes
-                        .entry(prefix.log_id)
-                        .or_default()
-                        .push(*prefix);
-                }
+                self.insert_prefixes(prefixes, author, false);
             }
+            Change::KeepOwnMessages(prefixes) => self.insert_prefixes(prefixes, author, true),
             Change::Administer(action) => match *action {
+                AdminAction::KeepMessages(ref prefixes) => {
+                    self.insert_prefixes(prefixes, author, false)
+                }
+                AdminAction::DismissMessages(membership) => {
+                    _ = self.dismissed_memberships.insert(membership)
+                }
                 AdminAction::SetHidden(content, true) => _ = self.hidden.insert(content),
                 AdminAction::SetHidden(content, false) => _ = self.hidden.remove(&content),
                 AdminAction::RestrictPosting(is_restricted) => {
@@ -95,14 +109,30 @@ impl Moderation {
         }
     }
 
+    fn insert_prefixes(&mut self, heads: &[CutOff], witness: Author, requires_own_log: bool) {
+        for &head in heads {
+            let prefixes = self.witnessed_prefixes.entry(head.log_id).or_default();
+            prefixes.push(WitnessedPrefix {
+                head,
+                witness,
+                requires_own_log,
+            });
+        }
+    }
+
+    /// Whether an admin has declined the late messages of `membership`.
+    pub fn is_dismissed(&self, membership: &Membership) -> bool {
+        self.dismissed_memberships.contains(membership)
+    }
+
     /// Whether a further witness by `author` would count.
     pub fn may_witness(&self, author: &Author) -> bool {
         self.witness_counts.get(author).copied().unwrap_or(0)
             < WITNESS_COUNT_PER_REMOVAL * self.removal_count
     }
 
-    /// Returns the prefixes of the message log `log_id` that a member had accepted in time.
-    pub fn get_witnessed_prefixes(&self, log_id: &LogId) -> &[CutOff] {
+    /// Returns the prefixes of the message log `log_id` that a member had accepted in time, or has kept.
+    pub fn get_witnessed_prefixes(&self, log_id: &LogId) -> &[WitnessedPrefix] {
         self.witnessed_prefixes
             .get(log_id)
             .map_or(&[], Vec::as_slice)

@@ -98,6 +98,10 @@ pub enum AdminAction {
     CloseRequests(Vec<Hash>),
     /// Sets whether a member may write although only admins may.
     AllowPosting(Membership, bool),
+    /// Shows these prefixes of message logs, whatever their cut-offs are.
+    KeepMessages(Vec<CutOff>),
+    /// Stops asking admins about the late messages of an ended membership.
+    DismissMessages(Membership),
 }
 
 /// What an operation does.
@@ -168,6 +172,8 @@ pub enum OperationBody {
         /// The users on the author's roster that have not joined.
         pending_invitees: Vec<Membership>,
     },
+    /// Shows these prefixes of the message logs of the author's user, which revocations have cut.
+    KeepOwnMessages(Vec<CutOff>),
 }
 
 /// The body of an entry in a membership log. Its id is the entry's hash.

@@ -174,6 +174,7 @@ impl Replay {
             | Change::ResumeDevice(_)
             | Change::Witness(_) => signer_role.is_some(),
             Change::StartEpoch { .. }
+            | Change::KeepOwnMessages(_)
             | Change::RequestSecrets { .. }
             | Change::GrantSecrets { .. } => signer_role >= Some(Role::Member),
         }

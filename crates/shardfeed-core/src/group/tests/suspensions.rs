@@ -164,3 +164,30 @@ fn demoted_admin_keeps_a_members_rights_and_can_be_appointed_again() {
     view.remove_user(1, 3);
     assert_eq!(view.list_users(Role::Member), [0, 1, 2, 4]);
 }
+
+#[test]
+fn decisions_on_late_messages_use_up_no_witness() {
+    let mut view = View::create_group(4, &[]);
+    let log_id = LogId([1; 32]);
+    let (admin, member) = (view.get_author(FOUNDER), view.get_author(1));
+    view.remove_user(FOUNDER, 2);
+    for sequence in 1..=3 {
+        let prefixes = vec![CutOff {
+            log_id,
+            sequence,
+            hash: Hash::default(),
+        }];
+        let action = Change::Administer(AdminAction::KeepMessages(prefixes.clone()));
+        view.append_change(admin, action.clone());
+        view.append_change(member, action);
+        view.append_change(member, Change::KeepOwnMessages(prefixes));
+    }
+    let roster = view.compute_roster();
+    let moderation = roster.get_moderation();
+    let prefixes = moderation.get_witnessed_prefixes(&log_id).iter();
+    assert_eq!(
+        Vec::from_iter(prefixes.map(|prefix| (prefix.witness, prefix.requires_own_log))),
+        [(admin, false), (member, true)].repeat(3)
+    );
+    assert!(moderation.may_witness(&admin) && moderation.may_witness(&member));
+}
