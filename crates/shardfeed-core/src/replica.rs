@@ -28,11 +28,11 @@ pub struct Head {
     pub hash: Hash,
 }
 
-/// Returns the wrapping sum of `sequence + 1` over `heads`. Each new log or entry adds one, so of
-/// two replicas the one with the smaller weight is normally behind. It is only a hint.
-pub fn compute_weight(heads: &[Head]) -> u32 {
-    heads.iter().fold(0, |weight: u32, head| {
-        weight.wrapping_add(head.sequence as u32).wrapping_add(1)
+/// Returns the wrapping sum of `sequence + 1` over the heads with `sequences`. Each new log or entry
+/// adds one, so of two replicas the one with the smaller weight is normally behind. It is only a hint.
+pub fn compute_weight(sequences: impl IntoIterator<Item = u64>) -> u32 {
+    sequences.into_iter().fold(0, |weight: u32, sequence| {
+        weight.wrapping_add(sequence as u32).wrapping_add(1)
     })
 }
 

@@ -6,9 +6,10 @@
 use std::collections::BTreeSet;
 
 use shardfeed_core::codec::encode_value;
-use shardfeed_core::replica::{Head, build_fingerprint, compute_weight, get_fingerprint_weight};
+use shardfeed_core::replica::{build_fingerprint, compute_weight, get_fingerprint_weight};
 use shardfeed_core::{Hash, LogId, Selection, Subscription, Topic};
 
+use crate::heads::FingerprintHead;
 use crate::log_row::serialize_head;
 use crate::{Store, StoreError};
 
@@ -79,19 +80,21 @@ impl FingerprintCache {
 }
 
 impl Buckets {
-    fn new(sorted_heads: &[Head]) -> Self {
+    fn new(sorted_heads: &[FingerprintHead]) -> Self {
         let mut buckets = Self {
             hashes: [[0; 32]; 256],
             head_counts: [0; 256],
             stale: BTreeSet::new(),
         };
-        for heads in sorted_heads.chunk_by(|left, right| left.log_id.0[0] == right.log_id.0[0]) {
-            buckets.set_heads(heads[0].log_id.0[0], heads);
+        for heads in
+            sorted_heads.chunk_by(|left, right| left.head.log_id.0[0] == right.head.log_id.0[0])
+        {
+            buckets.set_heads(heads[0].head.log_id.0[0], heads);
         }
         buckets
     }
 
-    fn set_heads(&mut self, bucket: u8, sorted_heads: &[Head]) {
+    fn set_heads(&mut self, bucket: u8, sorted_heads: &[FingerprintHead]) {
         self.hashes[usize::from(bucket)] = hash_heads(sorted_heads).0;
         self.head_counts[usize::from(bucket)] = sorted_heads.len();
     }
@@ -138,17 +141,17 @@ impl Store {
 
     /// Lists the subscription's heads. The scan of a whole user also caches the fingerprint that
     /// followers compare, because a relay needs both.
-    fn scan_heads(&mut self, subscription: &Subscription) -> Result<Vec<Head>, StoreError> {
-        let (Topic::User(_), Selection::Complete) = (subscription.topic, &subscription.selection)
-        else {
-            return self.read_heads(subscription);
-        };
+    fn scan_heads(
+        &mut self,
+        subscription: &Subscription,
+    ) -> Result<Vec<FingerprintHead>, StoreError> {
         let follower = Subscription {
             topic: subscription.topic,
             selection: Selection::AllPurposes,
         };
         let heads = self.read_heads_with_coverage(subscription, &follower)?;
-        if heads.len() <= FLAT_HEAD_COUNT_MAX
+        if let (Topic::User(_), Selection::Complete) = (subscription.topic, &subscription.selection)
+            && heads.len() <= FLAT_HEAD_COUNT_MAX
             && let Some(state) = self.load_topic(&subscription.topic)?
         {
             let covered = heads.iter().filter(|(_, is_covered)| *is_covered);
@@ -192,7 +195,7 @@ fn compute_selection_id(selection: &Selection) -> Hash {
     }
 }
 
-fn compute_fingerprint(selection_id: Hash, sorted_heads: &[Head]) -> CachedFingerprint {
+fn compute_fingerprint(selection_id: Hash, sorted_heads: &[FingerprintHead]) -> CachedFingerprint {
     let buckets =
         (sorted_heads.len() > FLAT_HEAD_COUNT_MAX).then(|| Box::new(Buckets::new(sorted_heads)));
     let hash = buckets.as_ref().map_or_else(
@@ -206,15 +209,21 @@ fn compute_fingerprint(selection_id: Hash, sorted_heads: &[Head]) -> CachedFinge
     }
 }
 
-fn hash_heads(sorted_heads: &[Head]) -> Hash {
+fn hash_heads(sorted_heads: &[FingerprintHead]) -> Hash {
     if sorted_heads.is_empty() {
         return Hash::default();
     }
-    let serialized: Vec<_> = sorted_heads.iter().map(serialize_head).collect();
+    let serialized: Vec<_> = sorted_heads
+        .iter()
+        .map(|item| serialize_head(&item.head))
+        .collect();
     let hash = blake3::keyed_hash(
         b"shardfeed v1 fingerprint of list",
         serialized.as_flattened(),
     )
     .into();
-    build_fingerprint(Hash(hash), compute_weight(sorted_heads))
+    let sequences = sorted_heads
+        .iter()
+        .map(FingerprintHead::get_weighted_sequence);
+    build_fingerprint(Hash(hash), compute_weight(sequences))
 }

@@ -11,10 +11,37 @@ use shardfeed_core::{Selection, Subscription, Topic};
 use crate::database::INTEGER_MAX;
 use crate::log_row::decode_head;
 use crate::logs::compute_prefix_range;
-use crate::{Scope, Store, StoreError};
+use crate::{LogKind, Scope, Store, StoreError};
 
 /// Selects the rows of the topic whose key is the first parameter.
 const TOPIC_CONDITION: &str = "key > ?1 << 32 AND key < (?1 + 1) << 32";
+
+/// A head as an input of a fingerprint.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct FingerprintHead {
+    pub(crate) head: Head,
+    is_marker: bool,
+}
+
+impl FingerprintHead {
+    /// Takes a row of [`Store::select_heads`].
+    fn decode(row: &Row<'_>) -> Result<Self, StoreError> {
+        Ok(Self {
+            head: decode_head(row)?,
+            is_marker: row.get::<_, u8>(8)? == LogKind::Marker as u8,
+        })
+    }
+
+    /// Returns the sequence that counts toward the weight. That of a marker is a rank, whose low 32
+    /// bits can fall as it rises, so a marker weighs as much as an empty log.
+    pub(crate) fn get_weighted_sequence(&self) -> u64 {
+        if self.is_marker {
+            0
+        } else {
+            self.head.sequence
+        }
+    }
+}
 
 /// Decides which scopes a subscription covers.
 #[derive(Debug)]
@@ -95,13 +122,13 @@ impl Store {
         &self,
         subscription: &Subscription,
         part: &Subscription,
-    ) -> Result<Vec<(Head, bool)>, StoreError> {
+    ) -> Result<Vec<(FingerprintHead, bool)>, StoreError> {
         let filter = ScopeFilter::new(part);
         let mut heads = self.select_heads(
             subscription,
             TOPIC_CONDITION,
             [self.find_topic_key(&subscription.topic)?],
-            |row| Ok((decode_head(row)?, filter.covers_row(row)?)),
+            |row| Ok((FingerprintHead::decode(row)?, filter.covers_row(row)?)),
         )?;
         heads.sort_unstable();
         Ok(heads)
@@ -112,13 +139,13 @@ impl Store {
         &self,
         subscription: &Subscription,
         bucket: u8,
-    ) -> Result<Vec<Head>, StoreError> {
+    ) -> Result<Vec<FingerprintHead>, StoreError> {
         let (first, last) = compute_prefix_range(&[bucket]);
         let mut heads = self.select_heads(
             subscription,
             "key >> 32 = ? AND substr(log_id, 1, 6) BETWEEN ? AND ?",
             (self.find_topic_key(&subscription.topic)?, first, last),
-            decode_head,
+            FingerprintHead::decode,
         )?;
         heads.sort_unstable();
         Ok(heads)
@@ -181,7 +208,7 @@ impl Store {
     ) -> Result<Vec<T>, StoreError> {
         let filter = ScopeFilter::new(subscription);
         let sql = format!(
-            "SELECT log_id, sequence, hash, checksum, scope, purpose, key, created_position
+            "SELECT log_id, sequence, hash, checksum, scope, purpose, key, created_position, kind
              FROM logs WHERE {condition}"
         );
         let mut heads = Vec::new();

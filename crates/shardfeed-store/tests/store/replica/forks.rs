@@ -1,5 +1,6 @@
 //! Forks of leaf logs and shards.
 
+use shardfeed_core::replica::get_fingerprint_weight;
 use shardfeed_core::tree::{LeafSpec, ShardIndex};
 use shardfeed_store::{LogKind, MAX_BRANCHES};
 
@@ -68,6 +69,22 @@ fn run_that_continues_another_branch_is_not_appended() {
         );
         assert_eq!(outcome.unlinked_count, 1);
     }
+}
+
+#[test]
+fn each_marker_of_a_fork_weighs_one() {
+    let mut original = Author::create_user(1);
+    original.write_public("posts", &["shared"; 20]);
+    let subscription = original.select_all_purposes();
+    let read_weight =
+        |store: &mut Store| get_fingerprint_weight(&store.read_fingerprint(&subscription).unwrap());
+    let weight = read_weight(&mut original.store);
+    let mut copy = original.copy_device();
+    original.write_public("posts", &["a"]);
+    copy.write_public("posts", &["b"]);
+    sync_stores(&mut original.store, &mut copy.store, &subscription);
+    // The fork's marker and those of its two branches.
+    assert_eq!(read_weight(&mut original.store), weight + 3);
 }
 
 #[test]

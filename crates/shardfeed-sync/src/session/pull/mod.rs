@@ -24,8 +24,8 @@ use super::{ReplicatorEvent, Result};
 
 /// Other classes leave this much of the peer's limit on concurrent pulls to interactive ones.
 const RESERVED_PULLS: usize = 4;
-/// A greater difference in weight comes from a head whose sequence is not a length, such as that of a
-/// delegation, a revocation or an envelope. It says nothing about the size of the pull.
+/// A greater difference in weight comes from a head whose sequence is not a length, such as that of an
+/// envelope. It says nothing about the size of the pull.
 const MAX_ESTIMATED_ENTRY_COUNT: u32 = 1 << 20;
 /// A node that has kept deferring to its peer for this long pulls too.
 const MAX_DEFERRAL_DURATION: Duration = Duration::from_secs(2);

@@ -143,7 +143,10 @@ impl Replica for ModelReplica {
             .map(|head| (head.log_id, head.sequence, head.hash))
             .collect();
         let hash = Hash(blake3::hash(&encode_value(&(subscription.topic, fields))).into());
-        Ok(build_fingerprint(hash, compute_weight(&heads)))
+        Ok(build_fingerprint(
+            hash,
+            compute_weight(heads.iter().map(|head| head.sequence)),
+        ))
     }
 
     fn list_heads(&mut self, subscription: &Subscription) -> Result<Vec<Head>, ReplicaError> {
