@@ -2,6 +2,7 @@
 //! and identities are free, so only a budget over all links bounds the process.
 
 use shardfeed_sync::link::Link;
+use shardfeed_sync::router::RouterStatus;
 use shardfeed_sync::session::SessionId;
 use shardfeed_sync::{LinkId, MemoryUsage};
 
@@ -26,6 +27,11 @@ const MIN_CHECK_INTERVAL_BYTES: usize = 128 * 1024;
 pub(super) const NEW_LINK_INPUT_BYTES: usize = 16 * 1024;
 
 impl Engine {
+    /// Returns what the router holds at present.
+    pub fn get_router_status(&self) -> RouterStatus {
+        self.router.get_status()
+    }
+
     /// Accounts for input, and closes the links that are over a limit if a check is due.
     pub(super) fn enforce_memory_limits(&mut self, input_bytes: usize) {
         self.input_bytes_until_check = self.input_bytes_until_check.saturating_sub(input_bytes);

@@ -14,7 +14,9 @@ use super::clock::SystemClock;
 use super::connection::{accept_streams, dial_stream};
 use super::discovery::Discovery;
 use super::streams::Streams;
-use super::{CommitObserver, Load, LoadObserver, NodeConfig, Transport};
+use super::{
+    CommitObserver, Load, LoadObserver, NodeConfig, StepEvent, StepObserver, StepPart, Transport,
+};
 use crate::engine::{Engine, Forwarder, Output, Storer};
 use crate::handle::{CallBatch, CallQueue, run_blocking};
 use crate::{Error, Event, Node, Result};
@@ -37,6 +39,7 @@ pub(super) struct Driver {
     commit_observer: Option<CommitObserver>,
     load: Load,
     load_observer: Option<LoadObserver>,
+    observe_step: StepObserver,
 }
 
 impl Driver {
@@ -53,7 +56,12 @@ impl Driver {
             }
             result => result?,
         };
-        engine.set_stopwatch(Arc::new(move || clock.read_time()));
+        let observe_step = config.step_observer.unwrap_or_else(|| Arc::new(drop));
+        let observe_progress = observe_step.clone();
+        engine.set_stopwatch(Arc::new(move || {
+            observe_progress(StepEvent::Progressed);
+            clock.read_time()
+        }));
         let (node, calls) = Node::create_handle(engine.get_peer_key(), listen_address);
         let driver = Box::new(Self {
             engine,
@@ -66,6 +74,7 @@ impl Driver {
             commit_observer: config.commit_observer,
             load: Load::default(),
             load_observer: config.load_observer,
+            observe_step,
         });
         Ok((driver, node, calls))
     }
@@ -119,6 +128,7 @@ impl Driver {
             () = self.clock.sleep_until(deadline) => {}
         }
         calls.collect_calls(&mut batch);
+        (self.observe_step)(StepEvent::Queued);
         batch
     }
 
@@ -126,9 +136,12 @@ impl Driver {
     fn run_step(&mut self, batch: CallBatch) -> bool {
         self.engine.set_clock(self.clock.read_clock());
         self.step_started_at = tokio::time::Instant::now();
+        (self.observe_step)(StepEvent::Started(StepPart::Calls));
         let Some(replies) = batch.run_calls(&mut self.engine) else {
             return false;
         };
+        (self.observe_step)(StepEvent::Finished(StepPart::Calls));
+        (self.observe_step)(StepEvent::Started(StepPart::Engine));
         let is_running = !replies.is_shutting_down();
         self.streams.collect_input(&mut self.engine.get_forwarder());
         if let Some(peers) = self.streams.discovered.take() {
@@ -139,7 +152,13 @@ impl Driver {
             self.engine
                 .start_step()
                 .map_or(Duration::ZERO, |(forwarder, storer)| {
-                    store_while_forwarding(forwarder, storer, &mut self.streams, self.clock)
+                    store_while_forwarding(
+                        forwarder,
+                        storer,
+                        &mut self.streams,
+                        self.clock,
+                        &self.observe_step,
+                    )
                 });
         self.engine.set_clock(self.clock.read_clock());
         let mut result = self.engine.finish_step();
@@ -150,9 +169,14 @@ impl Driver {
             self.handle_output(output);
         }
         replies.send_replies(&result);
+        (self.observe_step)(StepEvent::Finished(StepPart::Engine));
         if let Some(observer) = &self.load_observer {
             let duration = self.step_started_at.elapsed();
             self.load.access_bytes = self.engine.get_access_bytes();
+            let status = self.engine.get_router_status();
+            self.load.link_count = status.link_count;
+            self.load.held_bytes = status.held_bytes;
+            self.load.circuit_count = status.circuit_count;
             self.load.storer_duration += duration;
             self.load.forwarder_duration += duration.saturating_sub(idle_duration);
             observer(self.load);
@@ -218,22 +242,27 @@ fn store_while_forwarding(
     storer: Storer<'_>,
     streams: &mut Streams,
     clock: SystemClock,
+    observe_step: &StepObserver,
 ) -> Duration {
     let (span, mut idle_duration) = (tracing::Span::current(), Duration::ZERO);
     std::thread::scope(|scope| {
         let (running, completion) = std::sync::mpsc::channel::<()>();
         scope.spawn(move || {
             let _guards = (running, span.enter());
+            observe_step(StepEvent::Started(StepPart::Storer));
             storer.store_and_commit();
+            observe_step(StepEvent::Finished(StepPart::Storer));
         });
         loop {
             forwarder.run_round(clock.read_time());
             while let Some((link, bytes)) = forwarder.poll_transmit() {
                 streams.transmit_bytes(&mut forwarder, link, bytes);
             }
+            observe_step(StepEvent::Finished(StepPart::Engine));
             let idle_at = clock.read_time();
             let result = completion.recv_timeout(BUSY_STEP_INTERVAL);
             idle_duration += clock.read_time() - idle_at;
+            observe_step(StepEvent::Started(StepPart::Engine));
             if result != Err(RecvTimeoutError::Timeout) {
                 return idle_duration;
             }

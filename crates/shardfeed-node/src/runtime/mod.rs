@@ -32,7 +32,34 @@ pub type CommitObserver = Arc<dyn Fn(&[TopicChange]) + Send + Sync>;
 /// Receives the node's totals after every step.
 pub type LoadObserver = Arc<dyn Fn(Load) + Send + Sync>;
 
-/// The work of a node since its start.
+/// Receives the events of every step, on the thread on which they happen.
+pub type StepObserver = Arc<dyn Fn(StepEvent) + Send + Sync>;
+
+/// A point in a step.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum StepEvent {
+    /// The step has work and waits for a thread of the blocking pool.
+    Queued,
+    /// The current thread starts or resumes a part of the step.
+    Started(StepPart),
+    /// The engine is about to read the clock for its time budget.
+    Progressed,
+    /// The current thread ends or suspends the part that it started.
+    Finished(StepPart),
+}
+
+/// A part of a step.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum StepPart {
+    /// The calls of the application API.
+    Calls,
+    /// Everything else on the same thread, without the waits for `Storer`.
+    Engine,
+    /// A relay's imports and commit, on a second thread.
+    Storer,
+}
+
+/// The work of a node since its start, and its present state.
 #[derive(Debug, Clone, Copy, Default, serde::Serialize, serde::Deserialize)]
 pub struct Load {
     /// What a device has received from its relays, or a relay from its devices.
@@ -41,6 +68,12 @@ pub struct Load {
     pub forwarder_duration: Duration,
     /// The time for which the store was occupied, on either thread.
     pub storer_duration: Duration,
+    /// The established links.
+    pub link_count: usize,
+    /// The sealed updates and deltas that wait for delivery.
+    pub held_bytes: usize,
+    /// The circuits that end at or pass through the node.
+    pub circuit_count: usize,
 }
 
 /// The settings of a [`Node`].
@@ -67,6 +100,8 @@ pub struct NodeConfig {
     pub commit_observer: Option<CommitObserver>,
     /// The node waits for it, too.
     pub load_observer: Option<LoadObserver>,
+    /// The node waits for it, too, so it can slow the node down.
+    pub step_observer: Option<StepObserver>,
     /// Added to the system time in timestamps.
     pub wall_clock_offset_ms: i64,
 }
@@ -85,6 +120,7 @@ impl NodeConfig {
             blob_cache_bytes: DEFAULT_BLOB_CACHE_BYTES,
             commit_observer: None,
             load_observer: None,
+            step_observer: None,
             wall_clock_offset_ms: 0,
         }
     }

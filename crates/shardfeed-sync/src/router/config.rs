@@ -29,6 +29,10 @@ pub struct RepairConfig {
     pub max_round_circuits: u32,
     /// The most circuits in which a neighbour is the target. A pinned relay gets 16 times as many.
     pub max_link_repairs: usize,
+    /// The most circuits on a link to a pinned relay, which acts for many nodes. Further ones are reset.
+    pub max_uplink_circuits: usize,
+    /// A relay is congested if this many links wait for its uplink or its processor.
+    pub congested_link_count: usize,
     /// The least time between two messages with reports to the parent.
     pub report_interval: Duration,
 }
@@ -48,6 +52,8 @@ impl Default for RepairConfig {
             merge_threshold: 4,
             max_round_circuits: 64,
             max_link_repairs: 128,
+            max_uplink_circuits: 8192,
+            congested_link_count: 64,
             report_interval: Duration::from_millis(50),
         }
     }

@@ -9,9 +9,7 @@ use super::wire::Frame;
 use super::{RepairConfig, Router};
 use crate::{LinkId, LinkKind};
 
-/// A relay is congested if this many links wait for its uplink or its processor.
-const MIN_WAITING_LINK_COUNT: usize = 64;
-/// How long the count must stay on the other side of that limit for the state to change.
+/// How long the count must stay on the other side of `congested_link_count` for the state to change.
 const CHANGE_DELAY: Duration = Duration::from_millis(1500);
 
 #[derive(Default)]
@@ -33,7 +31,7 @@ impl Router {
             is_active,
             change_at,
         } = &mut self.congestion;
-        *change_at = ((link_count >= MIN_WAITING_LINK_COUNT) != *is_active)
+        *change_at = ((link_count >= self.config.repair.congested_link_count) != *is_active)
             .then(|| change_at.unwrap_or(now + CHANGE_DELAY));
     }
 

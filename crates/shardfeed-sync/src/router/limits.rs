@@ -33,9 +33,7 @@ pub(super) const MAX_SELECTIONS_PER_TOPIC: usize = 32;
 
 /// The most circuits that a neighbour may hold open on one link. Further ones are reset.
 pub(super) const MAX_CIRCUITS_PER_LINK: usize = 256;
-/// The same limit for pinned relays, which act for many nodes.
-pub(super) const MAX_CIRCUITS_PER_UPLINK: usize = 8192;
-/// The same limit for any other parent. Its circuits leave room on the links of pinned relays below.
+/// The same limit for a parent that is no pinned relay. Its circuits leave room on the links of pinned relays below.
 pub(super) const MAX_CIRCUITS_PER_UNTRUSTED_PARENT: usize = 4096;
 /// The most direct circuits that this node has open to one neighbour. Further ones are queued,
 /// because a mirror that opens one per group at once finishes none before its timeout.

@@ -152,6 +152,7 @@ impl Router {
         RouterStatus {
             parent: self.get_uplink_link(),
             tree_depth: self.topology.get_depth(),
+            link_count: self.neighbours.len(),
             channel_count: self.channels.count_channels(),
             circuit_count: self.circuits.count_circuits(),
             held_bytes: self.channels.count_held_bytes(),

@@ -10,8 +10,8 @@ use super::ChannelId;
 use super::channel::PortKind;
 use super::circuit::LinkCircuits;
 use super::limits::{
-    MAX_CIRCUITS_PER_LINK, MAX_CIRCUITS_PER_UNTRUSTED_PARENT, MAX_CIRCUITS_PER_UPLINK,
-    OPENS_PER_SECOND, UPDATE_BURST_BYTES, UPDATE_BYTES_PER_SECOND,
+    MAX_CIRCUITS_PER_LINK, MAX_CIRCUITS_PER_UNTRUSTED_PARENT, OPENS_PER_SECOND, UPDATE_BURST_BYTES,
+    UPDATE_BYTES_PER_SECOND,
 };
 use super::progress::ProgressMeter;
 use super::resume::SavedTables;
@@ -86,9 +86,10 @@ impl Neighbour {
         now: Instant,
         circuits: &LinkCircuits,
         is_parent: bool,
+        max_uplink_circuits: usize,
     ) -> bool {
         if self.is_trusted() {
-            return circuits.count_circuits() < MAX_CIRCUITS_PER_UPLINK;
+            return circuits.count_circuits() < max_uplink_circuits;
         }
         if is_parent {
             return circuits.count_circuits() < MAX_CIRCUITS_PER_UNTRUSTED_PARENT;

@@ -5,7 +5,7 @@ use shardfeed_core::Instant;
 use super::channel::{Pairing, PartnerChoice, PortId};
 use super::circuit::{CircuitIo, CircuitNotice, Circuits, Purpose, Repair, Side};
 use super::keys::{ChannelKey, ChannelName, Tag};
-use super::limits::{MAX_CIRCUITS_PER_UPLINK, MAX_DIRECT_CIRCUITS_PER_LINK, MAX_HOP_COUNT};
+use super::limits::{MAX_DIRECT_CIRCUITS_PER_LINK, MAX_HOP_COUNT};
 use super::wire::{Alias, CircuitNumber, Destination, Frame, OpenRequest, Signal};
 use super::{ChannelId, CloseReason, Router, RouterError};
 use crate::{CircuitId, LinkId};
@@ -154,7 +154,8 @@ impl Router {
                 tag: *tag,
                 token: key.compute_direct_token(&neighbour.binding),
             };
-            if self.circuits.get_link(link).count_circuits() < MAX_CIRCUITS_PER_UPLINK
+            if self.circuits.get_link(link).count_circuits()
+                < self.config.repair.max_uplink_circuits
                 && let Some(id) =
                     self.open_local_circuit(link, Purpose::Channel(channel), destination)
             {
@@ -252,8 +253,9 @@ impl Router {
         if !circuits.is_free_number(number) {
             return Err(RouterError::InvalidCircuitNumber(number));
         }
+        let max_count = self.config.repair.max_uplink_circuits;
         let is_within_limits = (self.neighbours.get_mut(&link))
-            .is_some_and(|neighbour| neighbour.admit_circuit(now, circuits, is_parent))
+            .is_some_and(|neighbour| neighbour.admit_circuit(now, circuits, is_parent, max_count))
             && request.hop_count < MAX_HOP_COUNT;
         let next_request = OpenRequest {
             hop_count: request.hop_count.saturating_add(1),

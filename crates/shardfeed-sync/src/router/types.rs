@@ -195,6 +195,8 @@ pub struct RouterStatus {
     pub parent: Option<LinkId>,
     /// The number of links between this node and the root.
     pub tree_depth: u8,
+    /// The established links.
+    pub link_count: usize,
     /// The channels with subscribers on this node or in its subtree.
     pub channel_count: usize,
     /// The circuits that end at or pass through this node.

@@ -40,6 +40,11 @@ impl App {
         self.save_identity()
     }
 
+    /// Acts as if a peer had shown that this store was restored from a backup.
+    pub fn provision_restore(&mut self) -> Result<()> {
+        self.start_generation()
+    }
+
     /// Whether the store was found to be restored or rolled back since the node started.
     pub(crate) fn is_rolled_back(&self) -> bool {
         self.identity.is_rolled_back

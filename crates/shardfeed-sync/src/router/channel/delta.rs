@@ -224,7 +224,11 @@ impl Channel {
             awaited_bases.extend(is_first.then_some(base));
             host.schedule_evaluation(now + ROUND_INTERVAL);
             if has_stalls || host.has_passed(self.ports[index].counted_at + timeout) {
-                self.ports[index].start_repair(now, "no delta could be requested");
+                let cause = match host.has_delta_capacity() {
+                    true => "no delta could be requested",
+                    false => "no memory for a delta",
+                };
+                self.ports[index].start_repair(now, cause);
             }
         }
         self.request_merged_delta(host);

@@ -131,7 +131,8 @@ impl Repair {
 impl Port {
     pub(super) fn start_repair(&mut self, now: Instant, cause: &str) {
         if !self.is_repairing() {
-            tracing::debug!(port = ?self.id, kind = ?self.kind, report = ?self.report, version = self.version, cause, "repairing a port");
+            // The lab counts the events that have the field `repair_cause`.
+            tracing::debug!(port = ?self.id, kind = ?self.kind, report = ?self.report, version = self.version, repair_cause = cause, "repairing a port");
             (self.delta_position, self.first_base) = (None, self.report.base);
             self.standing = Standing::Repairing(Box::new(Repair {
                 version: None,

@@ -138,6 +138,12 @@ impl App {
         self.save_decryption_key()
     }
 
+    /// Whether the mirror lacked nothing of the group when it last answered this device. It is not asked.
+    pub fn has_audited_mirror(&self, group_id: GroupId, mirror_id: UserId) -> bool {
+        (self.groups.mirrors.contacts.0.get(&mirror_id))
+            .is_some_and(|contact| contact.get_state(group_id) == MirrorState::Active)
+    }
+
     /// Returns the last known state of a mirror, and asks it again if that is not recent.
     pub(in crate::app::groups) fn probe_mirror(
         &mut self,
