@@ -14,5 +14,6 @@ pub mod run;
 pub mod scenario;
 pub mod shaper;
 pub mod simulation;
+mod step_meter;
 pub mod warnings;
 pub mod worker;

@@ -38,6 +38,8 @@ pub struct NodeFaults {
     pub synced_until_s: f64,
     /// Set if the node starts offline.
     pub rejoin: Option<Rejoin>,
+    /// Whether the device is in a `mass_restore` event.
+    pub is_restored: bool,
     /// The node runs without links.
     pub offline: Intervals,
     /// In a `sleep` event, the periods in which the node is online between two offline ones.
@@ -185,6 +187,12 @@ impl Faults {
             }
         }
         faults.mark_stale_relays(topology);
+        for (index, event) in scenario.events.iter().enumerate() {
+            if let EventKind::MassRestore { devices } = event.kind {
+                let rng = &mut derive_rng(scenario.seed, "fault", &[index as u32]);
+                faults.mark_restored_devices(topology, index, devices, rng)?;
+            }
+        }
         Ok(faults)
     }
 
@@ -248,6 +256,33 @@ impl Faults {
             )));
         }
         Ok(devices)
+    }
+
+    /// Draws the `count` devices of a `mass_restore` event. Those of the longest outage come last,
+    /// so that the announcements compete with the long backlogs instead of being part of them.
+    fn mark_restored_devices(
+        &mut self,
+        topology: &Topology,
+        event: usize,
+        count: u32,
+        rng: &mut SeededRng,
+    ) -> Result<(), ScenarioError> {
+        let mut devices = Vec::from_iter(topology.devices.clone().filter(|&node| {
+            !self.get_node(node).is_restored && topology.get_node(node).added_at_s.is_none()
+        }));
+        devices.shuffle(rng);
+        let history_end_s = self.get_history_end_s();
+        devices.sort_by_key(|&node| self.get_node(node).synced_until_s == history_end_s);
+        let selected = devices.get(..count as usize).ok_or_else(|| {
+            ScenarioError::Value(format!(
+                "events.{event}.devices is {count}, but only {} running devices can be restored",
+                devices.len()
+            ))
+        })?;
+        for &node in selected {
+            self.nodes[node as usize].is_restored = true;
+        }
+        Ok(())
     }
 
     /// Makes the relays of a valley with a rejoin lack the entries of its shortest outage.

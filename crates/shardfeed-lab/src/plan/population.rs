@@ -15,8 +15,6 @@ use crate::scenario::{PopulationConfig, Scenario};
 
 /// The share of a member's logs, and so of their entries, on their first device.
 const PRIMARY_DEVICE_SHARE: f64 = 0.8;
-/// The number of members among whom LAN links form.
-const VILLAGE_MEMBER_COUNT: u32 = 50;
 /// Weighted draws for one follow before it falls back to a uniform draw.
 const MAX_FOLLOW_DRAWS: usize = 64;
 
@@ -162,7 +160,7 @@ impl Population {
         let valley = self.get_valley(member);
         (
             valley,
-            (member - self.get_valley_members(valley).start) / VILLAGE_MEMBER_COUNT,
+            (member - self.get_valley_members(valley).start) / self.config.village_members,
         )
     }
 

@@ -20,7 +20,7 @@ use shardfeed_node::{App, Node, NodeConfig};
 use tracing::Instrument;
 
 pub(crate) use self::process::RelayProcess;
-pub(crate) use self::protocol::{Notification, RelayConfig, Request};
+pub(crate) use self::protocol::{Notification, RelayConfig, Request, Sample};
 use self::protocol::{Output, write_line};
 use self::transport::ProxiedTransport;
 pub(crate) use self::transport::{LoopbackListener, proxy_connections};
@@ -29,7 +29,8 @@ use crate::node_view::{NodeView, count_synced_peers, list_appended_ranges};
 use crate::resource_usage::read_process_usage;
 use crate::run::process::read_config_line;
 use crate::run::timeline::read_unix_ms;
-use crate::warnings::take_warning_counts;
+use crate::step_meter::StepMeter;
+use crate::warnings::{take_repair_counts, take_warning_counts};
 use crate::worker::build_node_runtime;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
@@ -45,18 +46,21 @@ pub fn run_relay() -> anyhow::Result<()> {
             .iter()
             .try_for_each(|output| write_line(&mut std::io::stdout(), &output))
     });
-    let load = Arc::new(Mutex::new(Load::default()));
-    send_sample(&outputs, &load)?;
-    let (samples, sampled_load) = (outputs.clone(), load.clone());
+    let sampler = Arc::new(Sampler {
+        load: Mutex::default(),
+        meter: StepMeter::new(config.settings.slowdown.unwrap_or(1.0)),
+    });
+    sampler.send_sample(&outputs)?;
+    let (samples, thread_sampler) = (outputs.clone(), sampler.clone());
     std::thread::spawn(move || {
-        while send_sample(&samples, &sampled_load).is_ok() {
+        while thread_sampler.send_sample(&samples).is_ok() {
             std::thread::sleep(SAMPLE_INTERVAL);
         }
     });
     let runtime = build_node_runtime(1, 0)?;
     let span = tracing::error_span!("node", index = config.node);
     let (node, listen_address) =
-        runtime.block_on(start_node(config, outputs.clone(), load).instrument(span))?;
+        runtime.block_on(start_node(config, outputs.clone(), sampler).instrument(span))?;
     for line in std::io::stdin().lines() {
         let request = serde_json::from_str(&line?)?;
         let result = runtime.block_on(handle_request(&node, listen_address, request));
@@ -66,19 +70,39 @@ pub fn run_relay() -> anyhow::Result<()> {
     Ok(())
 }
 
-fn send_sample(outputs: &mpsc::SyncSender<Output>, load: &Mutex<Load>) -> anyhow::Result<()> {
-    let load = *load.lock();
-    Ok(outputs.send(Output::Notification(Notification::Sample {
-        usage: read_process_usage()?,
-        load,
-        warning_counts: take_warning_counts(),
-    }))?)
+struct Sampler {
+    /// The node's last load, and its most held bytes since the previous sample.
+    load: Mutex<(Load, usize)>,
+    meter: Arc<StepMeter>,
+}
+
+impl Sampler {
+    fn set_load(&self, load: Load) {
+        let mut state = self.load.lock();
+        *state = (load, state.1.max(load.held_bytes));
+    }
+
+    fn send_sample(&self, outputs: &mpsc::SyncSender<Output>) -> anyhow::Result<()> {
+        let (load, peak_held_bytes) = {
+            let (load, peak_bytes) = &mut *self.load.lock();
+            (*load, std::mem::replace(peak_bytes, load.held_bytes))
+        };
+        let sample = Sample {
+            usage: read_process_usage()?,
+            load,
+            peak_held_bytes,
+            times: self.meter.take_times(),
+            warning_counts: take_warning_counts(),
+            repair_counts: take_repair_counts(),
+        };
+        Ok(outputs.send(Output::Notification(Notification::Sample(sample.into())))?)
+    }
 }
 
 async fn start_node(
     relay: RelayConfig,
     outputs: mpsc::SyncSender<Output>,
-    load: Arc<Mutex<Load>>,
+    sampler: Arc<Sampler>,
 ) -> anyhow::Result<(Node, SocketAddr)> {
     let listener = LoopbackListener::bind().await?;
     let listen_address = listener.get_address();
@@ -97,7 +121,24 @@ async fn start_node(
         listener,
         proxy_address: relay.proxy_address,
     }));
-    config.load_observer = Some(Arc::new(move |totals| *load.lock() = totals));
+    let (repair, settings) = (&mut config.engine.repair, relay.settings);
+    for (limit, value, unit) in [
+        (&mut repair.max_held_bytes, settings.max_held_kib, 1024),
+        (
+            &mut repair.congested_link_count,
+            settings.congested_link_count,
+            1,
+        ),
+        (
+            &mut repair.max_uplink_circuits,
+            settings.max_uplink_circuits,
+            1,
+        ),
+    ] {
+        *limit = value.map_or(*limit, |value| value as usize * unit);
+    }
+    config.step_observer = Some(sampler.meter.create_observer());
+    config.load_observer = Some(Arc::new(move |load| sampler.set_load(load)));
     config.commit_observer = Some(Arc::new(move |changes| {
         let commit = Notification::Commit {
             unix_ms: read_unix_ms(),

@@ -8,11 +8,14 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use shardfeed_core::{PeerKey, Topic};
+use shardfeed_node::runtime::Load;
 
 use crate::corpus::PublicRecord;
 use crate::node_view::LogRange;
 use crate::plan::{MemberIndex, NodeIndex};
 use crate::resource_usage::ProcessUsage;
+use crate::scenario::RelaySettings;
+use crate::step_meter::StepTimes;
 
 /// The first input line.
 #[derive(Debug, Serialize, Deserialize)]
@@ -29,6 +32,7 @@ pub(crate) struct RelayConfig {
     pub(crate) wall_clock_offset_ms: i64,
     /// Where the worker accepts the connections that the relay dials.
     pub(crate) proxy_address: SocketAddr,
+    pub(crate) settings: RelaySettings,
 }
 
 /// A further input line. Each gets one [`Output::Reply`].
@@ -61,12 +65,20 @@ pub(super) type Reply = Result<Box<RawValue>, String>;
 pub(crate) enum Notification {
     /// `ranges` became durable at `unix_ms`.
     Commit { unix_ms: u64, ranges: Vec<LogRange> },
-    /// Sent before the node starts and then periodically, with the warnings since the last one.
-    Sample {
-        usage: ProcessUsage,
-        load: shardfeed_node::runtime::Load,
-        warning_counts: BTreeMap<String, u64>,
-    },
+    /// Sent before the node starts and then periodically.
+    Sample(Box<Sample>),
+}
+
+/// The totals of a relay's process, and what has happened since the previous sample.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Sample {
+    pub(crate) usage: ProcessUsage,
+    pub(crate) load: Load,
+    /// The greatest `load.held_bytes` after any step.
+    pub(crate) peak_held_bytes: usize,
+    pub(crate) times: StepTimes,
+    pub(crate) warning_counts: BTreeMap<String, u64>,
+    pub(crate) repair_counts: BTreeMap<String, u64>,
 }
 
 /// Writes `value` as one line.

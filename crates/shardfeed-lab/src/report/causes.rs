@@ -5,13 +5,17 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use shardfeed_sync::ByteCause;
 
-use super::Receiver;
-
 /// The changes of the nodes' own counts, by receiver, cause and second.
-#[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub struct CauseRecord(BTreeMap<(Receiver, ByteCause, usize), i64>);
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct CauseRecord<Receiver: Ord>(BTreeMap<(Receiver, ByteCause, usize), i64>);
 
-impl CauseRecord {
+impl<Receiver: Ord> Default for CauseRecord<Receiver> {
+    fn default() -> Self {
+        Self(BTreeMap::new())
+    }
+}
+
+impl<Receiver: Ord + Copy> CauseRecord<Receiver> {
     pub(crate) fn add_changes(
         &mut self,
         receiver: Receiver,
@@ -58,6 +62,7 @@ impl CauseRecord {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::report::Receiver;
 
     #[test]
     fn causes_cover_the_selected_receivers_and_seconds_and_framing_is_the_rest() {

@@ -4,12 +4,13 @@ use maud::{DOCTYPE, Markup, PreEscaped, html};
 use plotters::prelude::*;
 
 use super::live::SERIES_STEP_S;
+use super::tables::Tables;
 use super::{LatencyReport, RejoinReport, Report, RoleCounts};
 
 const STYLE: &str = "body { font: 15px/1.5 sans-serif; max-width: 54rem; margin: 2rem auto; padding: 0 1rem }
 table { border-collapse: collapse } th { text-align: left; font-weight: normal } td { text-align: right }
 th, td { border-bottom: 1px solid #ddd; padding: 0.15rem 0.8rem } svg { max-width: 100%; height: auto }
-figure { margin: 1.5rem 0 } figcaption span { margin-left: 1rem; white-space: nowrap }";
+pre { overflow-x: auto } figure { margin: 1.5rem 0 } figcaption span { margin-left: 1rem; white-space: nowrap }";
 const PLOT_SIZE: (u32, u32) = (860, 280);
 const COLORS: [RGBColor; 4] = [
     RGBColor(0, 114, 178),
@@ -41,6 +42,8 @@ pub(super) fn render_page(report: &Report) -> anyhow::Result<String> {
                     ul { @for violation in &report.violations { li { (violation) } } }
                 }
                 @for rejoin in &report.rejoins { (render_rejoin(rejoin)?) }
+                h2 { "Where the time went" }
+                pre { (Tables(report)) }
                 h2 { "Latency" }
                 (render_latencies(report))
                 (render_live_series(&report.live_by_time.live_series)?)
@@ -139,7 +142,7 @@ fn render_latencies(report: &Report) -> Markup {
     html! {
         table {
             tr { th {} td { "Count" } td { "p50" } td { "p99" } td { "Maximum" } }
-            @for (name, &LatencyReport { count, p50_s, p99_s, max_s }) in rows {
+            @for (name, &LatencyReport { count, p50_s, p99_s, max_s, .. }) in rows {
                 tr {
                     th { (name) } td { (count) }
                     @for value in [p50_s, p99_s, max_s] { td { (format_seconds(value)) } }
@@ -169,6 +172,7 @@ fn render_rejoin(rejoin: &RejoinReport) -> anyhow::Result<Markup> {
         ("Public topics p99", format_seconds(rejoin.public_p99_s)),
         ("Groups p99", format_seconds(rejoin.groups_p99_s)),
         ("Bound", format_seconds(rejoin.bound_s)),
+        ("Joint bound", format_seconds(rejoin.joint_bound_s)),
         ("Relay floor", format_seconds(rejoin.relay_floor_s)),
         ("Useful bytes", format_megabytes(rejoin.useful_bytes)),
         ("Received on all links", format_megabytes(rejoin.wire_bytes)),

@@ -1,5 +1,7 @@
 //! Joins the records of all hosts into one check and one report.
 
+mod activity;
+mod breakdown;
 mod causes;
 mod checks;
 mod fault_window;
@@ -12,12 +14,17 @@ mod rejoin;
 mod replacement;
 mod resources;
 mod scaling;
+mod tables;
 mod wakes;
 
 use std::path::PathBuf;
 
 use serde::Serialize;
 
+pub use self::activity::{Activities, Activity, DeviceActivity, RelayActivityReport};
+pub use self::breakdown::{
+    Breakdown, HostCatchUpReport, PhaseReport, SlowDeviceReport, TailReport,
+};
 pub use self::fault_window::FaultWindow;
 pub use self::histogram::Histogram;
 use self::histogram::{compute_percentile, round_seconds};
@@ -31,7 +38,7 @@ pub use self::resources::{BackhaulReport, HostReport, HostUsage, Phase, RelayRec
 pub use self::scaling::{ScalingArguments, plot_scaling};
 pub use self::wakes::{WakeRecord, WakeReport};
 use crate::plan::{Intervals, LinkClass, Plan, Role};
-use crate::scenario::{EventKind, Scenario};
+use crate::scenario::Scenario;
 
 /// The options shared by the commands that write a report.
 #[derive(Debug, Clone, Default, clap::Args)]
@@ -116,6 +123,8 @@ pub struct Report {
     pub counters: RoleCounts,
     /// The warnings that the nodes logged, which include every rejected link, by role and reason.
     pub warnings: RoleCounts,
+    /// The repairs that the nodes started, by role and cause.
+    pub repairs: RoleCounts,
     /// The number of running devices.
     pub device_count: usize,
     /// The number of relays.
@@ -124,6 +133,8 @@ pub struct Report {
     pub checked_entry_count: u64,
     /// The seconds from the start of the command to time 0.
     pub set_up_s: f64,
+    /// How long the nodes were connected in the warm-up. At `run.max_warm_up_s` they were not quiet.
+    pub warm_up_s: Option<f64>,
     /// The seconds from time 0 to the audit.
     pub run_s: f64,
     /// One element per relay.
@@ -147,6 +158,10 @@ pub struct InviteReport {
     pub first_message_p99_s: f64,
     /// From the join call until the invitee lists a log of every member.
     pub all_announcements_p99_s: f64,
+    /// The distribution of `first_message_p99_s`.
+    pub first_message: LatencyReport,
+    /// The distribution of `all_announcements_p99_s`.
+    pub all_announcements: LatencyReport,
 }
 
 /// A latency distribution.
@@ -156,6 +171,8 @@ pub struct LatencyReport {
     pub count: u64,
     /// The median.
     pub p50_s: f64,
+    /// The 90th percentile.
+    pub p90_s: f64,
     /// The 99th percentile.
     pub p99_s: f64,
     /// The maximum.
@@ -164,11 +181,27 @@ pub struct LatencyReport {
 
 impl From<&Histogram> for LatencyReport {
     fn from(histogram: &Histogram) -> Self {
-        let [p50_s, p99_s, max_s] =
-            [50, 99, 100].map(|percentile| histogram.compute_percentile(percentile));
+        let [p50_s, p90_s, p99_s, max_s] =
+            [50, 90, 99, 100].map(|percentile| histogram.compute_percentile(percentile));
         Self {
             count: histogram.count_samples(),
             p50_s,
+            p90_s,
+            p99_s,
+            max_s,
+        }
+    }
+}
+
+impl FromIterator<f64> for LatencyReport {
+    fn from_iter<T: IntoIterator<Item = f64>>(samples: T) -> Self {
+        let samples = Vec::from_iter(samples);
+        let [p50_s, p90_s, p99_s, max_s] =
+            [50, 90, 99, 100].map(|rank| compute_percentile(samples.iter().copied(), rank));
+        Self {
+            count: samples.len() as u64,
+            p50_s,
+            p90_s,
             p99_s,
             max_s,
         }
@@ -233,10 +266,9 @@ impl Report {
             .collect();
         let record = &run.record;
         let mut violations = record.violations.clone();
-        let rejoins: Vec<RejoinReport> = (plan.scenario.events.iter().enumerate())
-            .filter(|(_, event)| matches!(event.kind, EventKind::Rejoin { .. }))
-            .map(|(event, _)| {
-                rejoin::summarize_rejoin(plan, event, record, run.stop_s, &mut violations)
+        let rejoins: Vec<RejoinReport> = (plan.compute_catch_up_bounds().into_iter())
+            .map(|(event, bounds)| {
+                rejoin::summarize_rejoin(plan, event, &bounds, record, run.stop_s, &mut violations)
             })
             .collect();
         let replacement = record.replacement.summarize(&mut violations);
@@ -291,6 +323,16 @@ impl Report {
                 invitation_p99_s: compute_join_p99(|join| join.invitation_s),
                 first_message_p99_s: compute_join_p99(|join| join.first_message_s),
                 all_announcements_p99_s: compute_join_p99(|join| join.all_announcements_s),
+                first_message: record
+                    .joins
+                    .iter()
+                    .map(|join| join.first_message_s)
+                    .collect(),
+                all_announcements: record
+                    .joins
+                    .iter()
+                    .map(|join| join.all_announcements_s)
+                    .collect(),
             },
             live: (&record.live).into(),
             live_across_valleys: (&record.live_across_valleys).into(),
@@ -327,10 +369,12 @@ impl Report {
             device_wire_bytes: device_bytes.iter().sum::<u64>() / divisor,
             counters: record.counters.clone(),
             warnings: record.warnings.clone(),
+            repairs: record.repairs.clone(),
             device_count,
             relay_count: plan.topology.relays.len(),
             checked_entry_count: record.checked_entry_count,
             set_up_s: round_seconds(run.set_up_s),
+            warm_up_s: (record.hosts.iter().filter_map(|host| host.warm_up_s)).reduce(f64::max),
             run_s: round_seconds(run.stop_s),
             relays,
             backhaul_links: resources::summarize_backhaul(plan, record),

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 
+use super::tables::Tables;
 use super::{
     HostRecord, InviteReport, LatencyReport, RefillReport, RejoinReport, Report, ReportOptions,
     WakeReport, html,
@@ -142,6 +143,17 @@ impl fmt::Display for Report {
                 "relays: at most {rss_mib} MiB and {cpu_s:.1} CPU-seconds"
             )?;
         }
+        if let Some(warm_up_s) = self.warm_up_s {
+            let outcome = match warm_up_s < self.scenario.run.max_warm_up_s {
+                true => "was quiet",
+                false => "was not quiet at run.max_warm_up_s,",
+            };
+            writeln!(
+                formatter,
+                "set-up: {:.0} s; the warm-up {outcome} after {warm_up_s:.1} s",
+                self.set_up_s
+            )?;
+        }
         let saturated_hosts = self.hosts.iter().filter(|host| host.saturated_s > 0);
         if let Some(host) = saturated_hosts.max_by_key(|host| host.saturated_s) {
             writeln!(
@@ -166,7 +178,7 @@ pub fn publish_report(
     options: &ReportOptions,
 ) -> anyhow::Result<()> {
     let report = Report::build(plan, run, options);
-    println!("{report}");
+    println!("{}{report}", Tables(&report));
     if let Some(path) = &options.html {
         write_file(path, html::render_page(&report)?.as_bytes())?;
     }

@@ -9,10 +9,11 @@ use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use shardfeed_core::codec::{decode_value, encode_value};
 
-use super::{Histogram, HostUsage, LiveRecord, RelayRecord, WakeRecord};
+use super::causes::CauseRecord;
+use super::{DeviceActivity, Histogram, HostUsage, LiveRecord, RelayRecord, WakeRecord};
 use crate::plan::{EntryIndex, LinkClass, NodeIndex, Role};
 
-const FILE_HEADER: &[u8] = b"shardfeed-lab record 3\n";
+const FILE_HEADER: &[u8] = b"shardfeed-lab record 4\n";
 /// Further violations of one check are counted but not listed.
 const MAX_LISTED_VIOLATIONS: usize = 20;
 
@@ -161,6 +162,15 @@ pub enum Receiver {
     Other,
 }
 
+/// A direction of a relay's uplink.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Direction {
+    /// From the relay to its devices.
+    Outbound,
+    /// From its devices to the relay.
+    Inbound,
+}
+
 /// Named counts, summed over the nodes of each role.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct RoleCounts(pub BTreeMap<Role, BTreeMap<String, u64>>);
@@ -229,15 +239,21 @@ pub struct Record {
     /// TCP payload bytes received in each second.
     pub received_bytes: BTreeMap<(Receiver, LinkClass), Vec<u64>>,
     /// The nodes' own division of the bytes on access links.
-    pub causes: super::causes::CauseRecord,
+    pub causes: CauseRecord<Receiver>,
+    /// The same by relay. A device's counts go to the relay from which it last received bytes.
+    pub uplink_causes: CauseRecord<(NodeIndex, Direction)>,
+    /// What each rejoining device did in each second.
+    pub activities: BTreeMap<NodeIndex, DeviceActivity>,
+    /// The repairs that the nodes started, by cause.
+    pub repairs: RoleCounts,
     /// Sums of the nodes' own traffic counters, by role.
     pub counters: RoleCounts,
     /// The warnings that the nodes logged.
     pub warnings: RoleCounts,
     /// The part of `received_bytes` between relays, by sender and receiver.
     pub backhaul_bytes: BTreeMap<(NodeIndex, NodeIndex), Vec<u64>>,
-    /// The bytes that each relay delivered through its uplink in each second.
-    pub uplink_bytes: BTreeMap<NodeIndex, Vec<u64>>,
+    /// The bytes that passed each relay's uplink in each second.
+    pub uplink_bytes: BTreeMap<(NodeIndex, Direction), Vec<u64>>,
     /// Entries that the final audit compared with the generator.
     pub checked_entry_count: u64,
 }
@@ -270,8 +286,8 @@ impl Record {
             let total = self.live_from_rejoining.entry(entry).or_default();
             total.merge(&histogram);
         }
-        for (relay, series) in other.uplink_bytes {
-            add_series(self.uplink_bytes.entry(relay).or_default(), 0, &series);
+        for (uplink, series) in other.uplink_bytes {
+            add_series(self.uplink_bytes.entry(uplink).or_default(), 0, &series);
         }
         self.blob_fetches.merge(&other.blob_fetches);
         self.unfinished_blob_count += other.unfinished_blob_count;
@@ -282,6 +298,9 @@ impl Record {
             add_series(self.received_bytes.entry(key).or_default(), 0, &series);
         }
         self.causes.merge(other.causes);
+        self.uplink_causes.merge(other.uplink_causes);
+        self.activities.extend(other.activities);
+        self.repairs.merge(other.repairs);
         self.counters.merge(other.counters);
         self.warnings.merge(other.warnings);
         self.checked_entry_count += other.checked_entry_count;
@@ -301,10 +320,26 @@ impl Record {
         );
     }
 
-    /// Counts `byte_count` bytes that `relay` delivered through its uplink in `second`.
-    pub fn add_uplink_bytes(&mut self, relay: NodeIndex, second: usize, byte_count: u64) {
-        let series = self.uplink_bytes.entry(relay).or_default();
+    /// Counts `byte_count` bytes that passed `uplink` in `second`.
+    pub fn add_uplink_bytes(
+        &mut self,
+        uplink: (NodeIndex, Direction),
+        second: usize,
+        byte_count: u64,
+    ) {
+        let series = self.uplink_bytes.entry(uplink).or_default();
         add_series(series, second, &[byte_count]);
+    }
+
+    /// Returns the bytes that passed the uplink of `relay` in each second.
+    pub(super) fn get_uplink_bytes(&self, relay: NodeIndex, direction: Direction) -> &[u64] {
+        (self.uplink_bytes.get(&(relay, direction))).map_or(&[], Vec::as_slice)
+    }
+
+    /// Returns the index of the host that ran `node`.
+    pub(super) fn find_host(&self, node: NodeIndex) -> Option<usize> {
+        let host = self.hosts.iter().find(|host| host.nodes.contains(&node));
+        host.map(|host| host.index)
     }
 
     /// Notes that a subscriber stored the backlog entry `entry` at `time_ms`.
@@ -382,7 +417,7 @@ impl HostRecord {
             anyhow::Ok(decode_value(
                 bytes
                     .strip_prefix(FILE_HEADER)
-                    .context("not a record of format version 3")?,
+                    .context("not a record of format version 4")?,
             )?)
         };
         read().with_context(|| format!("cannot read record {}", path.display()))

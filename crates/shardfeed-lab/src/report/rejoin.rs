@@ -5,9 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::Serialize;
 use shardfeed_sync::ByteCause;
 
+use super::breakdown::{Breakdown, compute_breakdown};
 use super::histogram::{compute_percentile, round_seconds};
-use super::{CatchUpRecord, Check, Histogram, Receiver, Record, Violations};
-use crate::plan::{LinkClass, NodeIndex, Plan};
+use super::{CatchUpRecord, Check, Direction, Histogram, Receiver, Record, Violations};
+use crate::plan::{CatchUpBound, LinkClass, NodeIndex, Plan};
 
 /// The outcome of one `rejoin` event. Byte totals cover time 0 to the last device's finish.
 #[derive(Debug, Clone, Serialize)]
@@ -40,6 +41,9 @@ pub struct RejoinReport {
     /// tightest of uplinks, backhaul and access links, with one copy per LAN component, and no
     /// entry before its author has returned.
     pub bound_s: f64,
+    /// The same if every event with a smaller bound meets its own joint bound, and the
+    /// announcements of restored devices are delivered too.
+    pub joint_bound_s: f64,
     /// The time that `useful_bytes` need through the relays with no overhead and no LAN.
     pub relay_floor_s: f64,
     /// The entries that the devices lacked.
@@ -58,6 +62,8 @@ pub struct RejoinReport {
     pub upstream_bytes_by_cause: BTreeMap<ByteCause, u64>,
     /// Bytes that those relays received from other relays.
     pub backhaul_bytes: u64,
+    /// Where the time went.
+    pub breakdown: Breakdown,
     /// Per-second values from time 0 on.
     pub series: RejoinSeries,
 }
@@ -79,18 +85,28 @@ pub struct RejoinSeries {
     pub backhaul_bytes: Vec<u64>,
 }
 
-/// The run times at which one device's clock started and its two transfers ended.
-struct DeviceTimes {
-    start_s: f64,
-    received_at_s: f64,
-    uploaded_at_s: f64,
-    public_received_at_s: f64,
-    groups_received_at_s: f64,
+/// One device's backlog, and the run times at which its clock started and its phases ended.
+#[derive(Default)]
+pub(super) struct DeviceTimes {
+    pub(super) node: NodeIndex,
+    pub(super) useful_bytes: u64,
+    pub(super) own_bound_s: f64,
+    pub(super) has_upload: bool,
+    pub(super) start_s: f64,
+    pub(super) linked_at_s: f64,
+    pub(super) received_at_s: f64,
+    pub(super) uploaded_at_s: f64,
+    pub(super) public_received_at_s: f64,
+    pub(super) groups_received_at_s: f64,
 }
 
 impl DeviceTimes {
-    fn get_finish_s(&self) -> f64 {
+    pub(super) fn get_finish_s(&self) -> f64 {
         self.received_at_s.max(self.uploaded_at_s)
+    }
+
+    pub(super) fn get_duration_s(&self) -> f64 {
+        self.get_finish_s() - self.start_s
     }
 }
 
@@ -132,11 +148,13 @@ pub(super) fn merge_catch_up_latencies(plan: &Plan, record: &Record) -> Histogra
 pub(super) fn summarize_rejoin(
     plan: &Plan,
     event: usize,
+    bounds: &[CatchUpBound],
     record: &Record,
     stop_s: f64,
     violations: &mut Violations,
 ) -> RejoinReport {
     let upload_times = compute_upload_times(plan, record);
+    let own_bounds = BTreeMap::from_iter(bounds.iter().map(|bound| (bound.node, bound.own_s)));
     let (mut devices, mut times, mut unfinished_count) = (Vec::new(), Vec::new(), 0);
     for device in &record.catch_ups {
         let Some(rejoin) = plan
@@ -165,7 +183,14 @@ pub(super) fn summarize_rejoin(
             );
         }
         let clamp_time = |time_s: f64| time_s.min(stop_s).max(rejoin.at_s);
+        let activity = record.activities.get(&device.node);
+        let linked_at_s = activity.and_then(|activity| activity.linked_at_s);
         times.push(DeviceTimes {
+            node: device.node,
+            useful_bytes: device.useful_bytes,
+            own_bound_s: own_bounds[&device.node],
+            has_upload: upload_times.contains_key(&device.node),
+            linked_at_s: clamp_time(linked_at_s.unwrap_or(stop_s)),
             start_s: rejoin.at_s,
             received_at_s: clamp_time(received_at_s),
             uploaded_at_s: clamp_time(uploaded_at_s),
@@ -178,11 +203,7 @@ pub(super) fn summarize_rejoin(
         .map(|device| plan.topology.get_node(device.node).valley)
         .collect();
     let series = collect_series(plan, event, record, &valleys, &times);
-    let durations = || {
-        times
-            .iter()
-            .map(|device| device.get_finish_s() - device.start_s)
-    };
+    let durations = || times.iter().map(DeviceTimes::get_duration_s);
     let compute_p99 = |get_end_s: fn(&DeviceTimes) -> f64| {
         compute_percentile(
             times
@@ -205,7 +226,8 @@ pub(super) fn summarize_rejoin(
         upload_p99_s: compute_p99(|device| device.uploaded_at_s),
         public_p99_s: compute_p99(|device| device.public_received_at_s),
         groups_p99_s: compute_p99(|device| device.groups_received_at_s),
-        bound_s: compute_percentile(plan.compute_catch_up_bounds(event), 99),
+        bound_s: compute_percentile(bounds.iter().map(|bound| bound.separate_s), 99),
+        joint_bound_s: compute_percentile(bounds.iter().map(|bound| bound.joint_s), 99),
         relay_floor_s: compute_relay_floor(plan, &devices),
         entry_count: devices.iter().map(|device| device.entry_count).sum(),
         useful_bytes: devices.iter().map(|device| device.useful_bytes).sum(),
@@ -220,6 +242,7 @@ pub(super) fn summarize_rejoin(
         ),
         upstream_bytes: series.upstream_bytes.iter().sum(),
         backhaul_bytes: series.backhaul_bytes.iter().sum(),
+        breakdown: compute_breakdown(plan, event, record, &valleys, &times),
         series,
     }
 }
@@ -256,7 +279,11 @@ fn collect_series(
     let relays = || (valleys.iter()).flat_map(|&valley| plan.topology.list_valley_relays(valley));
     let compute_uplink_percent = |second: usize| {
         let bytes: u64 = relays()
-            .filter_map(|relay| record.uplink_bytes.get(&relay)?.get(second))
+            .filter_map(|relay| {
+                record
+                    .get_uplink_bytes(relay, Direction::Outbound)
+                    .get(second)
+            })
             .sum();
         let kbit_s = plan
             .scenario

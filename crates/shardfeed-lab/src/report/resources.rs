@@ -1,19 +1,21 @@
 //! The load on relays, backhaul links and hosts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use shardfeed_node::runtime::Load;
+use shardfeed_sync::ByteCause;
 
-use super::Record;
+use super::activity::{WorkSeries, list_overlaps};
 use super::record::add_series;
+use super::{Direction, Record};
 use crate::plan::{NodeIndex, Plan};
-use crate::resource_usage::ProcessUsage;
+use crate::relay::Sample;
 
 /// A host counts as saturated in a second in which its cores are at least this busy.
 const SATURATED_PERCENT: u8 = 95;
 /// A link or a thread is a limit in a second in which this share of it is used.
-const LIMITING_SHARE: f64 = 0.9;
+pub(super) const LIMITING_SHARE: f64 = 0.9;
 
 /// Counts the seconds in which `series` is close to `capacity`.
 fn count_limited_seconds(series: &[u64], capacity: Option<f64>) -> usize {
@@ -24,7 +26,7 @@ fn count_limited_seconds(series: &[u64], capacity: Option<f64>) -> usize {
         .count()
 }
 
-fn convert_to_bytes_per_second(kbit_s: Option<f64>) -> Option<f64> {
+pub(super) fn convert_to_bytes_per_second(kbit_s: Option<f64>) -> Option<f64> {
     kbit_s.map(|rate| rate * 125.0)
 }
 
@@ -34,10 +36,15 @@ pub struct RelayRecord {
     baseline_rss_bytes: Option<u64>,
     peak_rss_bytes: u64,
     /// By second of the run.
-    cpu_ms: Vec<u64>,
+    pub(super) cpu_ms: Vec<u64>,
     rss_mib: Vec<u64>,
-    forwarder_ms: Vec<u64>,
-    storer_ms: Vec<u64>,
+    pub(super) forwarder_ms: Vec<u64>,
+    pub(super) storer_ms: Vec<u64>,
+    pub(super) engine_work: WorkSeries,
+    pub(super) storer_work: WorkSeries,
+    held_bytes: Vec<u64>,
+    circuit_counts: Vec<u64>,
+    repair_counts: Vec<u64>,
 }
 
 impl RelayRecord {
@@ -54,22 +61,32 @@ impl RelayRecord {
             ),
         ] {
             // A long step is spread over the seconds that it took.
-            let start_s = (time_s - duration.as_secs_f64()).max(0.0);
-            for second in start_s as usize..time_s.ceil() as usize {
-                let overlap_s = time_s.min(second as f64 + 1.0) - start_s.max(second as f64);
+            for (second, overlap_s) in list_overlaps(time_s - duration.as_secs_f64()..time_s) {
                 add_series(series, second, &[(overlap_s * 1000.0) as u64]);
             }
         }
     }
 
-    /// Adds the `usage` at `time_s`, with the `cpu_ms` used since the previous sample.
-    pub(crate) fn add_sample(&mut self, time_s: f64, usage: ProcessUsage, cpu_ms: u64) {
+    /// Adds the `sample` of `time_s`, with the `cpu_ms` used since the previous one.
+    pub(crate) fn add_sample(&mut self, time_s: f64, sample: &Sample, cpu_ms: u64) {
+        let usage = sample.usage;
         self.baseline_rss_bytes.get_or_insert(usage.rss_bytes);
         self.peak_rss_bytes = self.peak_rss_bytes.max(usage.peak_rss_bytes);
         if time_s >= 0.0 {
             add_series(&mut self.cpu_ms, time_s as usize, &[cpu_ms]);
             self.rss_mib
                 .resize(self.cpu_ms.len(), usage.rss_bytes >> 20);
+            self.engine_work.add_times(time_s, sample.times.engine);
+            self.storer_work.add_times(time_s, sample.times.storer);
+            let repair_count = sample.repair_counts.values().sum();
+            add_series(&mut self.repair_counts, time_s as usize, &[repair_count]);
+            for (series, value) in [
+                (&mut self.held_bytes, sample.peak_held_bytes),
+                (&mut self.circuit_counts, sample.load.circuit_count),
+            ] {
+                series.resize(self.cpu_ms.len(), 0);
+                series[time_s as usize] = series[time_s as usize].max(value as u64);
+            }
         }
     }
 }
@@ -90,6 +107,16 @@ pub struct RelayReport {
     pub peak_rss_bytes: u64,
     /// User and system time from time 0 on.
     pub cpu_s: f64,
+    /// The most sealed updates and deltas that it held in memory.
+    pub peak_held_bytes: u64,
+    /// The most circuits that ended at or passed through it.
+    pub peak_circuit_count: u64,
+    /// The repairs that it started from time 0 on.
+    pub repair_count: u64,
+    /// What its uplink delivered over the whole run, by cause.
+    pub outbound_bytes_by_cause: BTreeMap<ByteCause, u64>,
+    /// What it received through its uplink.
+    pub inbound_bytes_by_cause: BTreeMap<ByteCause, u64>,
     /// The seconds in which its uplink toward the devices was at least 90% used.
     pub uplink_limited_s: usize,
     /// The same for the thread that forwards.
@@ -111,11 +138,28 @@ pub struct RelayReport {
     /// In a valley with a rejoin, the bytes delivered through the uplink in each second.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub uplink_bytes_series: Option<Vec<u64>>,
+    /// The same for the bytes received through it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub inbound_bytes_series: Option<Vec<u64>>,
+    /// In a valley with a rejoin, the most held bytes in each second.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub held_bytes_series: Option<Vec<u64>>,
+    /// The same for its circuits.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub circuit_count_series: Option<Vec<u64>>,
+    /// In a valley with a rejoin, the repairs started in each second.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub repair_count_series: Option<Vec<u64>>,
 }
 
 pub(super) fn summarize_relays(plan: &Plan, record: &Record) -> Vec<RelayReport> {
     let relays = record.relays.iter().map(|(&node, relay)| {
         let (planned, has_series) = (plan.topology.get_node(node), plan.starts_behind(node));
+        let get_bytes = |direction| record.get_uplink_bytes(node, direction);
+        let divide_bytes = |direction| {
+            let is_selected = |uplink| uplink == (node, direction);
+            (record.uplink_causes).divide_bytes(get_bytes(direction), is_selected)
+        };
         RelayReport {
             node,
             valley: planned.valley,
@@ -123,8 +167,13 @@ pub(super) fn summarize_relays(plan: &Plan, record: &Record) -> Vec<RelayReport>
             baseline_rss_bytes: relay.baseline_rss_bytes.unwrap_or(0),
             peak_rss_bytes: relay.peak_rss_bytes,
             cpu_s: relay.cpu_ms.iter().sum::<u64>() as f64 / 1000.0,
+            peak_held_bytes: relay.held_bytes.iter().copied().max().unwrap_or(0),
+            peak_circuit_count: relay.circuit_counts.iter().copied().max().unwrap_or(0),
+            repair_count: relay.repair_counts.iter().sum(),
+            outbound_bytes_by_cause: divide_bytes(Direction::Outbound),
+            inbound_bytes_by_cause: divide_bytes(Direction::Inbound),
             uplink_limited_s: count_limited_seconds(
-                record.uplink_bytes.get(&node).map_or(&[], Vec::as_slice),
+                get_bytes(Direction::Outbound),
                 convert_to_bytes_per_second(plan.scenario.links.relay_uplink_kbit_s),
             ),
             forwarder_limited_s: count_limited_seconds(&relay.forwarder_ms, Some(1000.0)),
@@ -133,8 +182,11 @@ pub(super) fn summarize_relays(plan: &Plan, record: &Record) -> Vec<RelayReport>
             storer_ms_series: has_series.then(|| relay.storer_ms.clone()),
             cpu_ms_series: has_series.then(|| relay.cpu_ms.clone()),
             rss_mib_series: has_series.then(|| relay.rss_mib.clone()),
-            uplink_bytes_series: has_series
-                .then(|| record.uplink_bytes.get(&node).cloned().unwrap_or_default()),
+            uplink_bytes_series: has_series.then(|| get_bytes(Direction::Outbound).to_vec()),
+            inbound_bytes_series: has_series.then(|| get_bytes(Direction::Inbound).to_vec()),
+            held_bytes_series: has_series.then(|| relay.held_bytes.clone()),
+            circuit_count_series: has_series.then(|| relay.circuit_counts.clone()),
+            repair_count_series: has_series.then(|| relay.repair_counts.clone()),
         }
     });
     relays.collect()
@@ -185,6 +237,10 @@ pub struct HostUsage {
     pub core_count: usize,
     /// How busy those cores were in each second of the run.
     pub busy_percent: Vec<u8>,
+    /// The nodes that it ran.
+    pub nodes: BTreeSet<NodeIndex>,
+    /// How long the nodes were connected in the warm-up, if there was one.
+    pub warm_up_s: Option<f64>,
     /// The wall time of each phase of the command.
     pub phases_s: BTreeMap<Phase, f64>,
 }

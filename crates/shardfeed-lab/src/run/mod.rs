@@ -26,6 +26,7 @@ use crate::plan::{NodeIndex, Plan};
 use crate::progress_bar::ProgressBar;
 use crate::report::{HostRecord, Phase, Record, ReportOptions, publish_report};
 use crate::scenario::Scenario;
+use crate::warnings::take_warning_counts;
 
 /// The interval at which progress is collected, on one host and on several.
 const LOCAL_TICK: Duration = Duration::from_millis(100);
@@ -227,6 +228,7 @@ impl<'a> HostRun<'a> {
         let (timeline, mut record) = self.run_stage(Stage::Measurement).await?;
         self.meter.finish_phase(Phase::Audit);
         let audit_duration = Duration::from_secs_f64(self.meter.usage.phases_s[&Phase::Audit]);
+        self.meter.usage.nodes = self.list_local_nodes().into_iter().collect();
         record.hosts.push(self.meter.usage);
         if self.hosts.index == 0 && self.hosts.count_hosts() > 1 {
             // Other hosts learn the stop time from replies to their progress.
@@ -254,7 +256,8 @@ impl<'a> HostRun<'a> {
         let corpus = self.load_layer(corpus, Layer::History).await?;
         self.meter.finish_phase(Phase::History);
         if !self.arguments.no_warm_up {
-            let (_, record) = self.run_stage(Stage::WarmUp).await?;
+            let (timeline, record) = self.run_stage(Stage::WarmUp).await?;
+            self.meter.usage.warm_up_s = timeline.stop_s;
             if let Some(violation) = record.violations.listed.first() {
                 bail!("the warm-up failed: {}", violation.message);
             }
@@ -268,7 +271,10 @@ impl<'a> HostRun<'a> {
     async fn load_layer(&self, corpus: Corpus, layer: Layer) -> anyhow::Result<Corpus> {
         let data_directory = self.data_directory.to_owned();
         tokio::task::spawn_blocking(move || {
-            corpus.load_stores(&data_directory, layer).map(|()| corpus)
+            take_warning_counts();
+            corpus.load_stores(&data_directory, layer)?;
+            corpus.check_warnings(layer, &take_warning_counts())?;
+            Ok(corpus)
         })
         .await?
     }

@@ -12,9 +12,6 @@ use crate::scenario::{Event, Scenario};
 const STEADY_STATE_S: f64 = 10.0;
 /// The warm-up lasts at least this long, so that the forwarding tree forms.
 const MIN_WARM_UP_S: f64 = 2.0;
-/// The same with mirrors, so that each device has audited them, as before a real outage.
-const MIN_MIRRORED_WARM_UP_S: f64 = 22.0;
-const MAX_WARM_UP_S: f64 = 90.0;
 
 /// The two periods in which nodes run.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,7 +30,7 @@ pub(crate) struct Progress {
     pub(crate) ready_count: u32,
     /// Nodes that are in no rejoin or have finished its download.
     pub(crate) caught_up_count: u32,
-    /// Nodes whose catch-ups, joins and refills are over; in the warm-up, nodes in sync.
+    /// Nodes whose catch-ups, joins and refills are over; in the warm-up, quiet nodes.
     pub(crate) idle_count: u32,
     /// Nodes that show everything that was written before the end of the traffic.
     pub(crate) settled_count: u32,
@@ -74,7 +71,7 @@ pub(super) struct StageRules {
     pub(super) node_count: u32,
     /// The time that a decision needs to reach every process.
     notice_s: f64,
-    min_warm_up_s: f64,
+    max_warm_up_s: f64,
     lead_time_s: f64,
     earliest_end_s: f64,
     duration_s: f64,
@@ -97,10 +94,7 @@ impl StageRules {
         Self {
             node_count,
             notice_s,
-            min_warm_up_s: match scenario.population.mirror_share > 0.0 {
-                true => MIN_MIRRORED_WARM_UP_S,
-                false => MIN_WARM_UP_S,
-            },
+            max_warm_up_s: scenario.run.max_warm_up_s,
             lead_time_s: scenario.run.lead_time_s,
             earliest_end_s: (events_end_s + notice_s).max(min_duration_s),
             duration_s,
@@ -144,14 +138,7 @@ impl Timeline {
         self.is_catch_up_over |= total.caught_up_count >= rules.node_count;
         let is_idle = total.idle_count >= rules.node_count;
         let is_over = match (stage, self.traffic_end_s) {
-            (Stage::WarmUp, _) => {
-                now_s
-                    >= if is_idle {
-                        rules.min_warm_up_s
-                    } else {
-                        MAX_WARM_UP_S
-                    }
-            }
+            (Stage::WarmUp, _) => now_s >= rules.max_warm_up_s || is_idle && now_s >= MIN_WARM_UP_S,
             (Stage::Measurement, None) => {
                 if now_s >= rules.duration_s || (is_idle && now_s >= rules.earliest_end_s) {
                     self.traffic_end_s =
@@ -184,7 +171,7 @@ mod tests {
     const RULES: StageRules = StageRules {
         node_count: 2,
         notice_s: 1.0,
-        min_warm_up_s: MIN_WARM_UP_S,
+        max_warm_up_s: 300.0,
         lead_time_s: 0.0,
         earliest_end_s: 20.0,
         duration_s: 100.0,

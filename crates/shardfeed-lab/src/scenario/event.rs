@@ -89,6 +89,12 @@ pub enum EventKind {
         /// The age of the copy. The oldest available copy is that of time 0.
         age_s: f64,
     },
+    /// Devices find, before time 0, that they were restored from a backup. They lose no entry, and
+    /// announce a new log in each of their groups.
+    MassRestore {
+        /// The number of devices. Those of the longest outage are drawn last.
+        devices: u32,
+    },
     /// Running members are invited to a group and join it.
     Invite {
         /// The number of invitees.

@@ -47,6 +47,9 @@ pub struct Scenario {
     /// Rate, delay and loss of the links.
     #[serde(default)]
     pub links: LinksConfig,
+    /// The relays' processor and limits.
+    #[serde(default)]
+    pub relay: RelaySettings,
     /// Data that is synced before the run.
     #[serde(default)]
     pub history: HistoryConfig,
@@ -130,6 +133,8 @@ pub struct PopulationConfig {
     pub locality: f64,
     /// The public logs that each member has announced at time 0.
     pub public_logs_per_member: u32,
+    /// The number of members among whom LAN links form.
+    pub village_members: u32,
 }
 
 impl Default for PopulationConfig {
@@ -148,6 +153,7 @@ impl Default for PopulationConfig {
             valleys: 1,
             locality: 0.8,
             public_logs_per_member: 1,
+            village_members: 50,
         }
     }
 }
@@ -216,6 +222,21 @@ pub struct LinkProfile {
     pub loss_percent: f64,
 }
 
+/// The `[relay]` table, which scales relays down to a smaller population. An omitted value keeps
+/// the product's default.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RelaySettings {
+    /// How many times longer the computations of a relay with running devices take.
+    pub slowdown: Option<f64>,
+    /// The limit on sealed updates and deltas in memory.
+    pub max_held_kib: Option<u32>,
+    /// The number of waiting links at which a relay is congested.
+    pub congested_link_count: Option<u32>,
+    /// The most circuits on a link between relays.
+    pub max_uplink_circuits: Option<u32>,
+}
+
 /// The `[history]` table.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -276,6 +297,8 @@ pub struct RunConfig {
     pub duration_s: f64,
     /// How long before time 0 the nodes outside the valleys with a rejoin connect.
     pub lead_time_s: f64,
+    /// The warm-up ends after this time even if the network is not quiet.
+    pub max_warm_up_s: f64,
 }
 
 impl Default for RunConfig {
@@ -283,6 +306,7 @@ impl Default for RunConfig {
         Self {
             duration_s: 300.0,
             lead_time_s: 0.0,
+            max_warm_up_s: 300.0,
         }
     }
 }
@@ -319,12 +343,25 @@ mod tests {
             "online.valleys=[1]",
             "events.0.at_s=301",
             "events.7.at_s=1",
+            "population.village_members=0",
+            "relay.slowdown=0.5",
+            "relay.congested_link_count=0",
         ] {
             let message = format_error(&format!("{MINIMAL}{BURST}"), &[assignment]);
             assert!(
                 message.contains(assignment.split('=').next().unwrap()),
                 "{message}"
             );
+        }
+    }
+
+    #[test]
+    fn every_shipped_scenario_loads() {
+        let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
+        for file in directory.read_dir().unwrap() {
+            let path = file.unwrap().path();
+            let name = Scenario::load(&path, &[]).expect("a valid scenario").name;
+            assert_eq!(path.file_stem().unwrap(), name.as_str());
         }
     }
 

@@ -85,12 +85,14 @@ pub(super) fn validate_scenario(scenario: &Scenario) -> Result<(), ScenarioError
             ),
         ],
     )?;
+    check_bounds("relay", list_relay_bounds(scenario))?;
     check_bounds("traffic", list_traffic_bounds(scenario))?;
     check_bounds(
         "run",
         [
             ("duration_s", run.duration_s, PERIOD_S),
             ("lead_time_s", run.lead_time_s, PERIOD_S),
+            ("max_warm_up_s", run.max_warm_up_s, 0.0..=1800.0),
         ],
     )?;
     for (index, event) in scenario.events.iter().enumerate() {
@@ -133,7 +135,24 @@ fn list_population_bounds(scenario: &Scenario) -> Vec<Bound> {
             config.public_logs_per_member.into(),
             1.0..=1e5,
         ),
+        (
+            "village_members",
+            config.village_members.into(),
+            1.0..=MAX_MEMBERS,
+        ),
     ]
+}
+
+fn list_relay_bounds(scenario: &Scenario) -> impl Iterator<Item = Bound> {
+    let settings = scenario.relay;
+    let limits = [
+        ("max_held_kib", settings.max_held_kib),
+        ("congested_link_count", settings.congested_link_count),
+        ("max_uplink_circuits", settings.max_uplink_circuits),
+    ];
+    (limits.into_iter())
+        .filter_map(|(key, value)| Some((key, value?.into(), 1.0..=1e9)))
+        .chain((settings.slowdown).map(|factor| ("slowdown", factor, 1.0..=1000.0)))
 }
 
 fn list_traffic_bounds(scenario: &Scenario) -> Vec<Bound> {
@@ -206,6 +225,7 @@ fn list_event_bounds(scenario: &Scenario, event: &Event) -> Vec<Bound> {
         EventKind::RestoreBackup { share, age_s } => {
             vec![("share", share, SHARE), ("age_s", age_s, 0.0..=1e9)]
         }
+        EventKind::MassRestore { .. } => vec![("at_s", event.at_s, 0.0..=0.0)],
         EventKind::Invite { count, .. }
         | EventKind::Exclude { count, .. }
         | EventKind::Fork { count }

@@ -46,6 +46,8 @@ pub struct Shaping {
     pub rng: SeededRng,
     /// Is called with the length of every received chunk.
     pub count_received: Box<dyn Fn(usize) + Send + Sync>,
+    /// Is called with the length of every chunk that has been serialized.
+    pub count_sent: Box<dyn Fn(usize) + Send + Sync>,
 }
 
 impl Shaping {
@@ -59,6 +61,7 @@ impl Shaping {
             reset_at: None,
             rng,
             count_received: Box::new(|_| {}),
+            count_sent: Box::new(|_| {}),
         }
     }
 }
@@ -155,6 +158,7 @@ async fn serialize_chunks(
             .await
             .map_err(io::Error::other)?;
         wait_until(sent_at).await;
+        (shaping.count_sent)(length);
     }
 }
 

@@ -13,26 +13,37 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::Worker;
 use super::commit_log::{CommitLog, read_commit_log};
-use super::network::{ShapedTransport, format_node_address, list_peers};
+use super::network::{ShapedTransport, classify_receiver, format_node_address, list_peers};
 use super::runner::NodeRunner;
 use super::running_node::RunningNode;
 use crate::corpus::{START_WALL_CLOCK_MS, copy_directory, get_node_directory};
 use crate::node_view::list_appended_ranges;
-use crate::plan::Role;
+use crate::plan::{NodeIndex, Role};
 use crate::relay::{
     LoopbackListener, Notification, RelayConfig, RelayProcess, Request, proxy_connections,
 };
-use crate::report::Check;
-use crate::run::timeline::read_unix_ms;
+use crate::report::{Check, Direction};
+use crate::run::timeline::{Stage, read_unix_ms};
+use crate::scenario::RelaySettings;
+use crate::step_meter::StepMeter;
 
 /// Records what `node` received on access links between the totals `earlier` and `load`.
-fn record_causes(worker: &super::Worker, node: crate::plan::NodeIndex, load: Load, earlier: Load) {
-    if load.access_bytes != earlier.access_bytes {
-        worker.record.lock().causes.add_changes(
-            super::network::classify_receiver(&worker.plan, node),
-            worker.clock.read_time_s(),
-            load.access_bytes.iter_changes(earlier.access_bytes),
-        );
+fn record_causes(worker: &Worker, node: NodeIndex, load: Load, earlier: Load) {
+    if load.access_bytes == earlier.access_bytes {
+        return;
+    }
+    let uplink = match worker.plan.topology.relays.contains(&node) {
+        true => Some((node, Direction::Inbound)),
+        false => {
+            (worker.get_slot(node).last_relay.lock()).map(|relay| (relay, Direction::Outbound))
+        }
+    };
+    let list_changes = || load.access_bytes.iter_changes(earlier.access_bytes);
+    let (time_s, mut record) = (worker.clock.read_time_s(), worker.record.lock());
+    let receiver = classify_receiver(&worker.plan, node);
+    record.causes.add_changes(receiver, time_s, list_changes());
+    if let Some(uplink) = uplink {
+        (record.uplink_causes).add_changes(uplink, time_s, list_changes());
     }
 }
 
@@ -88,9 +99,22 @@ impl NodeRunner {
         config.wall_clock_offset_ms = self.compute_wall_clock_offset_ms();
         let (observed_worker, node) = (worker.clone(), self.index);
         let previous_load = Mutex::new(Load::default());
+        let meter = StepMeter::new(1.0);
+        if worker.plan.faults.get_node(node).rejoin.is_some() {
+            config.step_observer = Some(meter.create_observer());
+        }
+        let has_relay = worker.plan.topology.find_relay(node).is_some();
         config.load_observer = Some(Arc::new(move |load| {
             let earlier = std::mem::replace(&mut *previous_load.lock(), load);
             record_causes(&observed_worker, node, load, earlier);
+            let is_linked = match has_relay {
+                true => load.access_bytes != earlier.access_bytes,
+                false => load.link_count > 0,
+            };
+            let times = meter.take_times().engine;
+            observed_worker.record_activity(node, |activity, time_s| {
+                activity.add_step(time_s, times, is_linked)
+            });
         }));
         if self.is_checked() {
             config.commit_observer = Some(Arc::new(move |changes| {
@@ -131,6 +155,7 @@ impl NodeRunner {
             peers: peers.map(|peer| (peer.key, peer.address)).collect(),
             wall_clock_offset_ms: self.compute_wall_clock_offset_ms(),
             proxy_address: listener.get_address(),
+            settings: self.select_relay_settings(),
         };
         let process = RelayProcess::spawn(&config, self.create_notification_handler()?)?;
         let relay_address = process.send_request(Request::GetListenAddress).await?;
@@ -139,6 +164,20 @@ impl NodeRunner {
             process,
             _proxy: AbortOnDropHandle::new(tokio::spawn(proxy)),
         })
+    }
+
+    /// The warm-up has the product's limits, and only the relays of running devices are slowed.
+    fn select_relay_settings(&self) -> RelaySettings {
+        let Worker { config, plan, .. } = &*self.worker;
+        if config.stage == Stage::WarmUp {
+            return RelaySettings::default();
+        }
+        let mut neighbors = plan.topology.get_node(self.index).neighbors.iter();
+        let has_devices = neighbors.any(|node| plan.topology.devices.contains(node));
+        RelaySettings {
+            slowdown: plan.scenario.relay.slowdown.filter(|_| has_devices),
+            ..plan.scenario.relay
+        }
     }
 
     fn create_notification_handler(&self) -> anyhow::Result<impl FnMut(Notification) + use<>> {
@@ -168,21 +207,21 @@ impl NodeRunner {
                         .as_mut()
                         .map(|log| log.append_commit(time_s, &ranges))
                 }
-                Notification::Sample { .. } if worker.clock.is_stopped() => None,
-                Notification::Sample {
-                    usage,
-                    load,
-                    warning_counts,
-                } => {
+                Notification::Sample(_) if worker.clock.is_stopped() => None,
+                Notification::Sample(sample) => {
+                    let (usage, load) = (sample.usage, sample.load);
                     let earlier = std::mem::replace(&mut previous_load, load);
                     record_causes(&worker, node, load, earlier);
                     let cpu_ms =
                         usage.cpu_ms - std::mem::replace(&mut previous_cpu_ms, usage.cpu_ms);
                     let (time_s, mut record) = (worker.clock.read_time_s(), worker.record.lock());
-                    record.warnings.add_counts(Role::Relay, warning_counts);
                     let relay = record.relays.entry(node).or_default();
-                    relay.add_sample(time_s, usage, cpu_ms);
+                    relay.add_sample(time_s, &sample, cpu_ms);
                     relay.add_load(time_s, load, earlier);
+                    record
+                        .warnings
+                        .add_counts(Role::Relay, sample.warning_counts);
+                    record.repairs.add_counts(Role::Relay, sample.repair_counts);
                     drop(record);
                     commit_log.as_ref().map(CommitLog::sync_data)
                 }

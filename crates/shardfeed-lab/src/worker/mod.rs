@@ -34,12 +34,12 @@ use self::network::Network;
 use self::runner::NodeRunner;
 use crate::corpus::{Author, Injections};
 use crate::plan::{NodeIndex, Plan};
-use crate::report::{Check, ProcessRecord, Record};
+use crate::report::{Check, DeviceActivity, ProcessRecord, Record};
 use crate::resource_usage::{ProcessUsage, read_process_usage};
 use crate::run::process::{WorkerConfig, WorkerInput, WorkerStatus, read_config_line};
 use crate::run::timeline::{Progress, Stage};
 use crate::scenario::Scenario;
-use crate::warnings::take_warning_counts;
+use crate::warnings::{take_repair_counts, take_warning_counts};
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(200);
 const LISTEN_BACKLOG: u32 = 4096;
@@ -69,6 +69,9 @@ struct NodeSlot {
     /// Set while `is_running` holds, unless the node is a relay.
     handle: watch::Sender<Option<Node>>,
     progress: Mutex<Progress>,
+    /// The relay from which the node last received bytes on an access link.
+    last_relay: Mutex<Option<NodeIndex>>,
+    activity: Mutex<DeviceActivity>,
 }
 
 impl Worker {
@@ -103,6 +106,17 @@ impl Worker {
                 Err(Error::Stopped) if self.get_slot(node).handle.borrow().is_none() => {}
                 result => return result,
             }
+        }
+    }
+
+    /// Calls `update` with the current time, if `node` has rejoined and some catch-up is not over.
+    fn record_activity(&self, node: NodeIndex, update: impl FnOnce(&mut DeviceActivity, f64)) {
+        let (rejoin, time_s) = (
+            self.plan.faults.get_node(node).rejoin,
+            self.clock.read_time_s(),
+        );
+        if rejoin.is_some_and(|rejoin| rejoin.at_s <= time_s) && !self.clock.is_catch_up_over() {
+            update(&mut self.get_slot(node).activity.lock(), time_s);
         }
     }
 
@@ -239,14 +253,17 @@ async fn run_nodes(worker: &Arc<Worker>) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Records the warnings of this process, and the resources that it has used since `baseline`.
+/// Records the counts and activities of this process, and the resources that it has used since `baseline`.
 fn record_usage(worker: &Worker, baseline: ProcessUsage) -> anyhow::Result<()> {
     let (usage, nodes) = (read_process_usage()?, worker.config.nodes.clone());
     let mut record = worker.record.lock();
-    record.warnings.add_counts(
-        worker.plan.topology.get_node(nodes.start).role,
-        take_warning_counts(),
-    );
+    let role = worker.plan.topology.get_node(nodes.start).role;
+    record.warnings.add_counts(role, take_warning_counts());
+    record.repairs.add_counts(role, take_repair_counts());
+    let activities = (nodes.clone().zip(&worker.slots))
+        .filter(|(node, _)| worker.plan.faults.get_node(*node).rejoin.is_some())
+        .map(|(node, slot)| (node, std::mem::take(&mut *slot.activity.lock())));
+    record.activities.extend(activities);
     record.processes.push(ProcessRecord {
         nodes,
         baseline_rss_bytes: baseline.rss_bytes,

@@ -17,7 +17,7 @@ use tokio::sync::{Mutex, mpsc};
 
 use super::Worker;
 use crate::plan::{LinkClass, NodeIndex, Plan, Role, derive_rng};
-use crate::report::Receiver;
+use crate::report::{Direction, Receiver};
 use crate::run::process::WorkerConfig;
 use crate::run::timeline::Stage;
 use crate::scenario::LinkProfile;
@@ -185,6 +185,7 @@ fn create_shaping(worker: &Arc<Worker>, local: NodeIndex, remote: NodeIndex) -> 
     let convert_period =
         |period: Range<f64>| clock.to_instant(period.start)..clock.to_instant(period.end);
     let (key, worker) = ((classify_receiver(plan, local), class), worker.clone());
+    let sending_worker = worker.clone();
     Shaping {
         profile: select_profile(plan, local, remote),
         shared_egress,
@@ -196,7 +197,20 @@ fn create_shaping(worker: &Arc<Worker>, local: NodeIndex, remote: NodeIndex) -> 
             .collect(),
         reset_at: next_offline.map(|period| clock.to_instant(period.start)),
         rng,
+        count_sent: Box::new(move |byte_count| {
+            if is_from_uplink {
+                sending_worker.record_activity(local, |activity, time_s| {
+                    activity.add_sent_bytes(time_s, byte_count)
+                });
+            }
+        }),
         count_received: Box::new(move |byte_count| {
+            if is_from_uplink {
+                *worker.get_slot(local).last_relay.lock() = Some(remote);
+                worker.record_activity(local, |activity, time_s| {
+                    activity.add_received_bytes(time_s, remote, byte_count)
+                });
+            }
             let (second, mut record) = (worker.clock.read_time_s() as usize, worker.record.lock());
             record.add_received_bytes(key, second, byte_count as u64);
             if let Some(pacer) = &charged_ingress {
@@ -206,7 +220,9 @@ fn create_shaping(worker: &Arc<Worker>, local: NodeIndex, remote: NodeIndex) -> 
                 record.wakes.add_received_bytes(second, byte_count as u64);
             }
             if is_from_uplink {
-                record.add_uplink_bytes(remote, second, byte_count as u64);
+                record.add_uplink_bytes((remote, Direction::Outbound), second, byte_count as u64);
+            } else if class == LinkClass::Access {
+                record.add_uplink_bytes((local, Direction::Inbound), second, byte_count as u64);
             }
             if class == LinkClass::Backhaul {
                 record.add_backhaul_bytes((remote, local), second, byte_count as u64);

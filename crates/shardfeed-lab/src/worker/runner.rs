@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use anyhow::Context;
 use parking_lot::Mutex;
-use shardfeed_node::Node;
+use shardfeed_core::{GroupId, UserId};
 use shardfeed_node::app::feed::{EntryOrder, EntryQuery, PageRequest};
 use shardfeed_node::app::identity::IdentitySource;
+use shardfeed_node::{App, Node};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
@@ -25,6 +26,8 @@ use crate::run::timeline::{Progress, Stage};
 
 /// The interval at which committed entries are read back. Their times come from the commits.
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// The warm-up ends when no session or circuit of any node has received a message for this long.
+const QUIET_PERIOD: Duration = Duration::from_secs(1);
 /// The number of a refilling device's newest entries that each poll searches for excerpts.
 const POLLED_ENTRY_COUNT: usize = 100;
 /// Time after the end of the traffic for the last entries to pass through a relay.
@@ -156,16 +159,47 @@ impl NodeRunner {
             .iter()
             .filter(is_initial)
             .count();
+        let mut unaudited = self.list_reachable_mirrors();
         self.prepare_for_start().await?;
+        let (mut received_bytes, mut active_at) = (0, Instant::now());
         while !self.worker.clock.is_stopped() {
             tokio::time::sleep(POLL_INTERVAL).await;
+            if !unaudited.is_empty() {
+                let retain_unaudited = move |app: &mut App| {
+                    unaudited.retain(|&(group, mirror)| !app.has_audited_mirror(group, mirror));
+                    Ok(unaudited)
+                };
+                unaudited = self.get_local_node()?.call(retain_unaudited).await?;
+            }
             let synced_count = self.get_node()?.count_synced_peers().await?;
+            // Keep-alives and routes do not count.
+            let traffic = self.get_node()?.get_traffic().await?;
+            let total_bytes = traffic.session_bytes_received + traffic.circuit_bytes_received;
+            if std::mem::replace(&mut received_bytes, total_bytes) != total_bytes {
+                active_at = Instant::now();
+            }
+            let is_quiet = synced_count >= neighbor_count
+                && unaudited.is_empty()
+                && active_at.elapsed() >= QUIET_PERIOD;
             self.set_progress(Progress {
-                idle_count: (synced_count >= neighbor_count).into(),
+                idle_count: is_quiet.into(),
                 ..FINISHED
             });
         }
         Ok(())
+    }
+
+    /// Lists each mirrored group of the node with its mirror, if a path to that exists.
+    fn list_reachable_mirrors(&self) -> Vec<(GroupId, UserId)> {
+        let Worker { plan, author, .. } = &*self.worker;
+        let groups = plan.list_initial_groups(self.index).into_iter();
+        let mirrors = groups.filter_map(|group| {
+            let relay = plan.find_mirror(group)?;
+            let member = plan.topology.get_node(relay).member;
+            (plan.has_final_path(self.index, relay))
+                .then(|| (author.get_group(group).id, author.get_user_id(member)))
+        });
+        mirrors.collect()
     }
 
     /// Opens the node unless an event adds it, writes its backlog and connects it on time.

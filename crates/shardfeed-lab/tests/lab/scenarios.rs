@@ -45,6 +45,69 @@ fn assert_complete_run(output: &Output, report: &Value) {
     assert!(rejoin["groups_p99_s"].as_f64() <= rejoin["download_p99_s"].as_f64());
     assert!(report["checked_entry_count"].as_u64() > rejoin["entry_count"].as_u64());
     assert!(report["live"]["count"].as_u64() > Some(0));
+    let phases = &rejoin["breakdown"]["phases"];
+    assert_eq!(phases["durable"]["max_s"], rejoin["max_s"]);
+    assert!(phases["link"]["p50_s"].as_f64() > Some(0.0));
+    assert!(phases["link"]["p50_s"].as_f64() < phases["durable"]["max_s"].as_f64());
+    assert!(rejoin["breakdown"]["device_shares"]["computing"].as_f64() > Some(0.0));
+}
+
+fn sum_values(object: &Value) -> f64 {
+    let values = object.as_object().unwrap().values();
+    values.map(|value| value.as_f64().unwrap()).sum()
+}
+
+/// Runs `mixed.toml` with `options`, and returns the standard output and the report.
+fn run_mixed_scenario(options: &str) -> (String, Value) {
+    let directory = tempfile::tempdir().unwrap();
+    let scenario = SCENARIO.replace("small.toml", "mixed.toml");
+    let arguments = format!("run {scenario} --report report.json {options}");
+    let output = run_lab(directory.path(), &arguments);
+    assert!(output.status.success(), "{output:?}");
+    let stdout = String::from_utf8(output.stdout).unwrap();
+    (stdout, read_report(directory.path()))
+}
+
+#[test]
+fn competing_rejoins_load_without_a_warning_and_report_each_uplink() {
+    let (stdout, report) = run_mixed_scenario("--set events.2.devices=0");
+    for text in [
+        "joint bound",
+        "| All durable",
+        "| The last 1% (1)",
+        "MB held",
+    ] {
+        assert!(stdout.contains(text), "{text:?} is not in {stdout}");
+    }
+    let (long, relay) = (&report["rejoins"][0], &report["relays"][0]);
+    assert!(long["joint_bound_s"].as_f64() > long["bound_s"].as_f64());
+    assert!(relay["peak_held_bytes"].as_u64() > Some(0), "{relay}");
+    for direction in ["outbound_bytes_by_cause", "inbound_bytes_by_cause"] {
+        let framing_bytes = relay[direction]["framing"].as_f64().unwrap();
+        assert!(
+            framing_bytes < sum_values(&relay[direction]) / 2.0,
+            "{relay}"
+        );
+    }
+    assert!(sum_values(&relay["outbound_bytes_by_cause"]) >= long["relay_bytes"].as_f64().unwrap());
+}
+
+#[test]
+fn scaled_relay_computes_longer_and_repairs_for_lack_of_memory() {
+    let (_, report) = run_mixed_scenario("--set relay.slowdown=10 --set relay.max_held_kib=1");
+    assert!(sum_values(&report["repairs"]["relay"]) > 0.0);
+    assert!(report["relays"][0]["peak_held_bytes"].as_u64() <= Some(1024));
+    let relay = &report["rejoins"][0]["breakdown"]["relays"][0];
+    let computing_share = relay["engine_shares"]["computing"].as_f64();
+    assert!(computing_share > relay["core_count"].as_f64(), "{relay}");
+}
+
+#[test]
+fn warm_up_lasts_until_the_devices_have_audited_their_mirrors() {
+    // The first audits start 2 to 4 s after a device does.
+    let (stdout, report) = run_mixed_scenario("--set population.mirror_share=1");
+    assert!(stdout.contains("the warm-up was quiet"), "{stdout}");
+    assert!(report["warm_up_s"].as_f64() > Some(3.0), "{stdout}");
 }
 
 #[test]
@@ -116,7 +179,13 @@ fn hosts_merge_into_one_report_that_requires_every_record() {
         assert!(output.status.success(), "{output:?}");
     }
     let output = run_lab(directory.path(), "merge 0 1 2 --report report.json");
-    assert_complete_run(&output, &read_report(directory.path()));
+    let report = read_report(directory.path());
+    assert_complete_run(&output, &report);
+    let hosts = report["rejoins"][0]["breakdown"]["hosts"]
+        .as_array()
+        .unwrap();
+    let counts = Vec::from_iter(hosts.iter().map(|host| host["count"].as_u64().unwrap()));
+    assert_eq!((counts.len(), counts.iter().sum::<u64>()), (2, 12));
 
     let output = run_lab(directory.path(), "merge 0 2");
     assert!(!output.status.success());
