@@ -20,7 +20,7 @@ mod topic;
 pub mod tree;
 
 pub use id::{BlobId, DeviceId, GroupId, Hash, LogId, ParseIdError, PeerKey, UserId};
-pub use input::normalize_code;
+pub use input::{FindCodeError, find_code, normalize_code};
 pub use random::SeededRng;
 pub use secret::Secret;
 pub use time::Instant;

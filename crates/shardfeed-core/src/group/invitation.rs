@@ -92,7 +92,7 @@ impl Invitation {
         )
     }
 
-    /// Parses an invite code, ignoring letter case, white space and hyphens.
+    /// Parses an invite code, ignoring letter case, white space, hyphens and the words around it.
     pub fn parse_code(text: &str) -> Result<Self, InviteCodeError> {
         let encoded = decode_code(CODE_PREFIX, text)?;
         decode_value(&encoded)
@@ -122,17 +122,15 @@ pub(super) fn decode_code(prefix: &str, text: &str) -> Result<Vec<u8>, InviteCod
     if text.len() > MAX_INVITE_CODE_BYTES {
         return Err(InviteCodeError::TooLong);
     }
-    let code = crate::normalize_code(text).replace('-', "");
-    let digits = code
-        .strip_prefix(prefix)
-        .ok_or(InviteCodeError::WrongPrefix)?;
-    let bytes = BASE32_NOPAD_NOCASE
-        .decode(digits.as_bytes())
-        .unwrap_or_default();
-    match bytes.split_last_chunk() {
-        Some((encoded, checksum)) if *checksum == compute_checksum(encoded) => Ok(encoded.to_vec()),
-        _ => Err(InviteCodeError::ChecksumMismatch),
-    }
+    let decode_digits = |digits: &str| {
+        let bytes = BASE32_NOPAD_NOCASE.decode(digits.as_bytes()).ok()?;
+        let (encoded, checksum) = bytes.split_last_chunk()?;
+        (*checksum == compute_checksum(encoded)).then(|| encoded.to_vec())
+    };
+    crate::find_code(text, prefix, decode_digits).map_err(|error| match error {
+        crate::FindCodeError::MissingPrefix => InviteCodeError::WrongPrefix,
+        crate::FindCodeError::InvalidDigits => InviteCodeError::ChecksumMismatch,
+    })
 }
 
 fn compute_checksum(bytes: &[u8]) -> [u8; CHECKSUM_BYTES] {

@@ -86,14 +86,14 @@ impl fmt::Debug for LinkCode {
 impl FromStr for LinkCode {
     type Err = LinkCodeError;
 
-    /// Ignores letter case, white space and hyphens.
+    /// Ignores letter case, white space, hyphens and the words around the code.
     fn from_str(text: &str) -> Result<Self, LinkCodeError> {
-        let text = shardfeed_core::normalize_code(text).replace('-', "");
-        let encoded = text.strip_prefix(PREFIX).ok_or(LinkCodeError::Prefix)?;
-        let bytes = BASE32_NOPAD_NOCASE.decode(encoded.as_bytes()).ok();
-        bytes
-            .and_then(|bytes| Self::decode(&bytes).ok())
-            .ok_or(LinkCodeError::Checksum)
+        let decode_digits =
+            |digits: &str| Self::decode(&BASE32_NOPAD_NOCASE.decode(digits.as_bytes()).ok()?).ok();
+        shardfeed_core::find_code(text, PREFIX, decode_digits).map_err(|error| match error {
+            shardfeed_core::FindCodeError::MissingPrefix => LinkCodeError::Prefix,
+            shardfeed_core::FindCodeError::InvalidDigits => LinkCodeError::Checksum,
+        })
     }
 }
 
@@ -110,6 +110,10 @@ mod tests {
         let parse_id = |text: &str| text.parse().map(|code: LinkCode| code.compute_id());
         let wrapped = format!(" {}\r\n{}\n", &text[..40], text[40..].to_uppercase());
         assert_eq!(parse_id(&wrapped), Ok(code.compute_id()));
+        assert_eq!(
+            parse_id(&format!("关联码：\u{2068}{text}\u{2069} thanks")),
+            Ok(code.compute_id())
+        );
         assert_eq!(
             parse_id(&text[..text.len() - 8]),
             Err(LinkCodeError::Checksum)
