@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::{self, Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::{Shutdown, TcpListener, TcpStream};
 
 use serde_json::json;
 use shardfeed_sync::link::WIRE_VERSION;
@@ -146,5 +146,22 @@ fn doctor_names_the_side_that_must_upgrade_at_both_ends() {
         stream.write_all(&[wire_version]).unwrap();
         drop(io::copy(&mut stream, &mut io::sink()));
         assert!(!wait_for_finding(&device, code));
+    }
+}
+
+#[test]
+fn another_protocol_that_starts_with_a_small_number_is_no_other_release() {
+    let relay = TestNode::start_relay(&[]);
+    let proxy_header = b"\r\n\r\n\0\r\nQUIT\n\x21\x11\0\x0c\x7f\0\0\x01\x7f\0\0\x01\0\x01\0\x02";
+    let socks_request = b"\x04\x01\0\x50\x7f\0\0\x01\0";
+    for bytes in [&proxy_header[..], socks_request, &[WIRE_VERSION + 1; 33]] {
+        let mut stream = TcpStream::connect(relay.address()).unwrap();
+        stream.write_all(bytes).unwrap();
+        stream.shutdown(Shutdown::Write).unwrap();
+        drop(io::copy(&mut stream, &mut io::sink()));
+        assert_eq!(
+            relay.get("/v1/status")["incompatible_hosts"],
+            json!({"older_count": 0, "newer_count": u8::from(bytes.len() == 33)})
+        );
     }
 }

@@ -21,6 +21,8 @@ pub(super) struct Handshake {
     expected_key: Option<PeerKey>,
     relay_choice: RelayChoice,
     peer_wire_version: Option<u8>,
+    /// What a peer with another wire version has sent after that version.
+    refused_byte_count: usize,
     message_index: usize,
     last_sent_at: Instant,
 }
@@ -47,6 +49,7 @@ impl Handshake {
             expected_key: config.expected_key,
             relay_choice: config.relay_choice.clone(),
             peer_wire_version: None,
+            refused_byte_count: 0,
             message_index: 0,
             last_sent_at: now,
         };
@@ -72,7 +75,7 @@ impl Handshake {
             Some(WIRE_VERSION) => {}
             // The initiator closes the stream. Closing it here could discard this end's version unsent.
             Some(version) if self.role == Role::Responder && WIRE_VERSIONS.contains(&version) => {
-                *unread = &[];
+                self.refused_byte_count += std::mem::take(unread).len();
                 return Ok(None);
             }
             Some(version) => return Err(LinkError::UnsupportedVersion(version)),
@@ -120,9 +123,11 @@ impl Handshake {
         Ok(None)
     }
 
+    /// Every release sends its version and a first message of the same length, and then waits. Other
+    /// protocols, such as PROXY and SOCKS, also start with a small number.
     pub(super) fn get_refused_version(&self) -> Option<u8> {
         self.peer_wire_version
-            .filter(|version| *version != WIRE_VERSION)
+            .filter(|_| self.refused_byte_count == MESSAGE_LENGTHS[0])
     }
 
     pub(super) fn into_transport(self) -> Result<snow::TransportState, LinkError> {
