@@ -1,26 +1,77 @@
 //! Connects to a host with several addresses by racing them, as in RFC 8305.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::net::SocketAddr;
+use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use tokio::net::{TcpStream, lookup_host};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 
 /// The delay between two attempts that RFC 8305 recommends.
 const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
+/// How long the result of a lookup stays usable while no dial with it has finished.
+const LOOKUP_LIFETIME: Duration = Duration::from_secs(30);
 
-/// Connects to `host:port`. A failed name lookup has the kind [`io::ErrorKind::NotFound`].
-pub(super) async fn connect_tcp(address: &str) -> io::Result<TcpStream> {
-    let addresses = resolve_address(address)
-        .await
-        .map_err(|error| io::Error::new(io::ErrorKind::NotFound, error))?;
-    race_addresses(interleave_families(addresses), TcpStream::connect).await
+/// The result of a name lookup and when it arrived, or `None` while the lookup runs.
+type Lookup = watch::Receiver<Option<(Result<Vec<SocketAddr>, String>, Instant)>>;
+
+/// Opens TCP streams. A name lookup outlives a dial that times out, and the next dial continues it.
+#[derive(Debug, Default)]
+pub(super) struct Dialler {
+    lookups: Mutex<HashMap<String, Lookup>>,
+}
+
+impl Dialler {
+    /// Connects to `host:port`. A failed name lookup has the kind [`io::ErrorKind::NotFound`].
+    pub(super) async fn connect_tcp(&self, address: &str) -> io::Result<TcpStream> {
+        let result = match self.wait_for_lookup(address, resolve_address).await {
+            Ok(addresses) => {
+                race_addresses(interleave_families(addresses), TcpStream::connect).await
+            }
+            Err(message) => Err(io::Error::new(io::ErrorKind::NotFound, message)),
+        };
+        self.lock_lookups().remove(address);
+        result
+    }
+
+    async fn wait_for_lookup<F: Future<Output = io::Result<Vec<SocketAddr>>> + Send + 'static>(
+        &self,
+        address: &str,
+        resolve: impl FnOnce(String) -> F,
+    ) -> Result<Vec<SocketAddr>, String> {
+        let start_lookup = || {
+            let (sender, lookup) = watch::channel(None);
+            let addresses = resolve(address.to_owned());
+            tokio::spawn(async move {
+                let result = addresses.await.map_err(|error| error.to_string());
+                sender.send_replace(Some((result, Instant::now())));
+            });
+            lookup
+        };
+        let mut lookup = {
+            let mut lookups = self.lock_lookups();
+            lookups.retain(|_, lookup| {
+                (lookup.borrow().as_ref()).is_none_or(|(_, time)| time.elapsed() < LOOKUP_LIFETIME)
+            });
+            let entry = lookups.entry(address.to_owned());
+            entry.or_insert_with(start_lookup).clone()
+        };
+        let result = lookup.wait_for(Option::is_some).await;
+        let result = result.map_err(|error| error.to_string())?.clone();
+        result.expect("the lookup has finished").0
+    }
+
+    fn lock_lookups(&self) -> MutexGuard<'_, HashMap<String, Lookup>> {
+        self.lookups.lock().unwrap_or_else(PoisonError::into_inner)
+    }
 }
 
 /// Without brackets, the system's resolver also accepts the name of an interface as an IPv6 zone.
-async fn resolve_address(address: &str) -> io::Result<Vec<SocketAddr>> {
+async fn resolve_address(address: String) -> io::Result<Vec<SocketAddr>> {
     if let Ok(address) = address.parse() {
         return Ok(vec![address]);
     }
@@ -87,6 +138,27 @@ mod tests {
             (winner.unwrap(), started_at.elapsed()),
             (addresses[2], ATTEMPT_DELAY)
         );
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_lookup_that_outlasts_two_dials_serves_the_third_and_then_expires() {
+        let dialler = Dialler::default();
+        let address: SocketAddr = "192.0.2.1:1".parse().unwrap();
+        let resolve = async move |_| {
+            tokio::time::sleep(Duration::from_secs(25)).await;
+            Ok(vec![address])
+        };
+        let dial = async || {
+            let lookup =
+                dialler.wait_for_lookup("relay:1", |name| async move { resolve(name).await });
+            tokio::time::timeout(Duration::from_secs(10), lookup)
+                .await
+                .ok()
+        };
+        let results = [dial().await, dial().await, dial().await];
+        assert_eq!(results, [None, None, Some(Ok(vec![address]))]);
+        tokio::time::sleep(LOOKUP_LIFETIME).await;
+        assert_eq!(dial().await, None);
     }
 
     #[tokio::test(start_paused = true)]

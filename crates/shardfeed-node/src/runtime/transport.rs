@@ -36,6 +36,7 @@ pub trait Transport: Send + Sync {
 #[derive(Debug, Default)]
 pub struct TcpTransport {
     listener: Option<TcpListener>,
+    dialler: super::dial::Dialler,
 }
 
 impl TcpTransport {
@@ -45,6 +46,7 @@ impl TcpTransport {
         SockRef::from(&listener).listen(LISTEN_BACKLOG)?;
         Ok(Self {
             listener: Some(listener),
+            ..Self::default()
         })
     }
 
@@ -64,7 +66,7 @@ impl TcpTransport {
 
 impl Transport for TcpTransport {
     fn dial<'a>(&'a self, address: &'a str) -> BoxedFuture<'a, BoxedStream> {
-        Box::pin(async move { configure_stream(super::dial::connect_tcp(address).await?) })
+        Box::pin(async move { configure_stream(self.dialler.connect_tcp(address).await?) })
     }
 
     fn accept(&self) -> BoxedFuture<'_, (BoxedStream, String)> {
