@@ -88,6 +88,7 @@ struct PeerStatus {
     key_changed: bool,
     is_relay: bool,
     suggested_relay: Option<String>,
+    unreachable_relay_count: u32,
     user_id: Option<UserId>,
     source: Option<PeerSource>,
     round_trip_ms: Option<u64>,

@@ -36,6 +36,8 @@ pub(super) struct Connection {
     requirements: Option<DialRequirements>,
     /// What the peer, a relay, last sent about itself.
     pub(super) relay_info: Option<Box<RelayInfo>>,
+    /// How many relays the peer, a relay, last reported as unreachable.
+    pub(super) unreachable_relay_count: u32,
     /// The peer and the time of the handshake, once it is complete.
     pub(super) established: Option<(PeerInfo, Instant)>,
     pub(super) is_synced: bool,
@@ -165,6 +167,7 @@ impl Connections {
                 role,
                 requirements,
                 relay_info: None,
+                unreachable_relay_count: 0,
                 established: None,
                 is_synced: false,
                 directory_limiter: Default::default(),

@@ -164,6 +164,11 @@ impl Peer {
             .is_some_and(|(pinned, current)| pinned != current)
     }
 
+    /// Whether every dial has failed for at least `duration`.
+    pub(super) fn has_failed_for(&self, now: Instant, duration: Duration) -> bool {
+        self.last_error.is_some() && now - self.outage_started_at >= duration
+    }
+
     /// Whether the peer is not dialled because of a link to `key`.
     pub(super) fn relies_on_link_to(&self, key: Option<PeerKey>) -> bool {
         match self.state {

@@ -317,6 +317,8 @@ impl Engine {
         (peer.state, peer.current_key) = (DialState::Established(link), Some(key));
         (peer.last_error, peer.must_upgrade, peer.is_failing) = (None, None, false);
         if peer.has_key_changed() {
+            // A device keeps dialling the siblings, because this link is no uplink.
+            peer.is_failing = !self.app.config.is_relay && peer.relay_info.is_some();
             tracing::warn!(address, %key, "peer key differs from the pinned key; treating the peer as unpinned");
         } else if peer.record.pinned_key.is_none() && peer.source.is_chosen_by_user() {
             self.pin_key(address, key);
@@ -403,12 +405,13 @@ impl Engine {
         }
     }
 
-    /// A relay that was reinstalled looks like an impostor. Without a required key it is accepted, so
-    /// that it can refill, but only as the last resort.
+    /// A relay that was reinstalled looks like an impostor. Without a required key it gets a link as the
+    /// last resort, but only that of a relay that the user did not add.
     fn get_dial_requirements(&self, peer: &Peer) -> DialRequirements {
-        let relay_choice = match peer.source {
-            PeerSource::Discovered => RelayChoice::Keys(self.list_trusted_keys()),
-            _ => RelayChoice::Any,
+        let relay_choice = match (peer.source, peer.record.pinned_key) {
+            (PeerSource::Discovered, _) => RelayChoice::Keys(self.list_trusted_keys()),
+            (_, Some(key)) => RelayChoice::Keys(vec![key]),
+            (_, None) => RelayChoice::Any,
         };
         let is_key_required = peer.record.is_key_required || self.has_usable_alternative(peer);
         DialRequirements {

@@ -3,6 +3,8 @@
 //! A relay info travels only on a link to its relay, so the handshake authenticates it. Any listed
 //! address must prove the listed key, so a relay may also pass on the address of one that has moved.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use shardfeed_core::codec::{DecodeError, decode_value, encode_value};
 use shardfeed_core::{PeerKey, UserId};
@@ -11,9 +13,9 @@ use shardfeed_sync::link::Protocol;
 use shardfeed_sync::{LinkId, LinkKind, Priority, Role};
 
 use super::peer_address::split_address;
-use super::{AddressKind, Engine, PeerAddress, PeerCode, log_failure};
-use crate::Result;
+use super::{AddressKind, Engine, Output, PeerAddress, PeerCode, log_failure};
 use crate::app::groups::StartHint;
+use crate::{Event, Result};
 
 /// Relay infos by the key of their relay.
 const NAMESPACE: &str = "relay info/v2";
@@ -21,6 +23,8 @@ const NAMESPACE: &str = "relay info/v2";
 const LEGACY_NAMESPACE: &str = "relay info";
 /// The largest number of addresses in a relay info.
 const MAX_ADDRESS_COUNT: usize = 32;
+/// A relay reports no shorter outage of another relay, because each report goes to every device.
+const MIN_REPORTED_OUTAGE: Duration = Duration::from_secs(20);
 
 /// Whether `store` has the info of a relay, which shows that this node has reached one that it dials.
 pub(crate) fn has_relay_info(store: &Store) -> Result<bool> {
@@ -48,16 +52,17 @@ pub(super) struct RelayInfo {
 }
 
 impl RelayInfo {
-    /// Also returns the sender's store id and start hints.
-    fn decode(message: &[u8]) -> Result<(Self, u32, Vec<StartHint>), DecodeError> {
-        let (relay_info, store_id, hints): (Self, _, _) = decode_value(message)?;
+    /// Also returns the sender's store id, its number of unreachable relays and its start hints.
+    fn decode(message: &[u8]) -> Result<(Self, u32, u32, Vec<StartHint>), DecodeError> {
+        let (relay_info, store_id, unreachable_count, hints): (Self, _, _, _) =
+            decode_value(message)?;
         let is_valid = |listed: &RelayAddress| split_address(&listed.address).is_some();
         if relay_info.addresses.len() > MAX_ADDRESS_COUNT
             || !relay_info.addresses.iter().all(is_valid)
         {
             return Err(DecodeError::Invalid("relay info"));
         }
-        Ok((relay_info, store_id, hints))
+        Ok((relay_info, store_id, unreachable_count, hints))
     }
 
     pub(super) fn load(store: &Store, key: PeerKey) -> Result<Option<Self>> {
@@ -157,13 +162,27 @@ impl Engine {
         }
         // Every restore renews the lower 32 bits.
         let store_id = self.app.store.read_cursor().incarnation as u32;
-        let message = encode_value(&(self.compile_relay_info(), store_id));
+        let unreachable_count = self.count_unreachable_relays();
+        let message = encode_value(&(self.compile_relay_info(), store_id, unreachable_count));
         if message != self.relay_info_message {
             self.relay_info_message = message;
             for link in self.connections.list_links() {
                 self.send_relay_info(link);
             }
         }
+    }
+
+    /// Counts the peers that this relay is set to dial and has not reached for a while, except those
+    /// that have answered as devices.
+    fn count_unreachable_relays(&self) -> u32 {
+        let unreachable = self.peers.values().filter(|peer| {
+            peer.source.is_chosen_by_user()
+                && (peer.relay_info.is_some() || peer.current_key.is_none())
+                && peer.has_failed_for(self.app.now, MIN_REPORTED_OUTAGE)
+                && (peer.get_key())
+                    .is_none_or(|key| self.connections.find_links(key).next().is_none())
+        });
+        unreachable.count() as u32
     }
 
     /// Sends the info again to all relays or to all devices, because its start hints have changed.
@@ -194,7 +213,13 @@ impl Engine {
 
     pub(super) fn handle_relay_info(&mut self, link: LinkId, message: &[u8]) {
         match RelayInfo::decode(message) {
-            Ok((relay_info, store_id, hints)) => {
+            Ok((relay_info, store_id, unreachable_count, hints)) => {
+                if let Some(connection) = self.connections.by_link.get_mut(&link)
+                    && std::mem::replace(&mut connection.unreachable_relay_count, unreachable_count)
+                        != unreachable_count
+                {
+                    self.outputs.push_back(Output::Event(Event::Peers));
+                }
                 if let Some(peer) = self.connections.get_peer(link) {
                     self.app.handle_start_hints(link, peer.kind, hints);
                     if peer.kind.is_trusted() {
@@ -261,6 +286,12 @@ impl Engine {
         self.connections.set_relay_info(link, relay_info);
         for (address, key) in replaced {
             self.pin_key(&address, key);
+            // Only a new handshake makes the link an uplink.
+            if let Some(link) = self.peers[&address].get_link()
+                && !self.app.config.is_relay
+            {
+                self.close_link(link, &"a sibling lists the relay's new key");
+            }
         }
     }
 

@@ -37,6 +37,9 @@ pub struct PeerStatus {
     /// Set if none of the user's relays is connected and this peer is another relay, which exchanges
     /// no posts with the device: the `KEY@host:port` that adds it. It then learns whom the user follows.
     pub suggested_relay: Option<String>,
+    /// How many of the relays that this relay dials it has not reached for 20 s. Entries from behind
+    /// them may be missing, although the peer is `synced`.
+    pub unreachable_relay_count: u32,
     /// The user id of a relay, by which a group can name it as a mirror.
     #[schema(value_type = Option<String>)]
     pub user_id: Option<UserId>,
@@ -257,6 +260,9 @@ impl Engine {
             synced: suggested_relay.is_none()
                 && established_link.is_some_and(|link| self.is_link_synced(link)),
             suggested_relay,
+            unreachable_relay_count: connection
+                .filter(|_| is_relay && established_link.is_some())
+                .map_or(0, |connection| connection.unreachable_relay_count),
             bytes_sent: closed_sent + connection.map_or(0, |connection| connection.bytes_sent),
             bytes_received: closed_received
                 + connection.map_or(0, |connection| connection.bytes_received),

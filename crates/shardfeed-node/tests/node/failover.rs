@@ -264,6 +264,59 @@ fn a_relay_with_a_new_key_gets_no_member_until_a_sibling_vouches_for_it() {
 }
 
 #[test]
+fn a_reinstalled_relay_is_no_uplink_until_the_user_accepts_its_key() {
+    let mut valley = Valley::new(1, 1);
+    let (author, relay) = (valley.author, valley.relays[0]);
+    valley.wipe_relay(relay);
+    assert!(!valley.is_post_delivered(relay, seconds(60)));
+    let list_flags = |valley: &Valley| {
+        let peer = &valley.list_peers()[0];
+        [peer.connected, peer.key_changed, peer.is_relay, peer.synced]
+    };
+    assert_eq!(list_flags(&valley), [true, true, false, false]);
+
+    let address = format_address(relay).parse().unwrap();
+    let accept_key = |engine: &mut Engine| engine.add_peer(address, PeerSource::Saved);
+    valley.network.call_engine(author, accept_key).unwrap();
+    valley.network.run_for(seconds(5));
+    assert_eq!(list_flags(&valley), [true, false, true, true]);
+    assert_eq!(valley.count_posts(relay), 1);
+}
+
+#[test]
+fn a_device_leaves_a_relay_with_a_new_key_when_the_sibling_returns() {
+    let mut valley = Valley::new(1, 2);
+    let [own, sibling] = valley.relays[..] else {
+        unreachable!()
+    };
+    let store = valley.network.stop_node(sibling);
+    valley.wipe_relay(own);
+    valley.network.run_for(seconds(30));
+    assert!(valley.list_peers()[0].connected);
+    valley.network.start_node(sibling, store).unwrap();
+    valley.network.run_for(seconds(20));
+    let peers = valley.list_peers();
+    let uplinks = Vec::from_iter(peers.iter().filter(|peer| peer.is_relay && peer.synced));
+    assert_eq!(uplinks.len(), 1, "{peers:?}");
+    assert_eq!(uplinks[0].address, format_address(sibling));
+}
+
+#[test]
+fn a_device_learns_that_its_relay_cannot_reach_another() {
+    let mut valley = Valley::new(1, 2);
+    let count_after = |valley: &mut Valley, duration| {
+        valley.network.run_for(duration);
+        valley.list_peers()[0].unreachable_relay_count
+    };
+    assert_eq!(count_after(&mut valley, seconds(60)), 0);
+    let store = valley.network.stop_node(valley.relays[1]);
+    assert_eq!(count_after(&mut valley, seconds(10)), 0);
+    assert_eq!(count_after(&mut valley, seconds(40)), 1);
+    valley.network.start_node(valley.relays[1], store).unwrap();
+    assert_eq!(count_after(&mut valley, seconds(10)), 0);
+}
+
+#[test]
 fn a_discovered_address_of_the_users_own_relay_is_an_uplink() {
     let mut valley = Valley::new(1, 1);
     let relay = valley.relays[0];

@@ -34,6 +34,7 @@ struct Peer {
     key: Option<String>,
     key_changed: bool,
     suggested_relay: Option<String>,
+    unreachable_relay_count: u32,
     user_id: Option<String>,
     must_upgrade: Option<UpgradeSide>,
     last_error_code: Option<String>,
@@ -196,6 +197,15 @@ fn check_connected_peer(peer: &Peer, earlier_byte_count: u64) -> Finding {
     } else if let Some(relay) = &peer.suggested_relay {
         let (message, advice) = describe_suggested_relay(address, relay);
         Finding::warning("relay_not_added", message, advice)
+    } else if peer.synced && peer.unreachable_relay_count > 0 {
+        Finding::warning(
+            "relay_partitioned",
+            format!(
+                "{address} is synced, but cannot reach {} of its neighbouring relays, so entries from behind them may be missing.",
+                peer.unreachable_relay_count
+            ),
+            "Its operator can run `shardfeed doctor` there. The other relays may be down, or run another release.",
+        )
     } else if peer.synced {
         Finding::ok("peer_synced", format!("{address} is connected and synced."))
     } else if byte_count >= MIN_PROGRESS_BYTES {
