@@ -26,7 +26,7 @@ pub(super) enum Command {
     Post(PostArguments),
     /// Publish up to 1,000 entries, all or none
     PostBatch {
-        /// A file with one {"purpose" or "group_id", "content"} object per line, or - for standard input
+        /// A file with one {"purpose" or "group_id", "content"} object per line or an array of them, or - for standard input
         file: PathBuf,
     },
     /// List entries, oldest first
@@ -182,10 +182,20 @@ fn publish_entry(context: &Context, arguments: PostArguments) -> Result<()> {
 }
 
 fn publish_batch(context: &Context, path: &Path) -> Result<()> {
-    let entries = serde_json::Deserializer::from_str(&read_input(path)?)
-        .into_iter()
-        .collect::<Result<Vec<Box<RawValue>>, _>>()
-        .with_context(|| format!("{path:?} is not valid JSON Lines"))?;
+    let text = read_input(path)?;
+    let entries: Vec<Box<RawValue>> = match text.trim_start().starts_with('[') {
+        true => serde_json::from_str(&text),
+        false => serde_json::Deserializer::from_str(&text)
+            .into_iter()
+            .collect(),
+    }
+    .with_context(|| format!("{path:?} is not valid JSON Lines or one JSON array"))?;
+    if let Some(index) = entries
+        .iter()
+        .position(|entry| !entry.get().starts_with('{'))
+    {
+        anyhow::bail!("entry {} of {path:?} is not a JSON object", index + 1);
+    }
     let body = BTreeMap::from([("entries", &entries)]);
     let response = context.create_client()?.post("/v1/entries/batch", &body)?;
     context.print_response(&response, &format!("Entries saved: {}", entries.len()))

@@ -92,3 +92,17 @@ fn batch_file_accepts_a_byte_order_mark_and_crlf() {
             .contains("Next page: --after ")
     );
 }
+
+#[test]
+fn batch_file_may_be_one_array_and_a_nested_array_names_the_cause() {
+    let node = TestNode::start(&[]);
+    let path = node.data_directory().with_file_name("batch.json");
+    let entry = r#"{"purpose": "posts", "content": {"text": "a"}}"#;
+    fs::write(&path, format!("[\n  {entry},\n  {entry}\n]\n")).unwrap();
+    node.run_text_command(&["post-batch", path.to_str().unwrap()]);
+    fs::write(&path, format!("{entry}\n[{entry}]")).unwrap();
+    let output = node.run_command(&["post-batch", path.to_str().unwrap()]);
+    let message = String::from_utf8(output.stderr).unwrap();
+    assert!(message.contains("entry 2 of") && message.contains("not a JSON object"));
+    assert_eq!(node.list_texts(""), ["a", "a"]);
+}
