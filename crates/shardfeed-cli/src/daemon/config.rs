@@ -2,7 +2,7 @@
 
 use std::{
     fs, io,
-    net::ToSocketAddrs,
+    net::{SocketAddr, ToSocketAddrs},
     num::NonZeroU32,
     path::{Path, PathBuf},
 };
@@ -15,7 +15,9 @@ use shardfeed_node::{NodeConfig, app::groups::MirrorPolicy, engine::PeerAddress}
 
 pub(super) const CONFIG_FILE_NAME: &str = "config.toml";
 /// Where a node accepts peers unless `listen` is set.
-pub(crate) const DEFAULT_LISTEN_ADDRESS: &str = "0.0.0.0:7655";
+const DEFAULT_LISTEN_ADDRESS: &str = "0.0.0.0:7655";
+/// The same if `public_address` is an IPv6 address. It accepts IPv4 too.
+const DEFAULT_IPV6_LISTEN_ADDRESS: &str = "[::]:7655";
 /// Where a node serves the API unless `api` is set. The web app's follow links name this address.
 pub(crate) const DEFAULT_API_ADDRESS: &str = "127.0.0.1:7656";
 
@@ -28,7 +30,7 @@ pub(crate) struct Config {
     #[arg(long)]
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub(crate) relay: bool,
-    /// Accept peers on this address; port 0 picks a free port [default: 0.0.0.0:7655]
+    /// Accept peers on this address; port 0 picks a free port [default: 0.0.0.0:7655, or [::]:7655 with an IPv6 --public-address]
     #[arg(long, value_name = "ADDR")]
     #[serde(deserialize_with = "deserialize_normalized")]
     pub(crate) listen: Option<String>,
@@ -142,10 +144,23 @@ impl Config {
             .map(|parsed| parsed.address))
     }
 
+    pub(crate) fn has_ipv6_public_address(&self) -> Result<bool> {
+        let address = self.parse_public_address()?;
+        Ok(address.is_some_and(|address| matches!(address.parse(), Ok(SocketAddr::V6(_)))))
+    }
+
+    pub(crate) fn get_listen_address(&self) -> Result<&str> {
+        Ok(match &self.listen {
+            Some(address) => address,
+            None if self.has_ipv6_public_address()? => DEFAULT_IPV6_LISTEN_ADDRESS,
+            None => DEFAULT_LISTEN_ADDRESS,
+        })
+    }
+
     /// Checks the settings outside [`Self::to_node_config`] that would fail a start, without binding a port.
     pub(crate) fn check_host_settings(&self) -> Result<()> {
         if let Some(directives) = &self.log_filter {
-            super::system::parse_log_filter(directives)?;
+            super::log_filter::parse_log_filter(directives)?;
         }
         for (name, address) in [
             ("listen", &self.listen),
@@ -169,12 +184,7 @@ impl Config {
             .relay_info
             .public_addresses
             .extend(self.parse_public_address()?);
-        config.listen_address = Some(
-            self.listen
-                .as_deref()
-                .unwrap_or(DEFAULT_LISTEN_ADDRESS)
-                .to_owned(),
-        );
+        config.listen_address = Some(self.get_listen_address()?.to_owned());
         config.discovery = !self.no_discovery;
         config.engine.app.is_relay = self.relay;
         config.engine.app.mirrors.policy = self.mirror_policy.unwrap_or_default();
@@ -230,6 +240,18 @@ mod tests {
         };
         let file: Config = toml::from_str(text).unwrap();
         assert_eq!(file.merge(&options).unwrap(), expected);
+    }
+
+    #[test]
+    fn default_listen_address_has_the_family_of_the_public_address() {
+        for (text, expected) in [
+            ("public_address = '[2001:db8::1]:80'", "[::]:7655"),
+            ("public_address = '192.0.2.1:80'", "0.0.0.0:7655"),
+            ("public_address = '[::1]:80'\nlisten = 'a:1'", "a:1"),
+        ] {
+            let config: Config = toml::from_str(text).unwrap();
+            assert_eq!(config.get_listen_address().unwrap(), expected);
+        }
     }
 
     #[test]

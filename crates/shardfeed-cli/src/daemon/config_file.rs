@@ -61,6 +61,11 @@ impl ConfigFile {
         let is_modified = edit(&mut document);
         let new_text = format!("{header}{document}");
         if is_modified && new_text != text {
+            // A rename would replace a symbolic link instead of the file that it names.
+            let path = match path.is_symlink() {
+                true => path.canonicalize()?,
+                false => path.clone(),
+            };
             write_private_file(&path, new_text.as_bytes())?;
         }
         Ok(is_modified)
@@ -112,4 +117,21 @@ fn replace_peer(peers: &mut Array, peer: &PeerAddress) -> bool {
         }
     }
     is_listed
+}
+
+#[cfg(all(test, unix))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_edit_changes_the_target_of_a_symbolic_link() {
+        let directory = tempfile::tempdir().unwrap();
+        let [link, target] = ["config.toml", "copy.toml"].map(|name| directory.path().join(name));
+        fs::write(&target, "peers = ['a:1']").unwrap();
+        std::os::unix::fs::symlink("copy.toml", &link).unwrap();
+        let peer = "a:1".parse().unwrap();
+        assert!(ConfigFile::new(&link).remove_peer(&peer).unwrap());
+        assert!(link.is_symlink());
+        assert_eq!(fs::read_to_string(target).unwrap().trim(), "peers = []");
+    }
 }

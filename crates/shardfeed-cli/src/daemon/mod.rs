@@ -2,6 +2,7 @@
 
 mod config;
 mod config_file;
+mod log_filter;
 mod log_writer;
 mod server;
 mod system;
@@ -24,7 +25,7 @@ use tokio::{net::TcpListener, sync::watch};
 
 use self::config::CONFIG_FILE_NAME;
 pub(crate) use self::{
-    config::{Config, DEFAULT_API_ADDRESS, DEFAULT_LISTEN_ADDRESS},
+    config::{Config, DEFAULT_API_ADDRESS},
     config_file::ConfigFile,
     system::{create_data_directory, listen_for_termination, resolve_wildcard},
 };
@@ -86,7 +87,7 @@ pub(crate) async fn run_node(data_directory: &Path, arguments: RunArguments) -> 
     let mut node_config = config.to_node_config(data_directory)?;
     node_config.engine.app.identity = arguments.read_identity_source()?;
     if config.listen.is_none() && !config.relay {
-        node_config.listen_address = Some(select_free_address(DEFAULT_LISTEN_ADDRESS)?);
+        node_config.listen_address = Some(select_free_address(config.get_listen_address()?)?);
     }
     let public_port = PublicPort::bind(&config).await?;
     node_config.extra_listener = public_port.as_ref().map(PublicPort::get_link_listener);

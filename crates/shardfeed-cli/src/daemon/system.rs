@@ -10,9 +10,9 @@ use std::{
 
 use anyhow::{Context, Result};
 use tokio::sync::oneshot;
-use tracing_subscriber::EnvFilter;
 
 use super::config::{Config, LogFormat};
+use super::log_filter::{parse_environment_filter, parse_log_filter};
 use super::log_writer::LogWriter;
 
 /// Installs handlers for SIGINT and SIGTERM and returns a future that completes on either.
@@ -67,16 +67,11 @@ pub(crate) fn create_data_directory(path: &Path) -> Result<()> {
         .with_context(|| format!("cannot create data directory {path:?}"))
 }
 
-pub(super) fn parse_log_filter(directives: &str) -> Result<EnvFilter> {
-    EnvFilter::try_new(directives).with_context(|| format!("invalid log_filter {directives:?}"))
-}
-
 pub(super) fn initialize_logging(config: &Config) -> Result<()> {
-    let directives = config
-        .log_filter
-        .clone()
-        .or_else(|| env::var("RUST_LOG").ok());
-    let filter = parse_log_filter(directives.as_deref().unwrap_or("info"))?;
+    let filter = match (&config.log_filter, env::var("RUST_LOG")) {
+        (Some(directives), _) => parse_log_filter(directives)?,
+        (None, variable) => parse_environment_filter(variable.as_deref().unwrap_or_default())?,
+    };
     let subscriber = tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_writer(std::sync::Arc::new(LogWriter::start()))

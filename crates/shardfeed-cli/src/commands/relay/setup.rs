@@ -17,7 +17,7 @@ use shardfeed_node::{
 use crate::{
     Client,
     commands::{context::Context, output::format_qr_code},
-    daemon::{Config, ConfigFile, DEFAULT_LISTEN_ADDRESS, create_data_directory, resolve_wildcard},
+    daemon::{Config, ConfigFile, create_data_directory, resolve_wildcard},
     public_port::{MISSING_APP_MESSAGE, PublicPort},
 };
 
@@ -88,7 +88,7 @@ pub(super) fn set_up_relay(context: &Context, overrides: Config) -> Result<()> {
 }
 
 fn get_public_address(config: &Config) -> Result<String> {
-    let listen = config.listen.as_deref().unwrap_or(DEFAULT_LISTEN_ADDRESS);
+    let listen = config.get_listen_address()?;
     let address = listen
         .to_socket_addrs()
         .ok()
