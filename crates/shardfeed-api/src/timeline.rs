@@ -5,8 +5,8 @@ use axum::extract::State;
 use shardfeed_core::{GroupId, Hash, UserId};
 use shardfeed_node::Node;
 use shardfeed_node::app::feed::{
-    EntryQuery, PageRequest, Profile, SearchQuery, Timeline, TimelineEntry, TimelineQuery,
-    UnreadList,
+    EntryQuery, PageRequest, Profile, ProfileUpdate, SearchQuery, Timeline, TimelineEntry,
+    TimelineQuery, UnreadList,
 };
 
 use super::{ApiResult, ApiRouter, Empty, Json, Path, Query};
@@ -17,6 +17,7 @@ pub(super) fn create_router() -> ApiRouter {
         .routes(routes!(search_entries))
         .routes(routes!(get_entry, delete_entry))
         .routes(routes!(get_profile))
+        .routes(routes!(update_profile))
         .routes(routes!(list_unread))
         .routes(routes!(mark_read))
 }
@@ -69,6 +70,18 @@ async fn delete_entry(State(node): State<Node>, Path(entry_id): Path<Hash>) -> A
     responses((status = OK, body = Profile)))]
 async fn get_profile(State(node): State<Node>, Path(user_id): Path<UserId>) -> ApiResult<Profile> {
     Ok(Json(node.get_profile(user_id).await?))
+}
+
+/// Change fields of this user's profile.
+///
+/// The other fields keep their values, also if those have not reached this device yet.
+#[utoipa::path(patch, path = "/v1/profile", tag = "timeline", request_body = ProfileUpdate,
+    responses((status = OK, body = Profile)))]
+async fn update_profile(
+    State(node): State<Node>,
+    Json(update): Json<ProfileUpdate>,
+) -> ApiResult<Profile> {
+    Ok(Json(node.update_profile(update).await?))
 }
 
 /// List the groups that have unread messages.

@@ -3,8 +3,8 @@
 use shardfeed_core::{GroupId, Hash, LogId, UserId};
 use shardfeed_node::app::feed::{
     BlockList, Entry, EntryList, EntryOrder, EntryQuery, Follow, FollowList, Fork, ForkList,
-    ListedUser, NewEntry, PageRequest, Profile, PublishedEntry, Timeline, TimelineEntry,
-    TimelineQuery, UnreadCount, UnreadList,
+    ListedUser, NewEntry, PageRequest, Profile, ProfileUpdate, PublishedEntry, Timeline,
+    TimelineEntry, TimelineQuery, UnreadCount, UnreadList,
 };
 
 use crate::{
@@ -123,6 +123,14 @@ struct Profile {
 }
 
 #[uniffi::remote(Record)]
+struct ProfileUpdate {
+    #[uniffi(default = None)]
+    name: Option<String>,
+    #[uniffi(default = None)]
+    about: Option<String>,
+}
+
+#[uniffi::remote(Record)]
 struct Follow {
     user_id: UserId,
     purposes: Option<PurposeSet>,
@@ -215,6 +223,11 @@ impl Node {
     /// Lists forked logs.
     async fn list_forks(&self, page: PageRequest) -> Result<ForkList> {
         Ok(self.0.list_forks(page).await?)
+    }
+
+    /// Changes the fields of this user's profile that `update` sets.
+    async fn update_profile(&self, update: ProfileUpdate) -> Result<Profile> {
+        Ok(self.0.update_profile(update).await?)
     }
 
     /// Returns a user's newest profile.

@@ -58,6 +58,16 @@ pub(super) enum Command {
         /// The user
         user_id: UserId,
     },
+    /// Change fields of your profile; the others keep their values
+    #[command(arg_required_else_help = true)]
+    UpdateProfile {
+        /// Your name
+        #[arg(long)]
+        name: Option<String>,
+        /// Your description; an empty one removes it
+        #[arg(long)]
+        about: Option<String>,
+    },
     /// List the groups that have unread messages
     Unread(PageArguments),
     /// Mark a group's messages as read
@@ -112,6 +122,11 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
             &format!("Deleted {entry_id}"),
         ),
         Command::Profile { user_id } => print_object(format!("/v1/profiles/{user_id}")),
+        Command::UpdateProfile { name, about } => {
+            let update = serde_json::json!({"name": name, "about": about});
+            let response = client.send_json(crate::Method::PATCH, "/v1/profile", &update)?;
+            context.print_response(&response, "Updated the profile")
+        }
         Command::Unread(page) => {
             context.print_table("/v1/unread", page, "groups", &["group_id", "unread_count"])
         }

@@ -6,7 +6,8 @@ use shardfeed_core::{GroupId, Hash, UserId};
 use shardfeed_store::ContentEntry;
 
 use crate::app::feed::{
-    EntryQuery, PageRequest, Profile, Timeline, TimelineEntry, TimelineQuery, UnreadList,
+    EntryQuery, PageRequest, Profile, ProfileUpdate, Timeline, TimelineEntry, TimelineQuery,
+    UnreadList,
 };
 use crate::{App, Node, Result};
 
@@ -112,6 +113,11 @@ impl Node {
             }
             result => result,
         }
+    }
+
+    /// See [`App::update_profile`](crate::App::update_profile).
+    pub async fn update_profile(&self, update: ProfileUpdate) -> Result<Profile> {
+        self.call(move |app| app.update_profile(&update)).await
     }
 
     /// Returns a user's newest profile.

@@ -10,8 +10,9 @@ use shardfeed_store::{
     ContentEntry, EntryFilter, EntryPage, EntryRange, LogKind, Order, Store, StoreError,
 };
 
-use super::PROFILE_PURPOSE;
-use crate::{App, Result};
+use super::profile_fields::ProfileFields;
+use super::{Audience, NewEntry, PROFILE_PURPOSE, ProfileUpdate};
+use crate::{App, ErrorKind, Result};
 
 /// A longer profile name is cut, because a timeline repeats it for every entry.
 const NAME_CHARACTERS_MAX: usize = 100;
@@ -88,6 +89,24 @@ fn read_timestamp(item: &ContentEntry) -> u64 {
     PayloadHeader::split_payload(&item.entry.payload).map_or(0, |(header, _)| header.timestamp_ms)
 }
 
+fn read_fields(item: &ContentEntry) -> ProfileFields {
+    let payload = PayloadHeader::split_payload(&item.entry.payload);
+    payload.map_or_else(
+        |_| ProfileFields::default(),
+        |(header, body)| ProfileFields::parse(body, header.timestamp_ms),
+    )
+}
+
+/// Selects the last entry of each log from `items`, which are ordered newest first.
+fn select_log_heads(items: &[ContentEntry]) -> Vec<&ContentEntry> {
+    let mut log_keys = BTreeSet::new();
+    Vec::from_iter(items.iter().filter(|item| log_keys.insert(item.log.key)))
+}
+
+fn merge_fields(heads: &[&ContentEntry]) -> ProfileFields {
+    (heads.iter().copied().map(read_fields)).fold(ProfileFields::default(), ProfileFields::merge)
+}
+
 fn parse_profile(user_id: UserId, item: Option<&ContentEntry>) -> Profile {
     let content: serde_json::Value = item
         .and_then(|item| PayloadHeader::split_payload(&item.entry.payload).ok())
@@ -133,6 +152,27 @@ impl App {
             profile.name = Profile::new(user_id, name.as_deref(), None).name;
         }
         Ok(profile)
+    }
+
+    /// Changes the fields of this user's profile that `update` sets. The others keep their values, also
+    /// if those have not reached this device yet.
+    pub fn update_profile(&mut self, update: &ProfileUpdate) -> Result<Profile> {
+        if update.name.is_some() || update.about.is_some() {
+            let mut fields = merge_fields(&select_log_heads(&self.list_own_profiles()?));
+            fields.apply_update(update, self.wall_clock_ms);
+            self.publish_profile(&fields)?;
+        }
+        self.get_profile(self.get_user_id())
+    }
+
+    fn publish_profile(&mut self, fields: &ProfileFields) -> Result<()> {
+        let audience = Audience::Public(PROFILE_PURPOSE.into());
+        (self.publish_entry(&NewEntry::new(audience, &fields.to_content()))).map(drop)
+    }
+
+    fn list_own_profiles(&mut self) -> Result<Vec<ContentEntry>> {
+        let (user_id, limit) = (self.get_user_id(), REPLACED_PROFILE_COUNT_MAX + 1);
+        Ok(list_profile_entries(&mut self.store, user_id, limit)?)
     }
 
     /// Returns the name in this user's newest profile and the timestamp of that profile, or 0 without one.
@@ -190,9 +230,7 @@ impl App {
         if !self.is_device_linked() {
             return Ok(());
         }
-        let user_id = self.get_user_id();
-        for item in list_profile_entries(&mut self.store, user_id, REPLACED_PROFILE_COUNT_MAX + 1)?
-        {
+        for item in self.list_own_profiles()? {
             if item.entry.hash != current_id {
                 self.append_tombstone(&item)?;
             }
@@ -200,22 +238,29 @@ impl App {
         Ok(())
     }
 
-    /// If this device published the newest profile, deletes the earlier ones that it did not hold or
-    /// could not delete at that time. Order times differ between devices, so each could take its own for
-    /// the newest; the signed timestamps decide.
+    /// Merges this device's last profile with those that it did not hold or could not delete at that
+    /// time. If the newest one has all values, its writer only deletes the others. Order times differ
+    /// between devices, so each could take its own for the newest; the signed timestamps decide.
     pub(crate) fn review_replaced_profiles(&mut self) -> Result<()> {
-        let user_id = self.get_user_id();
         let Some(entry_id) = self.store.get_value(LAST_PROFILE_NAMESPACE, &[])? else {
             return Ok(());
         };
-        let items = list_profile_entries(&mut self.store, user_id, REPLACED_PROFILE_COUNT_MAX + 1)?;
-        let mut log_keys = BTreeSet::new();
-        let newest = (items.iter().filter(|item| log_keys.insert(item.log.key)))
-            .max_by_key(|item| (read_timestamp(item), item.entry.hash));
-        if items.len() > 1
-            && newest.is_some_and(|newest| newest.entry.hash == entry_id)
-            && self.is_device_linked()
-        {
+        let items = self.list_own_profiles()?;
+        let heads = select_log_heads(&items);
+        let newest = (heads.iter()).max_by_key(|item| (read_timestamp(item), item.entry.hash));
+        let Some(newest) = newest.filter(|_| items.len() > 1 && self.is_device_linked()) else {
+            return Ok(());
+        };
+        let fields = merge_fields(&heads);
+        if !fields.has_same_values(&read_fields(newest)) {
+            if heads.iter().any(|item| item.entry.hash == entry_id) {
+                return match self.publish_profile(&fields) {
+                    // Profiles that are too large to merge stay until the user publishes another.
+                    Err(error) if error.kind() == ErrorKind::LimitExceeded => Ok(()),
+                    result => result,
+                };
+            }
+        } else if newest.entry.hash == entry_id {
             self.delete_replaced_profiles(entry_id)?;
         }
         Ok(())

@@ -2,11 +2,13 @@
 
 use serde_json::{Value, json};
 use shardfeed_node::App;
-use shardfeed_node::app::feed::{Audience, EntryQuery, NewEntry, PROFILE_PURPOSE, PageRequest};
+use shardfeed_node::app::feed::{
+    Audience, EntryQuery, NewEntry, PROFILE_PURPOSE, PageRequest, ProfileUpdate,
+};
 use shardfeed_node::app::identity::IdentitySource;
 use shardfeed_node::testing::NodeIndex;
 
-use super::fixture::{Fixture, PRIMARY, RELAY};
+use super::fixture::{FOLLOWER, Fixture, PRIMARY, RELAY};
 
 fn publish_profile(fixture: &mut Fixture, node: NodeIndex, content: &Value) {
     let entry = NewEntry::new(Audience::Public(PROFILE_PURPOSE.into()), content);
@@ -49,5 +51,87 @@ fn profile_that_is_published_offline_deletes_the_earlier_one_after_a_sync() {
         publish_profile(&mut fixture, node, &content);
         fixture.connect_and_sync(node, RELAY);
         assert_eq!(list_relay_profiles(&mut fixture), [content]);
+    }
+}
+
+fn update_profile(fixture: &mut Fixture, node: NodeIndex, update: Value) {
+    let update: ProfileUpdate = serde_json::from_value(update).unwrap();
+    fixture.call(node, |app| app.update_profile(&update));
+    fixture.run_sync();
+}
+
+/// Also asserts that no replaced profile remains.
+#[track_caller]
+fn assert_profile(fixture: &mut Fixture, nodes: &[NodeIndex], name: &str, about: Option<&str>) {
+    for &node in nodes.iter().chain(&[FOLLOWER, RELAY]) {
+        let author = fixture.author;
+        let profile = fixture.call(node, |app| app.get_profile(author));
+        assert_eq!(
+            (profile.name.as_deref(), profile.about.as_deref()),
+            (Some(name), about)
+        );
+    }
+    let filter = shardfeed_store::EntryFilter {
+        purpose: Some(PROFILE_PURPOSE.into()),
+        ..Default::default()
+    };
+    let range = shardfeed_store::EntryRange::new(shardfeed_store::Order::NewestFirst, 10);
+    let page = fixture.call(RELAY, |app| {
+        Ok(app.get_store().list_entries(&filter, range)?)
+    });
+    assert_eq!(page.items.len(), 1);
+}
+
+#[test]
+fn name_that_is_saved_before_the_first_sync_keeps_the_other_fields() {
+    for (is_recovery, is_entry) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut fixture = Fixture::new(3);
+        publish_profile(
+            &mut fixture,
+            PRIMARY,
+            &json!({"name": "old", "about": "text"}),
+        );
+        let code = fixture.call(PRIMARY, App::create_link_code);
+        let node = match is_recovery {
+            true => fixture.start_recovery(),
+            false => fixture.start_device(IdentitySource::Link(code)),
+        };
+        match is_entry {
+            true => publish_profile(&mut fixture, node, &json!({"name": "new"})),
+            false => update_profile(&mut fixture, node, json!({"name": "new"})),
+        }
+        fixture.connect_and_sync(node, RELAY);
+        assert_profile(&mut fixture, &[PRIMARY, node], "new", Some("text"));
+    }
+}
+
+#[test]
+fn concurrent_edits_of_different_fields_both_apply() {
+    for (is_offline_first, about) in [(false, "second"), (true, "second"), (false, ""), (true, "")]
+    {
+        let mut fixture = Fixture::new(4);
+        update_profile(
+            &mut fixture,
+            PRIMARY,
+            json!({"name": "old", "about": "first"}),
+        );
+        let phone = fixture.pair_device();
+        fixture.sync_and_disconnect(&[phone]);
+        let mut edits = [
+            (PRIMARY, json!({"about": about})),
+            (phone, json!({"name": "new"})),
+        ];
+        if is_offline_first {
+            edits.reverse();
+        }
+        for (node, update) in edits {
+            update_profile(&mut fixture, node, update);
+        }
+        fixture.sync_and_disconnect(&[PRIMARY]);
+        fixture.sync_sequentially(&[phone]);
+        let about = Some(about).filter(|about| !about.is_empty());
+        assert_profile(&mut fixture, &[phone], "new", about);
+        fixture.sync_sequentially(&[PRIMARY]);
+        assert_profile(&mut fixture, &[PRIMARY], "new", about);
     }
 }

@@ -131,7 +131,11 @@ function showProfileDialog(profile) {
     ${renderField(translate("yourName"), "name", { defaultValue: profile.name ?? "", maxlength: 60 })}
     <label>${translate("about")}<textarea name="about" maxlength="500" defaultValue=${profile.about ?? ""} /></label>
     ${renderHint(translate("profileHint"))}`;
-  showFormDialog(translate("editProfile"), translate("save"), body, (content) =>
-    sendChange("POST", "/v1/entries", { purpose: "profile", content }),
+  // An unchanged field is not sent, because another device may hold a newer value.
+  showFormDialog(translate("editProfile"), translate("save"), body, ({ name, about }) =>
+    sendChange("PATCH", "/v1/profile", {
+      name: name === (profile.name ?? "") ? undefined : name,
+      about: about.replaceAll("\r\n", "\n") === (profile.about ?? "") ? undefined : about,
+    }),
   );
 }
