@@ -23,6 +23,7 @@ pub(super) fn create_router() -> ApiRouter {
         .routes(routes!(create_link_code))
         .routes(routes!(join_user))
         .routes(routes!(claim_primary))
+        .routes(routes!(unlock_keyring))
         .routes(routes!(rename_device, revoke_device))
         .routes(routes!(retire_device))
         .routes(routes!(confirm_device))
@@ -173,6 +174,7 @@ async fn create_link_code(State(node): State<Node>) -> ApiResult<LinkCodeBody> {
 /// Make this device one of an existing user's, like `shardfeed run --link` or `--recover-file`.
 ///
 /// It discards the user that the first run created, and needs `discard` once that user has more than a profile.
+/// A device that waits to be linked takes another code or the phrase of the same user, and keeps its data.
 /// `is_linked` in the status becomes true after the device has reached a peer.
 #[utoipa::path(post, path = "/v1/devices/join", tag = "devices", request_body = JoinUserRequest, responses((status = OK, body = Empty)))]
 async fn join_user(
@@ -197,6 +199,18 @@ async fn join_user(
 #[utoipa::path(post, path = "/v1/devices/primary", tag = "devices", request_body = PhraseBody, responses((status = OK, body = Empty)))]
 async fn claim_primary(State(node): State<Node>, Json(body): Json<PhraseBody>) -> ApiResult<Empty> {
     node.claim_primary(parse_secret(&body.phrase)?).await?;
+    Ok(Json(Empty {}))
+}
+
+/// Open the settings and groups that were sealed only to the user's earlier devices.
+///
+/// Call it when the status has `needs_recovery_phrase`. The phrase is not stored.
+#[utoipa::path(post, path = "/v1/devices/unlock", tag = "devices", request_body = PhraseBody, responses((status = OK, body = Empty)))]
+async fn unlock_keyring(
+    State(node): State<Node>,
+    Json(body): Json<PhraseBody>,
+) -> ApiResult<Empty> {
+    node.unlock_keyring(parse_secret(&body.phrase)?).await?;
     Ok(Json(Empty {}))
 }
 

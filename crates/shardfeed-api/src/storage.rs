@@ -134,6 +134,8 @@ async fn check_store(State(node): State<Node>) -> ApiResult<Empty> {
 }
 
 /// Copy the store, with this device's keys, `config.toml` and the API token, while the node runs.
+///
+/// The copy never holds the recovery phrase.
 #[utoipa::path(post, path = "/v1/backups", tag = "storage", request_body = BackupRequest,
     responses((status = OK, body = BackupResponse)))]
 async fn create_backup(

@@ -106,6 +106,11 @@ impl Node {
         Ok(self.0.claim_primary(phrase).await?)
     }
 
+    /// Opens what only the recovery phrase opens. Call it when the status has `needs_recovery_phrase`.
+    async fn unlock_keyring(&self, phrase: RecoveryPhrase) -> Result<()> {
+        Ok(self.0.unlock_keyring(phrase).await?)
+    }
+
     /// Returns the recovery phrase until its backup is confirmed.
     async fn get_recovery_phrase(&self) -> Result<RecoveryPhrase> {
         Ok(self.0.get_recovery_phrase().await?)

@@ -19,7 +19,7 @@ pub(super) fn create_backup(context: &Context, output_directory: &Path) -> Resul
                 client.send_request(Method::GET, "/v1/backups/stream", None, ())?;
             let damaged_file_count = (headers.get("damaged-file-count"))
                 .and_then(|value| value.to_str().ok()?.parse::<u64>().ok());
-            let size_bytes = shardfeed_store::extract_backup(snapshot, &output_directory)
+            let size_bytes = shardfeed_node::api::write_backup(snapshot, &output_directory)
                 .with_context(|| format!("cannot write the backup to {output_directory:?}"))?;
             json!({"size_bytes": size_bytes, "damaged_file_count": damaged_file_count})
         }
@@ -29,6 +29,12 @@ pub(super) fn create_backup(context: &Context, output_directory: &Path) -> Resul
         eprintln!(
             "warning: {file_count} attached files are damaged on the node and in this backup. Keep the \
              previous backup, and back up again once `shardfeed storage check` passes."
+        );
+    }
+    if client.get("/v1/recovery-phrase").is_ok() {
+        eprintln!(
+            "warning: The backup does not hold the recovery phrase, and you have not confirmed that it is \
+             written down. `shardfeed recovery-phrase` prints it."
         );
     }
     let text = format!("Backup written to {}", output_directory.display());

@@ -96,6 +96,12 @@ pub(super) enum Command {
         #[arg(long, value_name = "FILE")]
         recover_file: PathBuf,
     },
+    /// Open the settings and groups of earlier devices that only the recovery phrase opens
+    Unlock {
+        /// A file with the recovery phrase
+        #[arg(long, value_name = "FILE")]
+        recover_file: PathBuf,
+    },
 }
 
 #[derive(Args)]
@@ -197,6 +203,11 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
             let phrase = read_phrase(&recover_file)?;
             let response = client.post("/v1/devices/primary", &json!({"phrase": phrase}))?;
             context.print_response(&response, "This device is the primary")
+        }
+        Command::Unlock { recover_file } => {
+            let phrase = read_phrase(&recover_file)?;
+            let response = client.post("/v1/devices/unlock", &json!({"phrase": phrase}))?;
+            context.print_response(&response, "Unlocked the settings of earlier devices")
         }
     }
 }

@@ -66,6 +66,11 @@ impl MultiRecipientCiphertext {
         self.iter_envelopes(recipient_id).count()
     }
 
+    /// Counts the envelopes of all recipients.
+    pub fn count_all_envelopes(&self) -> usize {
+        self.envelopes.len()
+    }
+
     /// Returns a copy with only the envelopes of `recipient_id`.
     pub fn select_recipient(&self, recipient_id: &[u8; 32]) -> Self {
         Self {

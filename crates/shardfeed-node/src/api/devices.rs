@@ -98,6 +98,11 @@ impl Node {
         self.call(move |app| app.claim_primary(&phrase)).await
     }
 
+    /// See [`App::unlock_keyring`](crate::App::unlock_keyring).
+    pub async fn unlock_keyring(&self, phrase: RecoveryPhrase) -> Result<()> {
+        self.call(move |app| app.unlock_keyring(&phrase)).await
+    }
+
     /// Returns the recovery phrase, until its backup is confirmed.
     pub async fn get_recovery_phrase(&self) -> Result<RecoveryPhrase> {
         self.call(|app| app.get_recovery_phrase()).await

@@ -22,7 +22,7 @@ use shardfeed_core::{DeviceId, UserId};
 pub use self::blobs::BlobReader;
 pub use self::export::ReadableExport;
 pub use self::mirrors::{MirrorChangeFailure, MirrorChangeReport};
-pub use self::storage::BackupStream;
+pub use self::storage::{BackupStream, write_backup};
 pub use self::upload::{BlobWriter, StoredBlob};
 use crate::app::identity::DeviceState;
 use crate::engine::{IncompatibleHosts, PeerAddress, PeerSource, PeerStatus};

@@ -2,13 +2,14 @@
 
 use std::collections::BTreeSet;
 use std::io::{self, Read};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use shardfeed_core::{BlobId, UserId};
 use shardfeed_store::{BlobArea, Snapshot, StoreError};
 
 use crate::app::feed::{AdmissionList, BlockList, PageRequest, StorageLimits, StorageStatus};
+use crate::app::identity::erase_stored_phrases;
 use crate::handle::{run_blocking, sleep};
 use crate::{App, Error, Node, Result};
 
@@ -22,7 +23,13 @@ const VERIFIED_FILE_COUNT: usize = 256;
 /// The most files that an error message names.
 const NAMED_FILE_COUNT_MAX: usize = 10;
 
-/// A backup that the caller writes with [`shardfeed_store::extract_backup`].
+/// Writes the bytes of a [`BackupStream`] into `output_directory` without the recovery phrase, and
+/// returns the size in bytes.
+pub fn write_backup(stream: impl Read, output_directory: &Path) -> Result<u64, StoreError> {
+    shardfeed_store::extract_edited_backup(stream, output_directory, erase_stored_phrases)
+}
+
+/// A backup that the caller writes with [`write_backup`].
 #[derive(Debug)]
 pub struct BackupStream {
     snapshot: Snapshot,
@@ -37,8 +44,7 @@ impl BackupStream {
 
     /// Writes the backup into `output_directory`, and returns its size in bytes.
     pub async fn write_to_directory(self, output_directory: PathBuf) -> Result<u64> {
-        let copy =
-            run_blocking(move || shardfeed_store::extract_backup(self.snapshot, &output_directory));
+        let copy = run_blocking(move || write_backup(self.snapshot, &output_directory));
         match copy.await {
             Some(Err(StoreError::Io { path, source })) => Err(match source.kind() {
                 io::ErrorKind::AlreadyExists => {
@@ -156,7 +162,7 @@ impl Node {
     }
 
     /// Copies the store and uploads into `output_directory` while the node keeps running, and returns the
-    /// size in bytes. The copy holds this device's keys and works as a data directory.
+    /// size in bytes. The copy holds this device's keys but not the recovery phrase, and works as a data directory.
     pub async fn create_backup(&self, output_directory: PathBuf) -> Result<u64> {
         self.create_backup_with_files(output_directory, Vec::new())
             .await

@@ -13,7 +13,7 @@ pub(crate) mod upgrade;
 use rusqlite::config::DbConfig;
 
 pub(crate) use self::output::INCOMPLETE_MARKER_NAME;
-pub use self::output::extract_backup;
+pub use self::output::{extract_backup, extract_edited_backup};
 pub use self::retained::list_damaged_stores;
 pub use self::snapshot::Snapshot;
 pub(crate) use self::snapshot::SnapshotState;

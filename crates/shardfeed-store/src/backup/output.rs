@@ -2,15 +2,15 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::io::{self, BufReader, Read};
+use std::io::{self, BufReader, Read, Write};
 use std::path::{Component, Path, PathBuf};
 
 use crate::blobs::DirectoryStorage;
 use crate::directory::{
-    LockedDirectory, WAL_FILE_NAME, open_private_file, remove_file, sync_directory,
+    LockedDirectory, WAL_FILE_NAME, open_private_file, remove_file, replace_file, sync_directory,
 };
 use crate::recovery::KEY_COPY_FILE_NAME;
-use crate::{BlobArea, BlobStorage, DATABASE_FILE_NAME, StoreError};
+use crate::{BlobArea, BlobStorage, DATABASE_FILE_NAME, Store, StoreError};
 
 /// No store opens in a directory with this file.
 pub(crate) const INCOMPLETE_MARKER_NAME: &str = "backup.incomplete";
@@ -20,6 +20,40 @@ const BUFFER_BYTES: usize = 1 << 20;
 /// Durably writes what a [`Snapshot`](super::Snapshot) yields into `output_directory`, which then works
 /// as a data directory, and returns its size in bytes. It replaces an incomplete backup, but never a store.
 pub fn extract_backup(snapshot: impl Read, output_directory: &Path) -> Result<u64, StoreError> {
+    extract_files(snapshot, output_directory, || Ok(()))
+}
+
+/// Like [`extract_backup`], and lets `edit_values` change the key-value table of the copy before that is
+/// complete. No file of the backup keeps a replaced value.
+pub fn extract_edited_backup(
+    snapshot: impl Read,
+    output_directory: &Path,
+    edit_values: impl FnOnce(&mut Store) -> Result<(), StoreError>,
+) -> Result<u64, StoreError> {
+    extract_files(snapshot, output_directory, || {
+        let mut store = Store::open_damaged(&output_directory.join(DATABASE_FILE_NAME))?;
+        (store.database.connection)
+            .execute_batch("PRAGMA secure_delete = ON; PRAGMA synchronous = FULL")?;
+        edit_values(&mut store)?;
+        store.database.commit()?;
+        store.truncate_wal()?;
+        let key_copy = store.encode_key_copy()?;
+        drop(store);
+        remove_file(&output_directory.join(WAL_FILE_NAME))?;
+        key_copy.map_or(Ok(()), |content| {
+            replace_file(output_directory, KEY_COPY_FILE_NAME, |file| {
+                file.write_all(&content)
+            })
+        })
+    })
+}
+
+/// Calls `finish_files` once all files have their names, while the backup is still marked as incomplete.
+fn extract_files(
+    snapshot: impl Read,
+    output_directory: &Path,
+    finish_files: impl FnOnce() -> Result<(), StoreError>,
+) -> Result<u64, StoreError> {
     let marker_path = output_directory.join(INCOMPLETE_MARKER_NAME);
     check_no_store(output_directory)?;
     let _lock = LockedDirectory::acquire(output_directory)?;
@@ -31,16 +65,19 @@ pub fn extract_backup(snapshot: impl Read, output_directory: &Path) -> Result<u6
     sync_directory(output_directory)?;
     let mut created_paths = Vec::new();
     let reader = BufReader::with_capacity(BUFFER_BYTES, snapshot);
-    let byte_count =
-        write_files(reader, output_directory, &mut created_paths).inspect_err(|_| {
-            // The output may share its disk with the node. The next backup removes what remains.
-            for path in &created_paths {
-                remove_file(path).ok();
-            }
-        })?;
     let database_path = output_directory.join(DATABASE_FILE_NAME);
-    fs::rename(output_directory.join(PARTIAL_DATABASE_NAME), &database_path)
-        .map_err(StoreError::from_io(database_path))?;
+    let result = write_files(reader, output_directory, &mut created_paths).and_then(|byte_count| {
+        fs::rename(output_directory.join(PARTIAL_DATABASE_NAME), &database_path)
+            .map_err(StoreError::from_io(&database_path))?;
+        created_paths.push(database_path);
+        finish_files().map(|()| byte_count)
+    });
+    let byte_count = result.inspect_err(|_| {
+        // The output may share its disk with the node. The next backup removes what remains.
+        for path in &created_paths {
+            remove_file(path).ok();
+        }
+    })?;
     sync_directory(output_directory)?;
     remove_file(&marker_path)?;
     sync_directory(output_directory).map(|()| byte_count)

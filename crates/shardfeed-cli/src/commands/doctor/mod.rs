@@ -197,6 +197,20 @@ fn check_node(client: &Client, status: &Value) -> Result<Vec<Finding>> {
             "After --link, keep the primary device reachable. After --recover-file, connect to a relay. A revoked device needs a new data directory.",
         ));
     }
+    if status["is_account_missing"] == true {
+        findings.push(Finding::warning(
+            "account_missing",
+            "No peer has an account with the recovery phrase of this device.",
+            "Add the relay that the account used, or enter the right phrase with `shardfeed device join --recover-file FILE`. To start afresh, run `shardfeed update-profile --name NAME`.",
+        ));
+    }
+    if status["needs_recovery_phrase"] == true {
+        findings.push(Finding::warning(
+            "needs_recovery_phrase",
+            "Settings or groups of an earlier device have arrived that only the recovery phrase opens.",
+            "Run `shardfeed device unlock --recover-file FILE`.",
+        ));
+    }
     for device in client.list_all("/v1/devices", "devices")? {
         if device["needs_review"] == true
             && let Some(device_id) = device["device_id"].as_str()

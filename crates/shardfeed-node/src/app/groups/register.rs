@@ -107,6 +107,12 @@ impl Version {
             | self.timestamp_ms.min((1 << Self::TIMESTAMP_BITS) - 1)
     }
 
+    /// Whether both fields are in the lower part of their ranges, which leaves room for later changes.
+    fn has_successors(self) -> bool {
+        self.timestamp_ms >> (Self::TIMESTAMP_BITS - 2) < 3
+            && self.decision_count < Self::TIMESTAMP_FLAG >> (Self::TIMESTAMP_BITS + 1)
+    }
+
     /// Returns the version of a change at `wall_clock_ms` that replaces this one.
     pub(super) fn compute_successor(self, wall_clock_ms: u64) -> Self {
         Self {
@@ -151,6 +157,22 @@ impl Settings {
                     | Setting::DeviceDeparture(..)
             )
         })
+    }
+
+    /// Drops the registers that remove or redirect something, and those that no later change could replace.
+    pub(crate) fn retain_additions(&mut self) {
+        self.0.retain(|register| {
+            let is_addition = match &register.setting {
+                Setting::Follow(_, selection) => selection.is_some(),
+                Setting::Block(_, is_blocked) => *is_blocked,
+                Setting::Group(group) => group.state != GroupState::Left,
+                Setting::DefaultMirrors(_)
+                | Setting::ChatDeletion(..)
+                | Setting::DeviceDeparture(..) => false,
+                _ => true,
+            };
+            is_addition && register.decode_version().has_successors()
+        });
     }
 
     /// Iterates over the keys of the registers.

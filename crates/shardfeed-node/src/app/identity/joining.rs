@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use shardfeed_core::Topic;
 use shardfeed_store::{LogFilter, LogKind, UserList};
 
-use super::{IdentityRecord, IdentitySource};
+use super::state::Credential;
+use super::{DeviceState, IdentityRecord, IdentitySource};
 use crate::app::feed::{PROFILE_PURPOSE, PageRequest};
 use crate::{App, Error, Reason, Result};
 
@@ -21,6 +22,38 @@ const RETAINED_NAMESPACE_PREFIXES: [&str; 5] = [
 const MAX_UNUSED_LOG_COUNT: usize = 16;
 
 impl App {
+    /// Lets a device that is not linked yet, or is suspended, go on with another link code or the phrase
+    /// of its user. Returns `false` for any other device or `source`. The caller must then reload all
+    /// state in memory.
+    pub(crate) fn replace_credential(&mut self, source: &IdentitySource) -> Result<bool> {
+        let state = self.get_local_device_state();
+        if source.get_user_id() != Some(self.get_user_id())
+            || !matches!(state, None | Some(DeviceState::Suspended))
+        {
+            return Ok(false);
+        }
+        match source {
+            IdentitySource::Recover(phrase)
+                if self.is_device_certified()? && self.identity.record.get_account().is_some() =>
+            {
+                self.claim_primary(phrase)?
+            }
+            IdentitySource::Recover(phrase) => self.start_recovery(phrase)?,
+            IdentitySource::Link(code) if state.is_none() => {
+                let record = &mut self.identity.record;
+                (record.credential, record.takeover_phrase) =
+                    (Credential::LinkCode(code.clone()), None);
+                self.erase_keyring_access()?;
+                self.save_identity()?;
+            }
+            // This fails, because no link code ends a suspension.
+            IdentitySource::Link(_) => self.require_active_device()?,
+            _ => return Ok(false),
+        }
+        self.config.identity = IdentitySource::default();
+        Ok(true)
+    }
+
     /// Erases the current user's data and stores the identity from `source`. Unless `discard` is
     /// set, the user must be unused. The caller must then reload all state in memory.
     pub(crate) fn replace_identity(

@@ -1,6 +1,6 @@
 //! The prefix of a revoked device's keyring that a relay held before the revocation was made.
 //!
-//! That device's clock may be ahead, so its timestamps can hide that an entry is earlier. The
+//! Whoever holds that device chooses its timestamps, so they prove nothing. The
 //! revoking device therefore tells its relay the age of the revocation, and the relay compares it
 //! with the age of each entry. Each end measures a duration, so their clocks need not agree.
 
@@ -145,7 +145,10 @@ impl App {
             let is_held = |&(log_id, length): &(LogId, u64)| {
                 (logs.iter()).any(|log| log.head.log_id == log_id && log.head.sequence >= length)
             };
-            if logs.is_empty() || !lengths.iter().all(is_held) {
+            if logs.is_empty()
+                || !lengths.iter().all(is_held)
+                || self.has_unopened_keyring(pending.device_id)?
+            {
                 continue;
             }
             self.store.delete_value(NAMESPACE, &name)?;

@@ -13,6 +13,7 @@ mod keyring_arrivals;
 mod keyring_cutoffs;
 mod link_code;
 mod pairing;
+mod recovered_keys;
 mod recovery;
 mod repetition;
 mod revocation;
@@ -33,8 +34,10 @@ pub(crate) use self::keyring::KeyringSettings;
 pub(crate) use self::keyring_arrivals::{KeyringPrefixes, KeyringQuery};
 pub use self::link_code::{LinkCode, LinkCodeError};
 pub use self::pairing::{LINK_CODE_LIFETIME, MAX_LINK_CODES};
+use self::recovered_keys::RecoveredKeys;
 pub use self::revocation::LateKind;
 use self::state::IdentityRecord;
+pub(crate) use self::state::erase_stored_phrases;
 pub use self::state::{IdentitySource, ProvisionedIdentity};
 use super::{Action, App, AppConfig, Timer};
 use crate::{Reason, Result};
@@ -49,6 +52,7 @@ const EXPIRY_INTERVAL_DIVISOR: u32 = 4;
 pub(crate) struct Identity {
     record: IdentityRecord,
     device: DeviceKeys,
+    recovered_keys: RecoveredKeys,
     peer_key: PeerKey,
     /// The best whole chain of the user's root.
     root: RootState,
@@ -75,6 +79,7 @@ impl Identity {
         let record = IdentityRecord::open(&config.identity, config.is_relay, store, rng)?;
         Ok(Self {
             device: DeviceKeys::from_secret(record.device_secret.clone()),
+            recovered_keys: RecoveredKeys::load(store, record.keyring_access.as_ref())?,
             peer_key: record.compute_peer_key(),
             root: RootState::new(record.user_id),
             certificate: None,
@@ -103,6 +108,9 @@ impl Identity {
             (self.timer_delay, self.counted_time) = (previous.timer_delay, previous.counted_time);
             self.is_rolled_back |= previous.is_rolled_back;
             self.has_synced_keyring = previous.has_synced_keyring;
+            if self.record.keyring_access.is_none() {
+                self.recovered_keys = previous.recovered_keys;
+            }
         }
         Ok(())
     }
@@ -184,7 +192,7 @@ impl App {
     pub(super) fn start_identity(&mut self) -> Result<()> {
         self.load_root()?;
         self.create_initial_root()?;
-        self.review_restored_recovery()?;
+        self.review_pending_recovery()?;
         self.review_keyring_access()?;
         self.push_action(Action::Subscribe {
             subscription: Topic::User(self.get_user_id()).into(),
@@ -202,10 +210,13 @@ impl App {
         }
         let elapsed_time = self.identity.timer_delay;
         self.identity.counted_time += elapsed_time;
-        if self.has_expiring_secret() {
+        self.expire_keyring_key(elapsed_time)?;
+        if !self.identity.record.issued_codes.is_empty() {
             self.expire_link_codes(elapsed_time);
-            self.expire_keyring_key(elapsed_time)?;
             self.save_identity()?;
+        }
+        if self.has_expiring_secret() {
+            self.schedule_identity_timer();
         }
         if self.identity.record.is_catching_up {
             self.schedule_identity_timer();
@@ -316,7 +327,7 @@ impl App {
     }
 
     fn has_expiring_secret(&self) -> bool {
-        let record = &self.identity.record;
-        !record.issued_codes.is_empty() || record.keyring_access.is_some()
+        !self.identity.record.issued_codes.is_empty()
+            || self.identity.recovered_keys.get_keyring_key().is_some()
     }
 }

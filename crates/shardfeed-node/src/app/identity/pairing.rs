@@ -100,20 +100,6 @@ impl App {
         Ok(self.store.get_value(USED_CODE_NAMESPACE, &[])? == Some(code.compute_id()))
     }
 
-    /// Whether this device has a code of the same user as `new_code`, and the root has never listed it.
-    pub(crate) fn awaits_pairing(&self, new_code: &LinkCode) -> bool {
-        self.get_pending_code()
-            .is_ok_and(|code| code.user_id == new_code.user_id)
-            && self.get_local_device_state().is_none()
-    }
-
-    /// Replaces the pending link code by `code`. The caller must then reload all state in memory.
-    pub(crate) fn replace_link_code(&mut self, code: LinkCode) -> Result<()> {
-        self.identity.record.credential = Credential::LinkCode(code);
-        self.config.identity = Default::default();
-        self.save_identity()
-    }
-
     pub(super) fn start_pairing(&mut self) {
         self.update_issued_channels();
         if let Ok(code) = self.get_pending_code() {

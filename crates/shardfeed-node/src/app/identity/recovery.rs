@@ -6,6 +6,7 @@ use shardfeed_core::Topic;
 use shardfeed_core::tree::{RecoveryPhrase, RootState, UserKeys};
 
 use super::root::convert_root_error;
+use super::state::Credential;
 use super::{DeviceState, IdentitySource};
 use crate::{App, Error, Reason, Result};
 
@@ -14,8 +15,6 @@ pub(super) const ROOT_FETCH_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// How long a restored device waits without progress for a peer that holds the user's root.
 const RESTORE_TIMEOUT: Duration = Duration::from_secs(60);
-/// Set once a restore has erased the phrase of a pending recovery.
-const INTERRUPTED_NAMESPACE: &str = "interrupted recovery/v1";
 
 impl App {
     /// Returns the recovery phrase. Only the user's first device has it, until
@@ -29,6 +28,15 @@ impl App {
     /// Whether this device started from a phrase and has not fetched the user's root yet.
     pub fn is_recovering(&self) -> bool {
         self.identity.record.takeover_phrase.is_some()
+    }
+
+    /// Whether this device was recovered, and no peer has supplied anything of its user. The phrase may
+    /// be of no account. A profile name shows that the user means to start afresh.
+    pub fn is_account_missing(&mut self) -> Result<bool> {
+        Ok(self.is_successor_primary()
+            && (self.store.list_device_certificates(&self.get_user_id())?).len() <= 1
+            && self.list_devices()?.len() <= 1
+            && self.read_own_name()?.0.is_none())
     }
 
     /// Erases the recovery phrase, which the user has written down.
@@ -47,14 +55,7 @@ impl App {
     /// Makes this device the primary, and links it again if it is suspended or its link is void. The
     /// former primary stays linked until it is revoked.
     pub fn claim_primary(&mut self, phrase: &RecoveryPhrase) -> Result<()> {
-        let user = UserKeys::from_phrase(phrase);
-        if user.user_id() != self.get_user_id() {
-            return Err(Reason::PhraseOfOtherUser.to_error(format!(
-                "phrase belongs to user {}, not {}",
-                user.user_id(),
-                self.get_user_id()
-            )));
-        }
+        let user = self.verify_phrase(phrase)?;
         if self.get_local_device_state() != Some(DeviceState::Suspended) {
             self.require_active_device()?;
         }
@@ -73,32 +74,56 @@ impl App {
             return Ok(());
         }
         self.replace_primary(&user)?;
-        self.unlock_keyring(&user)?;
+        self.start_keyring_recovery(&user)?;
         self.import_keyring()
     }
 
-    /// Continues the recovery in a restored store only with a phrase from the configuration. The
-    /// original may have completed it and been revoked, which a new delegation would overrule.
-    pub(super) fn review_restored_recovery(&mut self) -> Result<()> {
-        let record = &mut self.identity.record;
-        if let IdentitySource::Recover(phrase) = &self.config.identity {
-            if self
-                .store
-                .get_value::<()>(INTERRUPTED_NAMESPACE, &[])?
-                .is_some()
-            {
-                self.store.delete_value(INTERRUPTED_NAMESPACE, &[])?;
-                record.takeover_phrase = Some(phrase.clone());
-                self.unlock_keyring(&UserKeys::from_phrase(phrase))?;
+    /// Returns the keys of `phrase` if it is the phrase of this device's user.
+    pub(super) fn verify_phrase(&self, phrase: &RecoveryPhrase) -> Result<UserKeys> {
+        let user = UserKeys::from_phrase(phrase);
+        if user.user_id() != self.get_user_id() {
+            return Err(Reason::PhraseOfOtherUser.to_error(format!(
+                "phrase belongs to user {}, not {}",
+                user.user_id(),
+                self.get_user_id()
+            )));
+        }
+        Ok(user)
+    }
+
+    /// Makes this device, which is not linked, link itself with `phrase` once it has fetched the root.
+    pub(super) fn start_recovery(&mut self, phrase: &RecoveryPhrase) -> Result<()> {
+        let (user, record) = (UserKeys::from_phrase(phrase), &mut self.identity.record);
+        record.credential = Credential::Account((&user).into());
+        record.takeover_phrase = Some(phrase.clone());
+        self.start_keyring_recovery(&user)
+    }
+
+    /// Starts a recovery with a phrase from the configuration, unless the root lists this device. A
+    /// restored store continues one only with that phrase: the original may have completed it and been
+    /// revoked, which a new delegation would overrule.
+    pub(super) fn review_pending_recovery(&mut self) -> Result<()> {
+        if let IdentitySource::Recover(phrase) = self.config.identity.clone() {
+            if !self.is_recovering() && !self.is_device_certified()? {
+                self.start_recovery(&phrase)?;
             }
-        } else if record.is_catching_up && record.takeover_phrase.take().is_some() {
+        } else if let record = &mut self.identity.record
+            && record.is_catching_up
+            && record.takeover_phrase.take().is_some()
+        {
             tracing::warn!(
                 "the data directory was copied or restored during a recovery; unless this device is linked after a sync, enter the recovery phrase again"
             );
-            self.store.put_value(INTERRUPTED_NAMESPACE, &[], &())?;
             self.erase_keyring_access()?;
+            self.save_identity()?;
         }
         Ok(())
+    }
+
+    /// Whether some branch of the root lists this device, be its link void.
+    pub(super) fn is_device_certified(&mut self) -> Result<bool> {
+        let (user_id, device_id) = (self.get_user_id(), self.get_device_id());
+        Ok(self.store.certify_device(&user_id, device_id)?.is_some())
     }
 
     /// Links a device that started from the phrase, and erases the phrase.
@@ -110,12 +135,18 @@ impl App {
             tracing::warn!(
                 "this device completed its recovery before a rollback, and another primary has replaced it"
             );
-            return self.save_identity();
+            self.save_identity()?;
+            return self.review_keyring_access();
         }
         self.replace_primary(&UserKeys::from_phrase(&phrase))?;
         self.save_decryption_key()?;
         self.save_identity()?;
         self.import_keyring()?;
+        // Otherwise `handle_device_linked` repeats them. Some may be from before the phrase was entered.
+        if !self.has_other_live_device() {
+            self.append_stored_settings_to_keyring()?;
+        }
+        self.review_keyring_access()?;
         tracing::info!("recovery is complete; this device is the primary");
         self.handle_device_linked()
     }
@@ -126,7 +157,7 @@ impl App {
         let head = self.store.get_root_head(&user_id)?;
         Ok(
             head.is_some_and(|head| head.delegation.primary != device_id)
-                && self.store.certify_device(&user_id, device_id)?.is_some(),
+                && self.is_device_certified()?,
         )
     }
 

@@ -5,11 +5,13 @@ use serde::{Deserialize, Serialize};
 use shardfeed_core::crypto::{DecryptionKey, EncryptionKey};
 use shardfeed_core::tree::{DeviceKeys, RecoveryPhrase, UserKeys};
 use shardfeed_core::{PeerKey, Secret, SeededRng, UserId};
-use shardfeed_store::{IDENTITY_KEY as RECORD_KEY, IDENTITY_NAMESPACE as NAMESPACE, Store};
+use shardfeed_store::{
+    IDENTITY_KEY as RECORD_KEY, IDENTITY_NAMESPACE as NAMESPACE, Store, StoreError,
+};
 
 use super::LinkCode;
-use super::keyring::KeyringAccess;
 use super::pairing::IssuedCode;
+use super::recovered_keys::{DEVICE_KEYS_NAME, KeyringAccess};
 use crate::{Error, Result};
 
 /// How an empty store gets its identity. A store that has one keeps it, and refuses a source that
@@ -88,8 +90,24 @@ pub(super) struct IdentityRecord {
     pub(super) takeover_phrase: Option<RecoveryPhrase>,
     /// Set from the detection of a restore until the root has been compared with a peer's.
     pub(super) is_catching_up: bool,
+    /// Kept from a recovery or a claim of the primary role until the first keyring sync.
     pub(super) keyring_access: Option<KeyringAccess>,
     pub(super) issued_codes: Vec<IssuedCode>,
+}
+
+/// Erases the recovery phrase from the `store` of a backup, because no revocation disables a phrase.
+pub(crate) fn erase_stored_phrases(store: &mut Store) -> Result<(), StoreError> {
+    let record = store.get_value::<IdentityRecord>(NAMESPACE, RECORD_KEY)?;
+    let Some(mut record) = record.filter(|record| record.iter_phrases().next().is_some()) else {
+        return Ok(());
+    };
+    (
+        record.unconfirmed_phrase,
+        record.takeover_phrase,
+        record.keyring_access,
+    ) = (None, None, None);
+    store.delete_value(NAMESPACE, DEVICE_KEYS_NAME)?;
+    store.put_value(NAMESPACE, RECORD_KEY, &record)
 }
 
 impl IdentityRecord {

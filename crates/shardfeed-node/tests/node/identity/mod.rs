@@ -13,6 +13,7 @@ mod lost_groups;
 mod member_names;
 mod pairing;
 mod profiles;
+mod recovered_keys;
 mod recovered_state;
 mod recovery;
 mod refused_calls;

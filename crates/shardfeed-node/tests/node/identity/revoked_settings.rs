@@ -93,7 +93,6 @@ fn recovered_device_reads_no_setting_after_its_removal() {
 }
 
 #[test]
-#[should_panic(expected = "the copy reads a setting from after the revocation")]
 fn copy_of_a_recovered_device_reads_no_setting_after_its_revocation() {
     let mut fixture = Fixture::new(3);
     let [stolen, replacement] = [(); 2].map(|()| fixture.start_recovery());
@@ -241,7 +240,6 @@ fn recovery_restores_the_settings_after_the_last_post_of_a_fast_clock() {
 }
 
 #[test]
-#[should_panic(expected = "the revoked device's unfollow is applied")]
 fn backdated_setting_before_the_first_keyring_sync_is_late() {
     let mut fixture = Fixture::new(8);
     let followed = fixture.follow_new_user(PRIMARY);
@@ -322,7 +320,6 @@ fn recovery_through_a_relay_that_held_only_an_earlier_prefix_restores_the_settin
 }
 
 #[test]
-#[should_panic(expected = "the revoked device's unfollow is applied")]
 fn backdated_setting_on_a_relay_that_gets_the_keyring_later_is_late() {
     let mut fixture = Fixture::new(12);
     let followed = fixture.follow_new_user(PRIMARY);
@@ -354,4 +351,53 @@ fn recovery_from_an_outdated_root_reads_the_settings_of_an_unknown_primary() {
         fixture.connect_and_sync(recovered, peer);
     }
     assert_eq!(fixture.list_follows(recovered), [followed]);
+}
+
+#[test]
+fn additions_that_no_relay_held_apply_with_any_clock_and_removals_are_listed() {
+    for wall_clock_ms in [0, 2_000_000_000_000] {
+        let mut fixture = Fixture::new(15);
+        fixture.publish_post(PRIMARY, "post");
+        let (first, blocked) = (
+            fixture.follow_new_user(PRIMARY),
+            fixture.follow_new_user(FOLLOWER),
+        );
+        let (left_id, relay_id) = (
+            fixture.create_group(FOLLOWER, &[PRIMARY]),
+            fixture.get_user_id(RELAY),
+        );
+        let recovered = revoke_primary_before_keyring(&mut fixture);
+        fixture.network.set_wall_clock(PRIMARY, wall_clock_ms);
+        let second = fixture.follow_new_user(PRIMARY);
+        fixture.call(PRIMARY, |app| app.block_user(blocked));
+        let created_id = fixture.create_group(PRIMARY, &[]);
+        fixture.call(PRIMARY, |app| app.unfollow_user(first));
+        fixture.call(PRIMARY, |app| app.leave_group(left_id));
+        fixture.call(PRIMARY, |app| app.set_default_mirrors(&[relay_id]));
+        fixture.sync_sequentially(&[PRIMARY, recovered]);
+        // The review does not depend on the keyring key, which a restart drops.
+        fixture.restart_node(recovered);
+
+        let follows = fixture.list_follows(recovered);
+        assert!(follows.contains(&first) && follows.contains(&second));
+        assert!(fixture.call(recovered, |app| Ok(app.get_store().is_blocked(&blocked)?)));
+        for group_id in [left_id, created_id] {
+            assert_eq!(
+                fixture.get_group_state(recovered, group_id),
+                Some(GroupState::Member)
+            );
+        }
+        let mut kinds = Vec::from_iter(
+            fixture
+                .list_late_entries(recovered)
+                .iter()
+                .map(|late| late.kind),
+        );
+        kinds.sort_by_key(|kind| *kind as u8);
+        use LateKind::{Block, DefaultMirrors, Departure, Follow, Unfollow};
+        assert_eq!(kinds, [Follow, Unfollow, Block, DefaultMirrors, Departure]);
+        fixture.decide_late_entries(recovered, false);
+        assert_eq!(fixture.list_follows(recovered), [first]);
+        assert!(!fixture.call(recovered, |app| Ok(app.get_store().is_blocked(&blocked)?)));
+    }
 }

@@ -16,12 +16,15 @@ use shardfeed_store::{LogKind, RecordOwner, StoreError};
 use zeroize::Zeroizing;
 
 use super::key_gaps::PartitionMask;
-use crate::{App, Result};
+use crate::app::Action;
+use crate::{App, Event, Result};
 
 /// The partition's index follows it in the name of a topic's record.
 const RECORD_PREFIX: &[u8] = b"key packages";
 /// Names the record of the epochs that the stored packages cover.
 const EPOCHS_RECORD: &[u8] = b"key epochs";
+/// Maps a group to its id and the packages for this device's user that none of its keys has opened.
+const UNOPENED_NAMESPACE: &str = "volatile/unopened key packages";
 /// Recipients are split by user id, so that a package fits one message and is cheap to load.
 const PARTITION_COUNT: u8 = 16;
 /// Beyond the newest of this many packages of a partition, a mirror keeps those with further epochs.
@@ -158,17 +161,67 @@ impl App {
         self.save_decryption_key()?;
         let (context, user_id) = (build_context(group_id), self.get_user_id());
         let decryption_keys = self.list_decryption_keys()?;
-        let plaintexts = packages
-            .iter()
-            .take(OPENED_PACKAGE_COUNT_MAX)
-            .filter_map(|package| {
-                decryption_keys
-                    .iter()
-                    .find_map(|key| package.ciphertext.open(&context, &user_id.0, key))
-            });
-        Ok(plaintexts
-            .flat_map(|plaintext| decode_value::<Vec<EpochKey>>(&plaintext).unwrap_or_default())
-            .collect())
+        let (mut keys, mut unopened) = (Vec::new(), Vec::new());
+        for package in packages.iter().take(OPENED_PACKAGE_COUNT_MAX) {
+            let ciphertext = &package.ciphertext;
+            match (decryption_keys.iter())
+                .find_map(|key| ciphertext.open(&context, &user_id.0, key))
+            {
+                Some(plaintext) => {
+                    keys.extend(decode_value::<Vec<EpochKey>>(&plaintext).unwrap_or_default())
+                }
+                None if ciphertext.has_recipient(&user_id.0) => unopened.push(KeyPackage {
+                    ciphertext: ciphertext.select_recipient(&user_id.0),
+                    ..package.clone()
+                }),
+                None => {}
+            }
+        }
+        if !unopened.is_empty() && self.is_successor_primary() {
+            unopened.sort_by_key(|package| Reverse(package.epoch_ids.len()));
+            unopened.truncate(MAX_CONCURRENT_PACKAGES);
+            (self.store).put_value(UNOPENED_NAMESPACE, &group_id.0, &(group_id, unopened))?;
+            self.push_action(Action::Emit(Event::Devices));
+        }
+        Ok(keys)
+    }
+
+    /// Lists the unopened packages of the groups in which the user still takes part.
+    fn list_unopened_packages(&self) -> Result<Vec<(GroupId, Vec<KeyPackage>)>> {
+        let values = self.store.list_values(UNOPENED_NAMESPACE, &[])?.into_iter();
+        let mut packages = Vec::from_iter(values.map(|(_, value)| value));
+        packages.retain(|(group_id, _)| {
+            self.get_record(*group_id)
+                .is_ok_and(|record| record.is_active())
+        });
+        Ok(packages)
+    }
+
+    /// Whether a package that may be sealed to an earlier device of the user has a missing secret.
+    pub(crate) fn has_unopened_package(&self) -> Result<bool> {
+        for (group_id, packages) in self.list_unopened_packages()? {
+            let epoch_ids = self.list_available_epochs(group_id)?;
+            if (packages.iter()).any(|package| !package.epoch_ids.is_subset(&epoch_ids)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Tries the unopened packages with the present decryption keys. With `is_final`, no further key
+    /// can be expected, and those that remain are dropped.
+    pub(crate) fn reopen_key_packages(&mut self, is_final: bool) -> Result<()> {
+        for (group_id, packages) in self.list_unopened_packages()? {
+            self.store.delete_value(UNOPENED_NAMESPACE, &group_id.0)?;
+            let keys = self.open_key_packages(group_id, &packages)?;
+            if is_final {
+                self.store.delete_value(UNOPENED_NAMESPACE, &group_id.0)?;
+            }
+            if !keys.is_empty() && self.insert_epoch_keys(group_id, keys)? {
+                self.review_group(group_id)?;
+            }
+        }
+        Ok(())
     }
 
     /// Lists the epochs whose secrets this node holds, or stores in packages as a mirror.
