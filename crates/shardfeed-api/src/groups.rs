@@ -21,6 +21,7 @@ pub(super) fn create_router() -> ApiRouter {
         .routes(routes!(create_direct_group))
         .routes(routes!(get_group, update_group, delete_chat))
         .routes(routes!(join_group))
+        .routes(routes!(join_through_member))
         .routes(routes!(decline_invitation))
         .routes(routes!(leave_group))
         .routes(routes!(discard_group))
@@ -187,6 +188,22 @@ async fn join_group(
         }
     };
     Ok(Json(GroupIdResponse { group_id }))
+}
+
+/// Join through a user whom the group's `refused_members` lists.
+///
+/// That user then counts as a member and reads what this device writes, until its removal arrives or is repeated.
+/// Use it only if no other member will come online.
+#[utoipa::path(post, path = "/v1/groups/{group_id}/join-through", tag = "groups",
+    params(("group_id" = String, Path)),
+    request_body = UserRequest, responses((status = OK, body = Empty)))]
+async fn join_through_member(
+    State(node): State<Node>,
+    Path(group_id): Path<GroupId>,
+    Json(request): Json<UserRequest>,
+) -> ApiResult<Empty> {
+    node.join_through_member(group_id, request.user_id).await?;
+    Ok(Json(Empty {}))
 }
 
 /// Decline an invitation.

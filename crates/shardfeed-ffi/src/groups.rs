@@ -5,7 +5,7 @@ use shardfeed_node::app::feed::TimelineEntry;
 use shardfeed_node::app::groups::{
     Chat, DefaultMirrors, GroupEvent, GroupEventKind, GroupState, GroupUpdate, GroupView,
     HiddenMessages, MemberRole, MemberView, MirrorState, NewGroup, PartnerState, RefusalReason,
-    Requester, UndecidedKind, UndecidedMember, WaitingFor,
+    RefusedMember, RemovalKind, Requester, UndecidedKind, UndecidedMember, WaitingFor,
 };
 
 use crate::{error::Result, node::Node, scalars::Count};
@@ -65,6 +65,18 @@ enum WaitingFor {
     Approval,
 }
 
+#[uniffi::remote(Enum)]
+enum RemovalKind {
+    UserRemoved,
+    DeviceRemoved,
+}
+
+#[uniffi::remote(Record)]
+struct RefusedMember {
+    user_id: UserId,
+    reason: RemovalKind,
+}
+
 #[uniffi::remote(Record)]
 struct GroupView {
     group_id: GroupId,
@@ -86,6 +98,7 @@ struct GroupView {
     can_post: bool,
     partner_state: Option<PartnerState>,
     refusal: Option<RefusalReason>,
+    refused_members: Vec<RefusedMember>,
 }
 
 #[uniffi::remote(Record)]
@@ -234,6 +247,12 @@ impl Node {
     /// Accepts an invitation by its code.
     async fn join_group_by_code(&self, invite_code: String) -> Result<GroupId> {
         Ok(self.0.join_group_by_code(invite_code).await?)
+    }
+
+    /// Lets this device join through `user_id`, which the group's `refused_members` lists. That user then
+    /// reads what this device writes, until its removal arrives or is repeated.
+    async fn join_through_member(&self, group_id: GroupId, user_id: UserId) -> Result<()> {
+        Ok(self.0.join_through_member(group_id, user_id).await?)
     }
 
     /// Declines a received invitation.

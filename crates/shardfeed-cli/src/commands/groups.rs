@@ -2,13 +2,13 @@
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
-use serde_json::json;
+use serde_json::{Value, json};
 use shardfeed_core::{GroupId, Hash, UserId};
 use ureq::http::Method;
 
 use super::{
     context::{Context, PageArguments},
-    output::format_fields,
+    output::{format_fields, format_table},
 };
 
 #[derive(Subcommand)]
@@ -56,6 +56,10 @@ pub(super) enum Command {
         /// The group id of a received invitation, an invite code or a group link
         invitation: String,
     },
+    /// Join through a removed user whom `group show` lists, if no other member will come online
+    ///
+    /// That user then counts as a member and reads what this device writes, until its removal arrives or is repeated.
+    JoinThrough(Membership),
     /// Print a code with which anyone can ask you for an invitation
     Link { group_id: GroupId },
     /// Make every member's links useless
@@ -177,6 +181,16 @@ impl Messages {
     }
 }
 
+fn format_group(group: &Value) -> String {
+    let mut text = format_fields(group);
+    if let Some(refused) = (group["refused_members"].as_array()).filter(|users| !users.is_empty()) {
+        text += "\n\nThis device does not join through these users, because it was told of their removal.\n\
+                 Wait for another member, or run `shardfeed group join-through`.\n";
+        text += &format_table(refused, &["user_id", "reason"]);
+    }
+    text
+}
+
 pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
     let client = context.create_client()?;
     let post_and_print =
@@ -238,7 +252,7 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
             context.print_response(&response, "Deleted the conversation")
         }
         Command::Show { group_id } => {
-            context.print_object(&format!("/v1/groups/{group_id}"), format_fields)
+            context.print_object(&format!("/v1/groups/{group_id}"), format_group)
         }
         Command::Members { group_id, page } => {
             let path = format!("/v1/groups/{group_id}/members");
@@ -260,6 +274,11 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
                 "invite_code"
             };
             post_and_print("/v1/groups/join", json!({key: invitation}), "group_id")
+        }
+        Command::JoinThrough(Membership { group_id, user_id }) => {
+            let path = format!("/v1/groups/{group_id}/join-through");
+            let response = client.post(&path, &json!({"user_id": user_id}))?;
+            context.print_response(&response, &format!("Joining through {user_id}"))
         }
         Command::Link { group_id } => {
             post_and_print(&format!("/v1/groups/{group_id}/link"), json!({}), "code")

@@ -17,6 +17,7 @@ mod groups;
 mod limits;
 mod openapi;
 mod rebuilds;
+mod refused_members;
 mod relay_operation;
 mod relay_replacement;
 mod restores;

@@ -31,6 +31,10 @@ fn compute_tag(party: &impl Serialize) -> Tag {
     std::array::from_fn(|index| hash.0[index])
 }
 
+fn compute_party_tags(peer: &Author) -> [Tag; 2] {
+    [compute_tag(&peer.membership), compute_tag(&peer.device_id)]
+}
+
 fn compute_target_tag(change: &Change) -> Option<Tag> {
     match change {
         Change::Remove { membership, .. } => Some(compute_tag(membership)),
@@ -57,8 +61,7 @@ fn lacks_named_removal(
     peer: &Author,
     is_named: impl Fn(Tag) -> bool,
 ) -> bool {
-    let tags = [compute_tag(&peer.membership), compute_tag(&peer.device_id)];
-    tags.into_iter().any(|tag| {
+    compute_party_tags(peer).into_iter().any(|tag| {
         is_named(tag)
             && (graph.iter()).all(|operation| compute_target_tag(&operation.change) != Some(tag))
     })
@@ -151,6 +154,22 @@ impl RemovedParties {
             }
         }
         parties
+    }
+
+    /// Whether the list names `membership`.
+    pub fn names_membership(&self, membership: &Membership) -> bool {
+        self.tags.contains(&compute_tag(membership))
+    }
+
+    /// Whether the list names the membership or the device of `peer`.
+    pub fn names_party(&self, peer: &Author) -> bool {
+        (compute_party_tags(peer).iter()).any(|tag| self.tags.contains(tag))
+    }
+
+    /// Removes the membership and the device of `peer` from the list.
+    pub fn remove_party(&mut self, peer: &Author) {
+        let tags = compute_party_tags(peer);
+        self.tags.retain(|tag| !tags.contains(tag));
     }
 
     /// Whether the list is no longer than one from [`Self::collect`].

@@ -11,7 +11,7 @@ use shardfeed_node::app::identity::LateKind;
 
 use super::membership::ChangeKind;
 use super::model::EntryIndex;
-use super::script::{GroupIndex, NodeId, Operation};
+use super::script::{GroupIndex, NodeId, Operation, UserIndex};
 use super::{DELIVERY_BOUND, Feed, Simulation, require};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -84,6 +84,7 @@ impl Simulation<'_> {
             let remaining = (start + DELIVERY_BOUND) - self.network.get_elapsed_time();
             self.network.run_for(interval.min(remaining));
             self.review_devices()?;
+            self.review_refused_members()?;
             self.check_changed_nodes()?;
             let elapsed = self.network.get_elapsed_time() - start;
             if elapsed < DELIVERY_BOUND
@@ -159,6 +160,39 @@ impl Simulation<'_> {
                     state.is_doubtful &=
                         state.get_device_id() != device_id || !state.view.is_linked;
                 }
+            }
+        }
+        Ok(())
+    }
+
+    /// A joining device's user joins through a refused member once no working member holds that one's
+    /// removal, which a user finds out by asking them.
+    fn review_refused_members(&mut self) -> Result<()> {
+        let nodes = self.list_live_nodes();
+        for &node in &nodes {
+            for group in Vec::from_iter(self.model.nodes[&node].view.groups.keys().copied()) {
+                let view = &self.model.nodes[&node].view.groups[&group];
+                let is_listed_by_all = |user: &&UserIndex| {
+                    let mut members = nodes.iter().map(|other| &self.model.nodes[other]);
+                    (members
+                        .clone()
+                        .filter_map(|other| other.get_member_view(group)))
+                    .all(|view| view.roster.contains_key(user))
+                        && members.any(|other| {
+                            other.user == **user && other.get_member_view(group).is_some()
+                        })
+                };
+                let Some(&user) = view.refused_users.iter().find(is_listed_by_all) else {
+                    continue;
+                };
+                self.log_step(format_args!(
+                    "node {node} joins group {group} through user {user}"
+                ));
+                let (group_id, user_id) = (
+                    self.model.groups[&group].group_id,
+                    self.model.users[&user].user_id,
+                );
+                self.try_call(node, |app| app.join_through_member(group_id, user_id))?;
             }
         }
         Ok(())

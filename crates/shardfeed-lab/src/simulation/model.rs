@@ -88,6 +88,8 @@ pub(super) struct GroupView {
     pub(super) state: GroupState,
     /// Each user on the roster, and whether it is an admin. Empty unless `state` is `Member`.
     pub(super) roster: BTreeMap<UserIndex, bool>,
+    /// The users through whom the joining node does not join, because it was told of their removal.
+    pub(super) refused_users: Vec<UserIndex>,
     /// The users that were on `roster` and are no longer.
     pub(super) former_members: BTreeSet<UserIndex>,
     /// The indexes of the changes that removed one of `former_members` and were seen in the node's store.

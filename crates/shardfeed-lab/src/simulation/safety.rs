@@ -7,7 +7,7 @@ use shardfeed_core::replica::Replica;
 use shardfeed_core::{LogId, Topic};
 use shardfeed_node::App;
 use shardfeed_node::app::feed::{EntryQuery, MAX_PAGE_LIMIT, TimelineEntry, TimelineQuery};
-use shardfeed_node::app::groups::{GroupState, MemberRole};
+use shardfeed_node::app::groups::{GroupState, MemberRole, RemovalKind};
 use shardfeed_node::app::identity::DeviceState;
 
 use super::faults::FLOOD_PURPOSE;
@@ -105,11 +105,16 @@ impl Simulation<'_> {
             let view = views.entry(group).or_insert_with(|| GroupView {
                 state: listed.state,
                 roster: BTreeMap::new(),
+                refused_users: Vec::new(),
                 former_members: BTreeSet::new(),
                 stored_removals: BTreeSet::new(),
                 chat: Vec::new(),
             });
             view.state = listed.state;
+            view.refused_users = (listed.refused_members.iter())
+                .filter(|member| member.reason == RemovalKind::UserRemoved)
+                .filter_map(|member| self.model.find_user(member.user_id))
+                .collect();
             let previous_roster = std::mem::take(&mut view.roster);
             if listed.state != GroupState::Member {
                 continue;

@@ -75,6 +75,12 @@ impl Node {
         self.call(move |app| app.join_group(group_id)).await
     }
 
+    /// Lets this device join through `user_id`, which the group's `refused_members` lists.
+    pub async fn join_through_member(&self, group_id: GroupId, user_id: UserId) -> Result<()> {
+        self.call(move |app| app.join_through_member(group_id, user_id))
+            .await
+    }
+
     /// Accepts an invitation by its code.
     pub async fn join_group_by_code(&self, invite_code: String) -> Result<GroupId> {
         self.call(move |app| app.join_group_by_code(&invite_code))

@@ -145,6 +145,7 @@ interface Group {
   direct_user_id: string | null;
   partner_state: "invited" | "member" | "left" | null;
   refusal: "declined" | "link_invalid" | null;
+  refused_members: { user_id: string; reason: "user_removed" | "device_removed" }[];
   inviter: string | null;
   inviter_name: string | null;
   waiting_for: "approval" | "admission" | "key" | "history" | "delivery" | null;

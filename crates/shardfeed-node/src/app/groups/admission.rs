@@ -9,6 +9,7 @@ use shardfeed_core::tree::{Authority, DeviceStatus};
 use shardfeed_core::{DeviceId, GroupId, Topic};
 
 use super::ledger::{Ledger, get_membership_subscription};
+use super::removed_parties::RefusedPeers;
 use super::{GroupState, NameUpdate};
 use crate::Result;
 use crate::app::identity::DeviceState;
@@ -301,6 +302,7 @@ impl App {
         if self.get_record(group_id)?.state == GroupState::Member {
             self.delete_refusal_source(group_id)?;
             self.delete_tombstone(group_id)?;
+            RefusedPeers::delete(&mut self.store, group_id)?;
             self.record_acceptance(group_id)?;
             self.push_action(Action::PrioritizeTopic(Topic::Group(group_id)));
             self.announce_message_log(group_id)?;

@@ -558,6 +558,7 @@ impl App {
                 };
                 if session.peer_state == DeviceState::Live {
                     let ledger = self.apply_transfer(session.group_id, &peer, transfer)?;
+                    self.record_refused_peer(session.group_id, &peer, &ledger)?;
                     if is_handover {
                         self.adopt_epochs(session.group_id, &ledger, keys)?;
                     }

@@ -81,7 +81,7 @@ pub(crate) use self::names::NameUpdate;
 pub use self::record::GroupState;
 pub(crate) use self::register::Settings;
 pub use self::settings::GroupUpdate;
-pub use self::views::{GroupView, MemberRole, MemberView, WaitingFor};
+pub use self::views::{GroupView, MemberRole, MemberView, RefusedMember, RemovalKind, WaitingFor};
 use super::{Action, App};
 use crate::Result;
 

@@ -135,6 +135,7 @@ impl App {
         self.delete_handover_progress(group_id)?;
         self.delete_refusal_source(group_id)?;
         self.delete_known_removals(group_id)?;
+        super::removed_parties::RefusedPeers::delete(&mut self.store, group_id)?;
         self.delete_deferred_invitations(group_id)?;
         self.emit_group_event(group_id);
         self.groups.registry.remove(&mut self.store, group_id)

@@ -1,14 +1,99 @@
 //! Keeps a device from joining through a party that its inviter or its primary knew to be removed.
+//!
+//! The removal may be lost, so that nobody else can ever admit the device. It cannot tell that from a
+//! member who is offline, so it shows whom it refuses and the user decides.
 
-use shardfeed_core::GroupId;
-use shardfeed_core::group::{Author, RemovedParties};
+mod refused_peers;
 
+use shardfeed_core::group::{Author, RemovedParties, Standing};
+use shardfeed_core::{GroupId, UserId};
+
+pub(super) use self::refused_peers::RefusedPeers;
 use super::GroupState;
 use super::ledger::Ledger;
 use super::register::{REGISTER_NAMESPACE, Register, Setting};
-use crate::{App, Result};
+use super::views::{RefusedMember, RemovalKind};
+use crate::app::{Action, Service};
+use crate::{App, Error, Result};
 
 impl App {
+    /// Lets this device join through `user_id`, which the group's `refused_members` lists. That user then
+    /// counts as a member and reads what this device writes, until its removal arrives or is repeated.
+    pub fn join_through_member(&mut self, group_id: GroupId, user_id: UserId) -> Result<()> {
+        self.get_listed_record(group_id)?;
+        self.require_active_device()?;
+        let mut peers = self.list_refused_peers(group_id)?.into_iter();
+        let peer = peers
+            .find(|peer| peer.membership.user_id == user_id)
+            .ok_or_else(|| {
+                Error::NotFound(format!(
+                    "user_id {user_id} is not among the refused_members of group {group_id}"
+                ))
+            })?;
+        let (_, mut parties) = self.read_removed_parties(group_id)?;
+        parties.remove_party(&peer);
+        let register = self.build_parties_register(group_id, parties)?;
+        self.publish_registers(Vec::from_iter(register))?;
+        self.emit_group_event(group_id);
+        // A new channel has no backoff for the peer.
+        self.push_action(Action::RemoveService(Service::GroupControl(group_id)));
+        self.update_group_channels(group_id)?;
+        self.prioritize_pending_join(group_id)
+    }
+
+    /// Lists the users through whom this device could join, had it not been told of their removal.
+    pub(super) fn list_refused_members(&self, group_id: GroupId) -> Result<Vec<RefusedMember>> {
+        let peers = self.list_refused_peers(group_id)?.into_iter();
+        peers
+            .map(|Author { membership, .. }| {
+                let (_, parties) = self.read_removed_parties(group_id)?;
+                Ok(RefusedMember {
+                    user_id: membership.user_id,
+                    reason: match parties.names_membership(&membership) {
+                        true => RemovalKind::UserRemoved,
+                        false => RemovalKind::DeviceRemoved,
+                    },
+                })
+            })
+            .collect()
+    }
+
+    fn list_refused_peers(&self, group_id: GroupId) -> Result<Vec<Author>> {
+        if !self.is_joining(group_id) {
+            return Ok(Vec::new());
+        }
+        let (_, parties) = self.read_removed_parties(group_id)?;
+        let peers = RefusedPeers::load(&self.store, group_id)?;
+        Ok(Vec::from_iter(
+            peers
+                .iter()
+                .copied()
+                .filter(|peer| parties.names_party(peer)),
+        ))
+    }
+
+    /// Records `peer` if it is on the roster of `ledger`, which it sent, and was reported as removed.
+    pub(super) fn record_refused_peer(
+        &mut self,
+        group_id: GroupId,
+        peer: &Author,
+        ledger: &Ledger,
+    ) -> Result<()> {
+        if !self.is_reported_removed(group_id, peer, ledger)? {
+            return Ok(());
+        }
+        let standing =
+            (ledger.roster).get_device_standing(&peer.membership.user_id, &peer.device_id);
+        let (_, parties) = self.read_removed_parties(group_id)?;
+        let mut peers = RefusedPeers::load(&self.store, group_id)?;
+        if matches!(standing, Standing::Active(..))
+            && peers.insert(&mut self.store, *peer, |peer| parties.names_party(peer))?
+        {
+            self.emit_group_event(group_id);
+        }
+        Ok(())
+    }
+
     pub(super) fn collect_removed_parties(&mut self, group_id: GroupId) -> Result<RemovedParties> {
         let ledger = self.load_ledger(group_id)?;
         let reporter = self.get_record(group_id)?.membership;

@@ -52,6 +52,26 @@ pub enum WaitingFor {
     Approval,
 }
 
+/// What a joining device was told of a user.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum RemovalKind {
+    /// The user was excluded or has left.
+    UserRemoved,
+    /// The user's device that offered the group was revoked or retired.
+    DeviceRemoved,
+}
+
+/// A user who offered a joining device the group, and whose roster lacks a removal that the device was told of.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RefusedMember {
+    /// The user.
+    #[schema(value_type = String)]
+    pub user_id: UserId,
+    /// The removal.
+    pub reason: RemovalKind,
+}
+
 /// A group as this device knows it.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct GroupView {
@@ -99,6 +119,9 @@ pub struct GroupView {
     pub partner_state: Option<super::PartnerState>,
     /// Why this device's request to join was not granted. The state is then `excluded`.
     pub refusal: Option<super::RefusalReason>,
+    /// While the state is `joining`: the users through whom this device does not join unless the user
+    /// decides so. Any other member admits it without a decision.
+    pub refused_members: Vec<RefusedMember>,
 }
 
 /// One user on a roster.
@@ -166,6 +189,7 @@ impl App {
                 .as_ref()
                 .map(|invitation| invitation.get_signer().user_id),
             refusal: None,
+            refused_members: self.list_refused_members(group_id)?,
             epoch_id: record.current_epoch,
             only_admins_post: details.only_admins_post,
             can_post: record

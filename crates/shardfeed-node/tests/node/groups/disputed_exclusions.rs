@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use shardfeed_node::App;
-use shardfeed_node::app::groups::{GroupEventKind, GroupState};
+use shardfeed_node::app::groups::{GroupEventKind, GroupState, RemovalKind};
 use shardfeed_node::app::identity::IdentitySource;
 use shardfeed_node::testing::NodeIndex;
+use shardfeed_node::{App, ErrorKind};
 
 use super::devices::revoke_device;
 use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY};
@@ -166,8 +166,65 @@ fn recover_after_exclusion(fixture: &mut Fixture, excluded: NodeIndex) -> NodeIn
     recovered
 }
 
+/// Checks that `node` waits and names `member`, and that it joins once its user has decided so.
+fn join_through_refused_member(fixture: &mut Fixture, node: NodeIndex, member: NodeIndex) {
+    // The backoff for the refused peer grows meanwhile.
+    fixture.network.run_for(DELIVERY_TIMEOUT * 30);
+    let view = fixture.get_view(node).unwrap();
+    assert_eq!(view.state, GroupState::Joining);
+    let refused = view.refused_members.iter();
+    assert_eq!(
+        Vec::from_iter(refused.map(|refused| (refused.user_id, refused.reason))),
+        [(fixture.get_user_id(member), RemovalKind::UserRemoved)]
+    );
+    fixture.call_with_user(node, App::join_through_member, member);
+    assert_eq!(fixture.get_view(node).unwrap().refused_members, []);
+    fixture.wait_for_state(node, GroupState::Member);
+    assert_eq!(fixture.list_user_ids(node), fixture.list_user_ids(member));
+}
+
 #[test]
-#[should_panic(expected = "the recovered device has not joined")]
+fn joining_through_one_removed_user_leaves_the_others_refused() {
+    let mut fixture = Fixture::new(6);
+    let [chosen, other] = [LEFT_RELAY; 2].map(|relay| fixture.add_member(relay));
+    fixture.disconnect_nodes(&[chosen, other]);
+    fixture.call_with_user(FOUNDER, App::exclude_member, other);
+    let recovered = recover_after_exclusion(&mut fixture, chosen);
+    let user_id = fixture.get_user_id(chosen);
+    let result = fixture.try_call(recovered, |app, id| app.join_through_member(id, user_id));
+    assert_eq!(result.unwrap_err().kind(), ErrorKind::NotFound);
+    fixture.reconnect_nodes(&[chosen]);
+    fixture.disconnect_nodes(&[chosen]);
+    let store = fixture.network.stop_node(recovered);
+    fixture.network.start_node(recovered, store).unwrap();
+    fixture.call_with_user(recovered, App::join_through_member, chosen);
+    fixture.reconnect_nodes(&[other]);
+    let view = fixture.get_view(recovered).unwrap();
+    assert_eq!(view.state, GroupState::Joining);
+    assert_eq!(view.refused_members.len(), 1);
+    assert_eq!(view.refused_members[0].user_id, fixture.get_user_id(other));
+    fixture.reconnect_nodes(&[chosen]);
+    fixture.wait_for_state(recovered, GroupState::Member);
+}
+
+#[test]
+fn exclusion_that_arrives_after_joining_through_its_target_applies() {
+    let mut fixture = Fixture::new(6);
+    let [excluded, member] = [LEFT_RELAY; 2].map(|relay| fixture.add_member(relay));
+    fixture.disconnect_nodes(&[excluded]);
+    fixture.call_with_user(FOUNDER, App::exclude_member, excluded);
+    fixture.assert_agreement(&[FOUNDER, member]);
+    let phrase = fixture.call(FOUNDER, |app, _| app.get_recovery_phrase());
+    fixture.disconnect_nodes(&[FOUNDER, member]);
+    let recovered = fixture.add_device(LEFT_RELAY, IdentitySource::Recover(phrase));
+    fixture.reconnect_nodes(&[excluded]);
+    join_through_refused_member(&mut fixture, recovered, excluded);
+    fixture.reconnect_nodes(&[member]);
+    fixture.assert_agreement(&[recovered, member]);
+    fixture.wait_for_state(excluded, GroupState::Excluded);
+}
+
+#[test]
 fn recovered_admin_joins_through_the_only_other_holder_that_it_excluded() {
     let mut fixture = Fixture::new(6);
     let excluded = fixture.add_member(LEFT_RELAY);
@@ -175,15 +232,10 @@ fn recovered_admin_joins_through_the_only_other_holder_that_it_excluded() {
     let recovered = recover_after_exclusion(&mut fixture, excluded);
     revoke_device(&mut fixture, recovered, FOUNDER);
     fixture.reconnect_nodes(&[excluded]);
-    assert_eq!(
-        fixture.get_view(recovered).unwrap().state,
-        GroupState::Member,
-        "the recovered device has not joined"
-    );
+    join_through_refused_member(&mut fixture, recovered, excluded);
 }
 
 #[test]
-#[should_panic(expected = "the excluded user is still a member")]
 fn recovered_admin_tells_the_only_other_holders_of_their_exclusion() {
     for (is_revoked, is_admin) in [(false, false), (true, false), (true, true)] {
         let mut fixture = Fixture::new(6);
@@ -202,6 +254,12 @@ fn recovered_admin_tells_the_only_other_holders_of_their_exclusion() {
             revoke_device(&mut fixture, recovered, FOUNDER);
         }
         fixture.reconnect_nodes(&excluded);
+        fixture.call_with_user(recovered, App::join_through_member, second);
+        fixture.wait_for_texts(recovered, &["history"]);
+        for node in [first, second] {
+            fixture.call_with_user(recovered, App::exclude_member, node);
+        }
+        fixture.network.run_for(DELIVERY_TIMEOUT);
         for _ in 0..2 {
             for node in excluded {
                 assert_eq!(
@@ -246,16 +304,11 @@ fn recover_after_revoked_exclusion(
 }
 
 #[test]
-#[should_panic(expected = "the recovered device has not joined")]
 fn recovered_device_joins_through_a_member_whose_exclusion_reached_nobody() {
     let mut fixture = Fixture::new(14);
     let member = fixture.add_member(LEFT_RELAY);
     let recovered = recover_after_revoked_exclusion(&mut fixture, member, &[]);
-    assert_eq!(
-        fixture.get_view(recovered).unwrap().state,
-        GroupState::Member,
-        "the recovered device has not joined"
-    );
+    join_through_refused_member(&mut fixture, recovered, member);
 }
 
 #[test]
@@ -353,7 +406,6 @@ fn recovered_admin_does_not_join_through_an_excluded_member_that_lists_another()
 }
 
 #[test]
-#[should_panic(expected = "the recovered device has not joined")]
 fn recovered_admin_joins_although_its_lost_device_is_not_removed() {
     let mut fixture = Fixture::new(8);
     let excluded = fixture.add_member(LEFT_RELAY);
@@ -361,11 +413,7 @@ fn recovered_admin_joins_although_its_lost_device_is_not_removed() {
     let recovered = recover_after_exclusion(&mut fixture, excluded);
     fixture.network.stop_node(FOUNDER);
     fixture.reconnect_nodes(&[excluded]);
-    assert_eq!(
-        fixture.get_view(recovered).unwrap().state,
-        GroupState::Member,
-        "the recovered device has not joined"
-    );
+    join_through_refused_member(&mut fixture, recovered, excluded);
 }
 
 #[test]

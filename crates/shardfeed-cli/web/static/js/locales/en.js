@@ -231,6 +231,11 @@ export default {
   joinRefusal_declined: "Your request to join was declined.",
   joinRefusal_link_invalid: "This group link no longer works. Ask an admin for a new one.",
   joinRequests: "People who ask to join: {count}",
+  joinThrough: "Join through this user",
+  joinThroughHint_device_removed:
+    "That device of {user} may be in someone else’s hands. It can read what you write here until its removal arrives. Continue only if no other member will come online.",
+  joinThroughHint_user_removed:
+    "{user} will count as a member, and can read what you write here until the removal arrives or an admin repeats it. Continue only if no other member will come online.",
   keep: "Keep",
   keepChangeHint: "This change takes effect everywhere, as if you had made it now.",
   keepHint:
@@ -379,6 +384,10 @@ export default {
     "Your relay refuses some of what this device sends, because it accepts only listed accounts. If your posts say “Only on this device”, send its operator your profile link.",
   refusal_store_full:
     "Your relay is full, so new posts reach only people who are online now. Tell its operator or add another relay.",
+  refusedMember_device_removed:
+    "Joining. This device reached a device of {user}, but was told that it had been removed, so it waits for another member.",
+  refusedMember_user_removed:
+    "Joining. This device reached {user}, but was told that they had left or been removed, so it waits for another member.",
   relay: "Relay",
   relayBlockHint: "This relay deletes this person’s public data and refuses it from now on.",
   relayConnecting: "Connecting to the relay…",

@@ -200,6 +200,11 @@ const messages = {
   joinRefusal_declined: "你的加入申请被拒绝了。",
   joinRefusal_link_invalid: "这个群二维码已失效。请向管理员要新的。",
   joinRequests: "有 {count} 人申请加入",
+  joinThrough: "通过此用户加入",
+  joinThroughHint_device_removed:
+    "{user} 的那台设备可能已落入他人之手。在它被移除的记录传到之前，它能读到你在这里写的内容。只有在不会再有其他成员上线时才继续。",
+  joinThroughHint_user_removed:
+    "{user} 将被视为成员。在移除记录传到或管理员再次移除之前，对方能读到你在这里写的内容。只有在不会再有其他成员上线时才继续。",
   keep: "保留",
   keepChangeHint: "这项更改将在所有地方生效，就像你现在亲自做的一样。",
   keepHint: "这一条，以及该设备在它之前写的同类内容，将对所有人显示。",
@@ -335,6 +340,10 @@ const messages = {
     "中继站只接受名单上的账号，拒收了本设备的部分内容。如果你的动态显示“仅保存在本机”，请把你的个人链接发给管理者。",
   refusal_store_full:
     "中继站的空间已满，新动态只有现在在线的人能收到。请告知管理者，或另加一个中继站。",
+  refusedMember_device_removed:
+    "正在加入。本设备连上过 {user} 的一台设备，但得知那台设备已被移除，所以在等待其他成员。",
+  refusedMember_user_removed:
+    "正在加入。本设备连上过 {user}，但得知对方已退出或被移除，所以在等待其他成员。",
   relay: "中继站",
   relayBlockHint: "本中继站将删除此人的公开数据，并且以后不再接收。",
   relayConnecting: "正在连接中继站…",

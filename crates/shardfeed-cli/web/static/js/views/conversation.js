@@ -243,6 +243,11 @@ function renderFooter(chat, handleSent) {
         renderCommand(createDiscardCommand(chat.group_id), "danger"),
         renderCommand(createRemovalCommand(chat)),
       );
+    if (chat.refused_members.length > 0)
+      return chat.refused_members.map(
+        (member) =>
+          html`<${RefusedMemberNotice} key=${member.user_id} groupId=${chat.group_id} member=${member} />`,
+      );
     const canDelete = chat.state !== "joining" && !chat.awaits_confirmation;
     return renderNotice(
       description,
@@ -257,4 +262,21 @@ function renderFooter(chat, handleSent) {
   if (!chat.can_post) return renderHint(translate("error_only_admins_post"));
   return html`
     <${Composer} scope=${getChatScope(chat)} groupId=${chat.group_id} placeholder=${translate("writeMessage")} submitLabel=${translate("send")} handleSent=${handleSent} />`;
+}
+
+/**
+ * Says why this device does not join through `member`, and offers to do so.
+ * @param {{groupId: string, member: Group["refused_members"][number]}} props
+ */
+function RefusedMemberNotice({ groupId, member }) {
+  const [name, setName] = useState(/** @type {string | null} */ (null));
+  useQuery(async () => setName((await fetchProfile(member.user_id)).name));
+  const values = { user: formatUser({ user_id: member.user_id, name }) };
+  const command = {
+    label: translate("joinThrough"),
+    consequence: translate(`joinThroughHint_${member.reason}`, values),
+    action: () =>
+      sendChange("POST", `/v1/groups/${groupId}/join-through`, { user_id: member.user_id }),
+  };
+  return renderNotice(translate(`refusedMember_${member.reason}`, values), renderCommand(command));
 }

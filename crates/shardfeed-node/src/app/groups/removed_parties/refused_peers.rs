@@ -1,0 +1,49 @@
+//! The peers through which a joining device did not join, because it was told of their removal.
+
+use std::collections::BTreeMap;
+
+use shardfeed_core::group::Author;
+use shardfeed_core::{GroupId, UserId};
+use shardfeed_store::Store;
+
+use crate::Result;
+
+const NAMESPACE: &str = "refused peers/v1";
+
+/// The last refused device of each user. The list of removed parties bounds their number.
+pub(in crate::app::groups) struct RefusedPeers {
+    group_id: GroupId,
+    peers: BTreeMap<UserId, Author>,
+}
+
+impl RefusedPeers {
+    pub(in crate::app::groups) fn load(store: &Store, group_id: GroupId) -> Result<Self> {
+        let peers = store.get_value(NAMESPACE, &group_id.0)?.unwrap_or_default();
+        Ok(Self { group_id, peers })
+    }
+
+    pub(in crate::app::groups) fn delete(store: &mut Store, group_id: GroupId) -> Result<()> {
+        store.delete_value(NAMESPACE, &group_id.0)?;
+        Ok(())
+    }
+
+    /// Adds `peer` and drops the peers that are not `is_refused` any more. Returns whether `peer` was new.
+    pub(super) fn insert(
+        &mut self,
+        store: &mut Store,
+        peer: Author,
+        is_refused: impl Fn(&Author) -> bool,
+    ) -> Result<bool> {
+        if self.peers.insert(peer.membership.user_id, peer) == Some(peer) {
+            return Ok(false);
+        }
+        self.peers.retain(|_, peer| is_refused(peer));
+        store.put_value(NAMESPACE, &self.group_id.0, &self.peers)?;
+        Ok(true)
+    }
+
+    /// Iterates in the order of user ids.
+    pub(super) fn iter(&self) -> impl Iterator<Item = &Author> {
+        self.peers.values()
+    }
+}
