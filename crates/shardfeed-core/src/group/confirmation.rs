@@ -123,7 +123,7 @@ impl Confirmations {
                     .entry(target)
                     .or_default()
                     .push(Resumption {
-                        is_legacy: operation.is_legacy,
+                        is_legacy: operation.is_legacy(),
                         ..*resumption
                     });
             }

@@ -198,8 +198,8 @@ pub struct VerifiedOperation {
     pub excluder: Option<Author>,
     /// The users that had not joined when the author resigned as an admin.
     pub pending_invitees: Vec<Membership>,
-    /// Whether it has version 1. The rules of version 2 change no roster of such operations alone.
-    pub is_legacy: bool,
+    /// The format version. A rule that needs a later version changes no roster of earlier operations alone.
+    pub version: u8,
 }
 
 impl VerifiedOperation {
@@ -210,7 +210,7 @@ impl VerifiedOperation {
         bytes: &[u8],
     ) -> Result<Self, OperationError> {
         let Operation { predecessors, body } = Operation::decode(bytes)?;
-        let is_legacy = bytes.first() == Some(&LEGACY_OPERATION_VERSION);
+        let version = bytes[0];
         let (mut signed_claim, mut excluder) = (None, None);
         let pending_invitees = match &body {
             OperationBody::Resign {
@@ -240,7 +240,7 @@ impl VerifiedOperation {
                         return Err(DecodeError::Invalid("claim of an operation").into());
                     }
                     Claim::Removed(membership)
-                        if !is_legacy
+                        if version != LEGACY_OPERATION_VERSION
                             && membership == source.author.membership
                             && membership.user_id != signer.membership.user_id =>
                     {
@@ -309,8 +309,13 @@ impl VerifiedOperation {
             attestation: signed_claim,
             excluder,
             pending_invitees,
-            is_legacy,
+            version,
         })
+    }
+
+    /// Whether the operation has version 1.
+    pub(super) fn is_legacy(&self) -> bool {
+        self.version == LEGACY_OPERATION_VERSION
     }
 
     /// Returns the device whose authority the operation needs.
@@ -383,12 +388,28 @@ fn verify_certifier(
 #[derive(Debug, Clone, Default)]
 pub struct OperationGraph {
     operations: BTreeMap<Hash, VerifiedOperation>,
+    /// The log and the sequence of each entry of a membership log that is no operation.
+    other_entries: BTreeMap<Hash, (LogId, u64)>,
 }
 
 impl OperationGraph {
     /// Adds `operation`.
     pub fn insert(&mut self, operation: VerifiedOperation) {
         self.operations.insert(operation.source.id, operation);
+    }
+
+    /// Records an entry of a membership log that is no operation, because a cut-off may name it.
+    pub fn insert_other_entry(&mut self, source: &OperationSource) {
+        (self.other_entries).insert(source.id, (source.log_id, source.sequence));
+    }
+
+    /// Whether the entry with the hash of `cut_off` is held, in that log and at that sequence.
+    pub(super) fn holds_last_entry(&self, cut_off: &CutOff) -> bool {
+        let position = match self.get(&cut_off.hash) {
+            Some(VerifiedOperation { source, .. }) => Some((source.log_id, source.sequence)),
+            None => self.other_entries.get(&cut_off.hash).copied(),
+        };
+        position == Some((cut_off.log_id, cut_off.sequence))
     }
 
     /// Returns the operation whose entry has the hash `id`.

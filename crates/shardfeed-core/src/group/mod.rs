@@ -9,6 +9,7 @@ mod attestation;
 mod confirmation;
 mod descriptor;
 mod envelope;
+mod final_suspension;
 mod graph;
 mod invitation;
 mod keys;

@@ -8,7 +8,8 @@ use crate::crypto::EncryptionKey;
 use crate::tree::{DeviceCertificate, TreeError};
 use crate::{DeviceId, Hash, LogId, UserId};
 
-const OPERATION_VERSION: u8 = 2;
+/// The version that this release writes. All versions have the same encoding.
+pub(super) const OPERATION_VERSION: u8 = 3;
 /// The version that releases up to 0.3.0 wrote.
 pub(super) const LEGACY_OPERATION_VERSION: u8 = 1;
 
@@ -213,7 +214,7 @@ impl Operation {
 
     /// Decodes the output of [`Self::encode`].
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let [LEGACY_OPERATION_VERSION | OPERATION_VERSION, encoded @ ..] = bytes else {
+        let [LEGACY_OPERATION_VERSION..=OPERATION_VERSION, encoded @ ..] = bytes else {
             return Err(DecodeError::Invalid("operation version"));
         };
         let operation: Self = decode_value(encoded)?;

@@ -94,7 +94,7 @@ impl Replay {
             replay.is_valid.push(is_valid);
             if is_valid {
                 replay.update_pending_invitees(operation);
-                replay.has_legacy_founder_demotion |= operation.is_legacy
+                replay.has_legacy_founder_demotion |= operation.is_legacy()
                     && matches!(operation.change, Change::Administer(AdminAction::Demote(admin)) if admin == descriptor.founder.into());
                 replay.apply_change(&operation.change, rank);
                 if replay.active_admins.is_empty() {
@@ -144,14 +144,14 @@ impl Replay {
             Change::Appoint(membership)
                 if *membership == signer && signer_role == Some(Role::Member) =>
             {
-                !operation.is_legacy
+                !operation.is_legacy()
                     && !self.removed.contains(membership)
                     && self.active_admins.is_subset(&self.pending_invitees)
             }
             Change::Remove { membership, .. }
                 if *membership == descriptor.founder.into()
                     && *membership != signer
-                    && !(operation.is_legacy && self.has_legacy_founder_demotion) =>
+                    && !(operation.is_legacy() && self.has_legacy_founder_demotion) =>
             {
                 false
             }

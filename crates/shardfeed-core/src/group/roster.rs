@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::confirmation::{Confirmations, Resumption};
+use super::final_suspension::outlasts_lifting;
 use super::removal_digest::compute_removal_digest;
 use super::replay::{FIRST_OPERATION_RANK, Grant};
 use super::resolve::resolve_operations;
@@ -86,7 +87,7 @@ impl Roster {
         }
         let departures = self.iter_valid_operations(graph).filter(|operation| {
             operation.is_departure()
-                && !operation.is_legacy
+                && !operation.is_legacy()
                 && self
                     .grants
                     .contains_key(&operation.source.author.membership)
@@ -124,8 +125,9 @@ impl Roster {
                 });
             }
             let mut roster = Self::replay_graph(descriptor, &effective, lenient_ids);
-            superseded = Vec::from_iter(records.extract_if(.., |(_, target, excluder)| {
+            superseded = Vec::from_iter(records.extract_if(.., |(record, target, excluder)| {
                 roster.is_overruled(graph, excluder, target)
+                    && !roster.is_record_final(graph, record, excluder)
             }));
             if superseded.is_empty() {
                 records.retain(|(.., excluder)| !roster.may_hold_keys(excluder));
@@ -294,6 +296,25 @@ impl Roster {
         self.iter_removals(graph, author).any(|removal| {
             self.is_lifted(&removal.source.id) || self.is_removal_by(removal, target)
         })
+    }
+
+    /// Whether `record`, a user's record of its exclusion by `excluder`, outlasts a lifting.
+    fn is_record_final(
+        &self,
+        graph: &OperationGraph,
+        record: &VerifiedOperation,
+        excluder: &Author,
+    ) -> bool {
+        let removals = Vec::from_iter(self.iter_removals(graph, excluder));
+        let removal_ids = Vec::from_iter(removals.iter().map(|removal| removal.source.id));
+        let target = &record.source.author.membership;
+        !(removals.iter()).any(|removal| self.is_removal_by(removal, target))
+            && outlasts_lifting(
+                graph,
+                self.iter_valid_operations(graph),
+                record,
+                &removal_ids,
+            )
     }
 
     /// Like [`Self::is_overruled`], for an exclusion that `graph` lacks. Its cut-offs may void a

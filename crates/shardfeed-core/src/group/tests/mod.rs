@@ -1,6 +1,7 @@
 //! Tests of the roster under concurrent operations.
 
 mod conflicts;
+mod final_suspensions;
 mod properties;
 mod suspensions;
 mod upgrade;
@@ -24,8 +25,8 @@ fn get_user_id(user: u8) -> UserId {
 #[derive(Debug, Clone, Default)]
 struct View {
     operations: Vec<VerifiedOperation>,
-    /// Whether it appends operations of version 1.
-    is_legacy: bool,
+    /// The version of the operations that it appends, unless that is the present one.
+    version: Option<u8>,
 }
 
 impl View {
@@ -43,13 +44,16 @@ impl View {
     }
 
     fn compute_roster(&self) -> Roster {
+        self.compute_roster_with(OperationGraph::default())
+    }
+
+    fn compute_roster_with(&self, mut graph: OperationGraph) -> Roster {
         let descriptor = GroupDescriptor::new(
             Secret::from_bytes([0; 32]),
             get_user_id(FOUNDER),
             GroupKind::MembersInvite,
             String::new(),
         );
-        let mut graph = OperationGraph::default();
         for operation in &self.operations {
             graph.insert(operation.clone());
         }
@@ -100,7 +104,7 @@ impl View {
             attestation: None,
             excluder: None,
             pending_invitees: Vec::new(),
-            is_legacy: self.is_legacy,
+            version: self.version.unwrap_or(operation::OPERATION_VERSION),
         });
     }
 

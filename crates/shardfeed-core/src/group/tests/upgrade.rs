@@ -1,20 +1,17 @@
-//! Operations of version 1 keep the meaning that they had in release 0.3.0.
+//! Operations of earlier versions keep the meaning that they had in the releases that wrote them.
 
 use super::properties::{USER_COUNT, merge_views, run_step, run_steps};
 use super::*;
 use crate::codec::encode_value;
 
-/// What this test computes with the roster of release 0.3.0.
-const EXPECTED_DIGEST: &str = "499368a5ba90fa2bdbdc53b079652593a164b86bfa2565e2685c74c0f1bde1c3";
-
-#[test]
-fn stored_histories_have_the_rosters_of_release_0_3() {
+/// Hashes the members and suspensions of 1,000 random histories of operations of `version`.
+fn compute_roster_digest(version: u8) -> String {
     let mut rosters = Vec::new();
     for history in 0..1000_u32 {
         let mut views = run_steps(&[]);
         for view in &mut views {
-            view.is_legacy = true;
-            (view.operations.iter_mut()).for_each(|operation| operation.is_legacy = true);
+            view.version = Some(version);
+            (view.operations.iter_mut()).for_each(|operation| operation.version = version);
         }
         for index in 0..30 {
             let bytes = compute_hash("step", &[&history.to_le_bytes(), &[index]]).0;
@@ -30,17 +27,30 @@ fn stored_histories_have_the_rosters_of_release_0_3() {
             Vec::from_iter(suspensions),
         ));
     }
-    let digest = compute_hash("rosters", &[&encode_value(&rosters)]);
-    assert_eq!(digest.to_string(), EXPECTED_DIGEST);
+    compute_hash("rosters", &[&encode_value(&rosters)]).to_string()
+}
+
+#[test]
+fn stored_histories_have_the_rosters_of_release_0_3() {
+    // Computed with the roster of that release.
+    let expected = "499368a5ba90fa2bdbdc53b079652593a164b86bfa2565e2685c74c0f1bde1c3";
+    assert_eq!(compute_roster_digest(1), expected);
+}
+
+#[test]
+fn stored_histories_have_the_rosters_of_release_0_4() {
+    // Computed with the roster of that release.
+    let expected = "85c9f7be803f674e82f2865168f1c89654f345429db1a94774efe070851a40e1";
+    assert_eq!(compute_roster_digest(2), expected);
 }
 
 #[test]
 fn demoted_founder_is_excluded_only_by_operations_of_version_1() {
     for is_legacy in [[true, true], [true, false], [false, true], [false, false]] {
         let mut view = View::create_group(2, &[1]);
-        view.is_legacy = is_legacy[0];
+        view.version = is_legacy[0].then_some(1);
         view.demote_admin(FOUNDER, FOUNDER);
-        view.is_legacy = is_legacy[1];
+        view.version = is_legacy[1].then_some(1);
         view.remove_user(1, FOUNDER);
         let is_listed = view.list_users(Role::Member).contains(&FOUNDER);
         assert_eq!(is_listed, is_legacy != [true, true]);
@@ -51,14 +61,14 @@ fn demoted_founder_is_excluded_only_by_operations_of_version_1() {
 fn resumption_of_version_1_ends_no_revocation() {
     for is_legacy in [false, true] {
         let mut view = View::create_group(2, &[]);
-        view.is_legacy = true;
+        view.version = Some(1);
         let former = view.get_author(1);
         let [target, primary] = [101, 102].map(|device| get_other_device(former, device));
         view.revoke_device(former, target, 0);
         view.revoke_device(primary, former, 1);
         assert!(view.compute_roster().is_device_barred(&target));
 
-        view.is_legacy = is_legacy;
+        view.version = is_legacy.then_some(1);
         let certifier = Certifier {
             device_id: primary.device_id,
             delegation: 1,

@@ -305,7 +305,10 @@ impl App {
             }
             match VerifiedOperation::verify(&group_id, source, body) {
                 Ok(operation) => graph.insert(operation),
-                Err(error) => tracing::debug!(?source, %error, "ignoring a membership entry"),
+                Err(error) => {
+                    tracing::debug!(?source, %error, "ignoring a membership entry");
+                    graph.insert_other_entry(&source);
+                }
             }
         }
         Ok(())
