@@ -1,5 +1,8 @@
 //! Properties that hold for any operations, arrival order or input.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
 use proptest::prelude::*;
 
 use super::*;
@@ -53,6 +56,17 @@ fn removal_by_a_retroactive_successor_applies_its_cut_offs() {
     assert!(!view.compute_roster().get_safe_epochs().contains(&epoch_id));
 }
 
+#[test]
+fn exclusion_in_knowledge_of_a_late_restriction_voids_no_operation() {
+    let demotion: &[_] = &[(9, 1, 2), (9, 0, 1), (5, 2, 1), (2, 2, 1)];
+    let suspension: &[_] = &[(2, 1, 2), (5, 2, 1), (2, 0, 1), (2, 2, 3)];
+    for (steps, target) in [(demotion, 1), (suspension, 3)] {
+        let mut view = merge_views(run_steps(steps).iter());
+        view.add_user(target, 4);
+        assert!(view.list_users(Role::Member).contains(&4));
+    }
+}
+
 fn generate_steps() -> impl Strategy<Value = Vec<(u8, u8, u8)>> {
     prop::collection::vec((0..11_u8, 0..USER_COUNT, 0..USER_COUNT), 0..40)
 }
@@ -84,12 +98,13 @@ proptest! {
         }
     }
 
-    /// A view gives the keys of all its epochs to every user on its roster.
+    /// A view gives the keys of all its epochs to every user on its roster. A user may hold a safe
+    /// epoch only from a view whose further operations put that user on the roster again.
     #[test]
     fn user_that_a_roster_lost_holds_no_safe_epoch(steps in generate_steps()) {
         let mut views = run_steps(&[]);
-        let mut held_keys = std::collections::BTreeSet::new();
-        let mut listed_users = std::collections::BTreeSet::new();
+        let mut key_sources = BTreeMap::<_, Vec<Rc<View>>>::new();
+        let mut listed_users = BTreeSet::new();
         let merges = (0..USER_COUNT).flat_map(|user| (0..USER_COUNT).map(move |other| (5, user, other)));
         for step @ (_, author, _) in steps.into_iter().chain(merges) {
             run_step(&mut views, step);
@@ -99,15 +114,21 @@ proptest! {
                 view.start_epoch(author);
             }
             listed_users.extend(users.iter().map(|user| (author, *user)));
+            let source = Rc::new(view.clone());
             for operation in &view.operations {
                 if let Change::StartEpoch { epoch_id, .. } = operation.change {
-                    held_keys.extend(users.iter().map(|user| (*user, epoch_id)));
+                    for user in &users {
+                        key_sources.entry((*user, epoch_id)).or_default().push(source.clone());
+                    }
                 }
             }
             let roster = view.compute_roster();
             for user in (0..USER_COUNT).filter(|user| listed_users.contains(&(author, *user)) && !users.contains(user)) {
-                let mut safe_epochs = roster.get_safe_epochs().iter();
-                prop_assert!(safe_epochs.all(|epoch_id| !held_keys.contains(&(user, *epoch_id))), "user {} after step {:?}", user, step);
+                let sources = roster.get_safe_epochs().iter().filter_map(|epoch_id| key_sources.get(&(user, *epoch_id)));
+                for source in sources.flatten() {
+                    let merged = merge_views([&*view, source].into_iter());
+                    prop_assert!(merged.list_users(Role::Member).contains(&user), "user {} after step {:?}", user, step);
+                }
             }
         }
     }
