@@ -1,6 +1,6 @@
 # A lifting readmitted an admin that a junior one had excluded
 
-**Status:** fixed if the lifting admin holds the exclusion. Open if it does not.
+**Status:** fixed.
 
 **Found by:** an independent check of the fixes to groups at 577cee6d, by a model that wrote none of the code.
 
@@ -8,9 +8,7 @@
 
 **Cause:** The junior admin cannot end that admission, and its lifting went ahead nevertheless.
 
-**Fix:** Such a lifting fails with `senior_admin`, and an admin that is senior to that user has to make it. The junior admin can still invite each suspended user.
+**Fix:** An invitation that follows a suspension makes it final: [roster rules](../roster-rules.md). The first fix refused such a lifting with `senior_admin`, which did not help
+a senior admin that lifted while it lacked the exclusion.
 
-**What stays open:** the check was built and does not help a senior admin that lifts while it lacks the exclusion. Ending the earlier admission later, by a rule of the roster or
-automatically on a senior admin, would let a junior admin and a removed one together exclude a senior one. That was not built. A senior admin must exclude the user again.
-
-**Test:** `junior_admin_cannot_lift_a_suspension_that_would_readmit_an_excluded_admin`. `tests/reproductions/open/junior_lifting_readmits_excluded_admin.py` is expected to fail.
+**Test:** `lifting_readmits_no_admin_that_was_invited_again_and_excluded`, and `crates/shardfeed-core/src/group/tests/final_suspensions.rs`.

@@ -1,6 +1,6 @@
 # A removed party keeps some authority
 
-**Status:** fixed for a revoked device. Open for a leaver's restored copy or modified client.
+**Status:** fixed for a revoked device and for high cut-offs. Open for a leaver's restored copy and for low cut-offs.
 
 **Found by** an independent check of the known issues at fc745e9, by a model that wrote none of the code.
 
@@ -19,8 +19,10 @@ Storing those messages without showing them (eb8bc51) was also built and undone.
 The leaver's other devices stay unlimited, because their later messages equal unsent ones, which must be delivered. So does a member that has not heard of the departure. The leaver reads nothing new, and an admin can hide all of its messages.
 
 Keeping a leaver's operations that another user's concurrent operation names as an ancestor was built. It kept the invitees of a departure with low cut-offs, but it let any member restore a former admin's rights and be appointed by it,
-so it was withdrawn. The two histories are the same graph of operations, and so no rule on the graph separates them. High cut-offs likewise equal announced heads that have not arrived. Telling them apart needs a trusted clock or a quorum, and a group must work with any two members.
+so it was withdrawn. The two histories are the same graph of operations, and so no rule on the graph separates them.
+
+High cut-offs were thought to equal announced heads that have not arrived. That was wrong, because an announced head has a hash: [roster rules](../roster-rules.md).
 
 **Test.** `invitee_of_a_device_that_is_revoked_without_cut_offs_gets_no_key` in `crates/shardfeed-node/tests/node/groups/stale_revocations.rs`; `leaver_cannot_post_with_a_copy_of_its_store`
 in `stale_departures.rs` beside it is expected to fail. In `crates/shardfeed-core/src/group/tests/conflicts.rs`,
-`departure_without_cut_offs_keeps_an_acknowledged_addition` is expected to fail, and `member_cannot_restore_the_authority_of_an_admin_that_left` shows why the attempt was withdrawn.
+`departure_without_cut_offs_keeps_an_acknowledged_addition` is expected to fail, `departure_with_a_high_cut_off_covers_no_later_operation` passes, and `member_cannot_restore_the_authority_of_an_admin_that_left` shows why the attempt was withdrawn.
