@@ -6,6 +6,6 @@
 
 **Cause:** That of `cancelled_receive_loses_event.md`.
 
-**Fix:** The same patch. `BlobReader` also keeps the pending read of a cancelled call, so a retry does not restart the transfer.
+**Fix:** `read_chunk` takes the offset. `BlobReader` also keeps the pending read of a cancelled call, so a retry does not restart the transfer.
 
-**Test:** `tests/reproductions/fixed/cancelled_read_skips_file_bytes.py`.
+**Test:** `tests/reproductions/fixed/cancelled_read_skips_file_bytes.py` and `crates/shardfeed-ffi/tests/BindingsTest.kt`.

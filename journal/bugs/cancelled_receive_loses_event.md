@@ -6,6 +6,12 @@
 
 **Cause:** UniFFI's generated code suspends between the poll that completes the Rust future and the return of its result. Rust cannot see a cancellation in that interval.
 
-**Fix:** `scripts/build-bindings` patches the Python and Kotlin code to return a ready result without suspending, for all calls. A synchronous second call would have left existing programs broken. The patch fails the build if a new UniFFI changes those lines.
+**First fix, in 0.4.0:** a patch made the generated Python and Kotlin code return a ready result without suspending. That holds on
+asyncio's one thread. Kotlin's `withTimeout` cancels from another thread and can discard a result after the call has returned:
+25 of 1,000 posts still had no event, and five reads of a 64 MiB file ended without an error after 0 to 4 MiB.
 
-**Test:** `tests/reproductions/fixed/cancelled_receive_loses_event.py` and `TwoNodes.kt`.
+**Fix:** no code below the caller can know whether a result arrived, so the caller says what it expects. `receive_event(cursor)` repeats
+the last result until the cursor advances, and the patch is gone. A loss of events is a result too, not an error, since it needs
+a cursor. The parameter is required: with a default, Python programs that cancel would have begun to lose data silently.
+
+**Test:** `tests/reproductions/fixed/cancelled_receive_loses_event.py`, and `BindingsTest.kt` and `test_bindings.py` in `crates/shardfeed-ffi/tests`.

@@ -17,7 +17,8 @@ struct BlobWriter(Mutex<Option<shardfeed_node::BlobWriter>>);
 #[derive(uniffi::Object)]
 struct BlobReader {
     size: u64,
-    reader: Mutex<shardfeed_node::BlobReader>,
+    /// The reader, and the offset at which it continues.
+    reader: Mutex<(shardfeed_node::BlobReader, u64)>,
 }
 
 #[uniffi::export(async_runtime = "tokio")]
@@ -43,7 +44,7 @@ impl Node {
             .await?;
         Ok(BlobReader {
             size: reader.size(),
-            reader: Mutex::new(reader),
+            reader: Mutex::new((reader, 0)),
         })
     }
 
@@ -89,8 +90,17 @@ impl BlobReader {
         self.size
     }
 
-    /// Returns the next bytes, or null at the end.
-    async fn read_chunk(&self) -> Result<Option<Vec<u8>>> {
-        Ok(self.reader.lock().await.read_chunk().await?)
+    /// Returns bytes from `offset` on, as soon as any have arrived, or null at the end. After a
+    /// cancellation or an error, call it again with the same `offset`.
+    async fn read_chunk(&self, offset: u64) -> Result<Option<Vec<u8>>> {
+        let (reader, next_offset) = &mut *self.reader.lock().await;
+        // Selecting a range abandons the pending read of a cancelled call.
+        if offset != *next_offset {
+            reader.select_range(offset..self.size);
+            *next_offset = offset;
+        }
+        let chunk = reader.read_chunk().await?;
+        *next_offset += chunk.as_ref().map_or(0, Vec::len) as u64;
+        Ok(chunk)
     }
 }

@@ -36,8 +36,6 @@ pub(crate) enum ShardfeedError {
     Conflict(ErrorDetail),
     /// The disk is full.
     DiskFull(ErrorDetail),
-    /// An event stream was read too slowly. Query the state again and keep reading.
-    EventsLost(ErrorDetail),
     /// The node has shut down.
     Stopped(ErrorDetail),
     /// A storage or socket operation failed.

@@ -5,6 +5,7 @@
 mod blobs;
 mod devices;
 mod error;
+mod events;
 mod feed;
 mod groups;
 mod mirrors;

@@ -2,7 +2,7 @@
 
 use shardfeed_core::{BlobId, DeviceId, GroupId, LogId, PeerKey, UserId, tree::RecoveryPhrase};
 use shardfeed_node::{
-    Error, Event, NodeConfig,
+    Event, NodeConfig,
     api::Status,
     app::identity::{IdentitySource, LinkCode},
     engine::{
@@ -10,20 +10,12 @@ use shardfeed_node::{
         UpgradeSide,
     },
 };
-use tokio::sync::{
-    Mutex,
-    broadcast::{Receiver, error::RecvError},
-};
 
 use crate::error::{Result, ShardfeedError};
 
 /// A running device.
 #[derive(uniffi::Object)]
 pub(crate) struct Node(pub(crate) shardfeed_node::Node);
-
-/// The events after a call to `subscribe_events`.
-#[derive(uniffi::Object)]
-struct EventStream(Mutex<Receiver<Event>>);
 
 /// The settings of a node.
 #[derive(uniffi::Record)]
@@ -186,11 +178,6 @@ impl Node {
         })
     }
 
-    /// Returns a stream of future events.
-    fn subscribe_events(&self) -> EventStream {
-        EventStream(Mutex::new(self.0.subscribe_events()))
-    }
-
     /// Returns the node's identity, size and peers.
     async fn get_status(&self) -> Result<Status> {
         Ok(self.0.get_status().await?)
@@ -226,23 +213,5 @@ impl Node {
     /// Ends or cancels `suspend_sync`, and dials all peers at once.
     async fn resume_sync(&self) -> Result<()> {
         Ok(self.0.resume().await?)
-    }
-}
-
-#[uniffi::export(async_runtime = "tokio")]
-impl EventStream {
-    /// Waits for the next event.
-    async fn receive_event(&self) -> Result<Event> {
-        self.0
-            .lock()
-            .await
-            .recv()
-            .await
-            .map_err(|error| match error {
-                RecvError::Lagged(count) => {
-                    ShardfeedError::EventsLost(format!("{count} events were lost").into())
-                }
-                RecvError::Closed => Error::Stopped.into(),
-            })
     }
 }

@@ -21,14 +21,15 @@ from shardfeed import (
 )
 
 TIMEOUT_SECONDS = 120
+EVENT_QUEUE_LENGTH = 512
 
 
 async def wait_until(node: Node, condition: Callable[[], Awaitable[bool]]) -> None:
     """Evaluates `condition` after each event, so a missing event fails the test."""
-    events = node.subscribe_events()
+    events, cursor = node.subscribe_events(), 0
     async with asyncio.timeout(TIMEOUT_SECONDS):
         while not await condition():
-            await events.receive_event()
+            cursor = (await events.receive_event(cursor)).next_cursor
 
 
 async def wait_for_text(node: Node, text: str, group_id: str | None = None) -> None:
@@ -86,9 +87,39 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
         await writer.write_bytes(content)
         reader = await member.open_blob(await writer.finish(), None)
         received = b""
-        while chunk := await reader.read_chunk():
+        while chunk := await reader.read_chunk(len(received)):
             received += chunk
         self.assertEqual(received, content)
+
+    async def test_a_cursor_repeats_its_event_and_reports_lost_events(self) -> None:
+        node = await self.start_node()
+        events = node.subscribe_events()
+        await node.publish_entry(NewEntry(purpose="posts", content="{}"))
+        first = await events.receive_event(0)
+        self.assertIsNotNone(first.event)
+        self.assertEqual(await events.receive_event(0), first)
+        with self.assertRaises(ShardfeedError.InvalidArgument):
+            await events.receive_event(2)
+
+        for _ in range(2 * EVENT_QUEUE_LENGTH):
+            await node.publish_entry(NewEntry(purpose="posts", content="{}"))
+        lost = await events.receive_event(first.next_cursor)
+        self.assertIsNone(lost.event)
+        self.assertEqual(await events.receive_event(first.next_cursor), lost)
+        self.assertIsNotNone((await events.receive_event(lost.next_cursor)).event)
+
+    async def test_a_file_is_read_from_any_offset(self) -> None:
+        node = await self.start_node()
+        content = b"document" + bytes(range(251)) * 4000
+        writer = await node.create_blob(None)
+        await writer.write_bytes(content)
+        reader = await node.open_blob(await writer.finish(), None)
+        for offset in (0, 0, 700_001, 5, len(content) - 1):
+            chunk = await reader.read_chunk(offset)
+            assert chunk
+            self.assertEqual(chunk, content[offset : offset + len(chunk)])
+        for offset in (len(content), 2**64 - 1):
+            self.assertIsNone(await reader.read_chunk(offset))
 
     async def test_mirror_is_applied_and_replaced(self) -> None:
         admin, old_mirror = await self.start_node(), await self.start_node()

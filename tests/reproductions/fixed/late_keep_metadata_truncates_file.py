@@ -39,7 +39,7 @@ async def count_lost_bytes() -> int:
         await node.shut_down()
         return len(FILE_CONTENT) if IS_CONTROL else 0
     reader, stored = await node.open_blob(blob_id, None), b""
-    while chunk := await reader.read_chunk():
+    while chunk := await reader.read_chunk(len(stored)):
         stored += chunk
     await node.shut_down()
     return len(FILE_CONTENT) - len(stored)
