@@ -1,12 +1,14 @@
 """Runs reproductions in parallel from the project's root.
 
 A script in fixed/ must pass. One in open/ is expected to fail at its final check, and must not fail
-in its set-up. It may pass, because some bugs depend on timing.
+in its set-up. If it passes, the run fails, so that the script is moved to fixed/. The exception is a
+script whose description has a line that starts with "Depends on timing:".
 """
 
 import argparse
 import contextlib
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -21,6 +23,7 @@ from driver import FINAL_CHECK_FAILURE_STATUS
 
 ROOT = Path(__file__).resolve().parent
 TIMEOUT_S = 900
+TIMING_DECLARATION = re.compile(r"^( \* )?Depends on timing: \S", re.MULTILINE)
 running_process_ids: set[int] = set()
 
 
@@ -28,7 +31,8 @@ class Outcome(StrEnum):
     PASSED = "passed"
     FAILED = "FAILED"
     EXPECTED_FAILURE = "expected failure"
-    UNEXPECTED_PASS = "unexpected pass"
+    PASS_BY_TIMING = "pass by timing"
+    UNEXPECTED_PASS = "UNEXPECTED PASS"
 
 
 def list_scripts(names: list[str]) -> list[Path]:
@@ -54,7 +58,10 @@ def classify_status(path: Path, status: int | None) -> Outcome:
         return Outcome.PASSED if status == 0 else Outcome.FAILED
     if status == FINAL_CHECK_FAILURE_STATUS:
         return Outcome.EXPECTED_FAILURE
-    return Outcome.UNEXPECTED_PASS if status == 0 else Outcome.FAILED
+    if status != 0:
+        return Outcome.FAILED
+    depends_on_timing = TIMING_DECLARATION.search(path.read_text())
+    return Outcome.PASS_BY_TIMING if depends_on_timing else Outcome.UNEXPECTED_PASS
 
 
 def run_script(path: Path) -> Outcome:
@@ -86,6 +93,8 @@ def run_script(path: Path) -> Outcome:
         output += f"\ntimeout after {TIMEOUT_S} s"
     outcome = classify_status(path, status)
     details = output if outcome == Outcome.FAILED else output.rpartition("\n")[2]
+    if outcome == Outcome.UNEXPECTED_PASS:
+        details += "; move the script to fixed/ if its bug is fixed"
     duration_s = time.monotonic() - start
     print(f"{outcome}: {path.parent.name}/{path.stem} ({duration_s:.0f} s): {details}", flush=True)
     return outcome
@@ -112,7 +121,7 @@ def main() -> None:
         for process_id in list(running_process_ids):
             kill_process_group(process_id)
     print(", ".join(f"{outcome.lower()}: {counts[outcome]}" for outcome in Outcome))
-    sys.exit(counts[Outcome.FAILED] > 0)
+    sys.exit(counts[Outcome.FAILED] + counts[Outcome.UNEXPECTED_PASS] > 0)
 
 
 if __name__ == "__main__":
