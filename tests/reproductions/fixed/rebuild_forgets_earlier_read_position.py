@@ -11,7 +11,7 @@ import sys
 
 from driver import Node, create_group, get_binary, report_figure, require, wait_until
 
-binary = os.environ["SHARDFEED_BINARY_" + (sys.argv[1] if sys.argv[1:] else "0_1_0")]
+binary = os.environ["SHARDFEED_BINARY_" + sys.argv[1] if sys.argv[1:] else "SHARDFEED_BINARY_0_1_0"]
 admin = Node("admin", binary=binary)
 member = Node("member", admin, binary=binary)
 group_id = create_group(admin, member)
