@@ -19,6 +19,7 @@ interface Peer {
   synced: boolean;
   is_relay: boolean;
   suggested_relay: string | null;
+  unreachable_relay_count: number;
   key_changed: boolean;
   source: "configured" | "saved" | "discovered" | "failover" | null;
   bytes_sent: number;

@@ -100,6 +100,8 @@ export default {
   enterCode: "Enter code",
   enterNewCode: "Enter a new code",
   entryCount: "Entries",
+  error_profile_link_as_address:
+    "This link leads to a person, not to a relay. Ask the relay's operator for its code.",
   errorRelayConnection:
     "Not connected. {cause} Correct the address, or choose “Not now” to keep it and continue.",
   error_already_linked:
@@ -394,6 +396,8 @@ export default {
   relayLimitHint:
     "At the limit, this relay deletes fetched files, then all public posts of some users. It starts with users who are not admitted or not followed.",
   relayLink: "The relay’s profile link or ID",
+  relayPartitioned:
+    "Neighbouring relays that this relay cannot reach: {count}. Messages from their members may be missing until they are connected again.",
   relayReminder: "You have no relay, so your posts reach only devices nearby.",
   relayShareHint: "A group admin scans or pastes this link to add this relay as a mirror.",
   relayStatus: "Relay status",
@@ -486,6 +490,7 @@ export default {
   sync_full: "Storage full",
   sync_noRelay: "No relay",
   sync_notAdded: "Not added",
+  sync_partitioned: "Synced nearby",
   syncFiles: "Files to fetch: {count}",
   syncProgress: "Syncing: {count} new",
   sync_offline: "Offline",

@@ -94,6 +94,8 @@ const messages = {
   enterCode: "输入邀请码",
   enterNewCode: "输入新的关联码",
   entryCount: "条目",
+  error_profile_link_as_address:
+    "这是个人主页的链接，不是中继站的地址。请向中继站的管理者索取它的二维码。",
   errorRelayConnection: "未能连接。{cause}请更正地址，或暂时跳过，保留这个地址并继续。",
   error_already_linked: "本设备已经属于该账号。请在新设备上输入。",
   error_late_deletion_undecided: "该设备在写这一条之前删除过内容。请先保留或撤销那次删除。",
@@ -350,6 +352,8 @@ const messages = {
   relayLimitHint:
     "达到上限后，本中继站先删除已获取的文件，再删除部分用户的全部公开动态，先删不在名单上或无人关注的用户。",
   relayLink: "中继站的个人链接或 ID",
+  relayPartitioned:
+    "此中继站有 {count} 个相邻中继站连不上。恢复连接之前，可能收不到那边成员的消息。",
   relayReminder: "你还没有添加中继站，动态只能传到附近的设备。",
   relayShareHint: "群管理员扫描或粘贴此链接，即可让本中继站代存群消息。",
   relayStatus: "中继站状态",
@@ -437,6 +441,7 @@ const messages = {
   sync_full: "存储已满",
   sync_noRelay: "无中继站",
   sync_notAdded: "未添加",
+  sync_partitioned: "附近已同步",
   syncFiles: "正在下载：还剩 {count} 个",
   syncProgress: "同步中：新增 {count} 条",
   sync_offline: "离线",
