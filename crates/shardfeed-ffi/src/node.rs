@@ -46,6 +46,8 @@ struct Status {
     is_linked: bool,
     is_suspended: bool,
     is_recovering: bool,
+    is_account_missing: bool,
+    needs_recovery_phrase: bool,
     is_removed: bool,
     is_relay: bool,
     entry_count: u64,

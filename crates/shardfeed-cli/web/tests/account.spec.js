@@ -294,3 +294,73 @@ test("a recovery asks for a relay and gives no advice about link codes", async (
   await followLinks(page, "Timeline");
   await expect(page.getByRole("article")).toContainText("From the lost phone");
 });
+
+test("a phrase of no account is reported, and the right one replaces it", async ({ cluster }) => {
+  const relay = await cluster.startNode("--relay");
+  const lost = await cluster.startNode("--peer", relay.endpoint.listen);
+  await lost.publishEntry("posts", { text: "From the lost phone" });
+  const { phrase } = await lost.callApi("GET", "/v1/recovery-phrase");
+  const page = await cluster.openApp(await cluster.startNode("--peer", relay.endpoint.listen));
+  const label = "Link code or recovery phrase";
+  await submitDialog(page, "I already have an account", {
+    [label]: `${"abandon ".repeat(11)}about`,
+  });
+  await expect(page.locator("header .tag")).toHaveText("No account", { timeout: 40_000 });
+  await followLinks(page, "No account was found");
+  await Promise.all([
+    page.waitForEvent("load"),
+    submitDialog(page, "Enter another phrase", { [label]: phrase }),
+  ]);
+  await followLinks(page, "Timeline");
+  await expect(page.getByRole("article")).toContainText("From the lost phone");
+  await expect(page.locator("header .notice")).toHaveCount(0);
+});
+
+test("a lost phone's follow that arrives after a restart asks for the phrase", async ({
+  cluster,
+}) => {
+  const [relay, other] = [await cluster.startNode("--relay"), await cluster.startNode("--relay")];
+  const lost = await cluster.startNode("--peer", relay.endpoint.listen);
+  const { phrase } = await lost.callApi("GET", "/v1/recovery-phrase");
+  await lost.publishEntry("posts", { text: "First" });
+  await relay.waitForEntries("purpose=posts", 1);
+  await relay.stop();
+  await lost.followUser(other);
+  await lost.publishEntry("posts", { text: "Second" });
+  await lost.callApi("POST", "/v1/peers", { address: other.endpoint.listen });
+  await other.waitForEntries("purpose=posts", 2);
+  await expect
+    .poll(async () => (await lost.callApi("GET", "/v1/status")).peers)
+    .toContainEqual(expect.objectContaining({ synced: true }));
+  await lost.stop();
+  await relay.start();
+  const node = await cluster.startNode("--peer", relay.endpoint.listen);
+  await node.callApi("POST", "/v1/devices/join", { phrase });
+  await node.waitUntilLinked();
+  await node.stop();
+  await node.start();
+  await node.callApi("POST", "/v1/peers", { address: other.endpoint.listen });
+
+  const page = await cluster.openApp(node);
+  await followLinks(page, "only your recovery phrase");
+  await submitDialog(page, "Enter the recovery phrase", { "Recovery phrase": phrase });
+  await expect(page.locator(".notice")).toHaveCount(0);
+  const { follows } = await node.callApi("GET", "/v1/follows");
+  expect(follows).toMatchObject([{ user_id: other.userId }]);
+});
+
+test("a name that is saved before the first sync keeps the About text", async ({ cluster }) => {
+  const relay = await cluster.startNode("--relay");
+  const laptop = await cluster.startNode("--peer", relay.endpoint.listen);
+  await laptop.callApi("PATCH", "/v1/profile", { name: "Old", about: "Grows tea" });
+  const { code } = await laptop.callApi("POST", "/v1/devices/link-codes", {});
+  await relay.stop();
+  const phone = await cluster.startNode("--link", code, "--peer", relay.endpoint.listen);
+  const page = await cluster.openApp(phone);
+  await followLinks(page, "Settings");
+  await submitDialog(page, "Edit profile", { "Your name": "Mei" });
+  await relay.start();
+  await expect
+    .poll(() => laptop.callApi("GET", `/v1/profiles/${laptop.userId}`), { timeout: 30_000 })
+    .toMatchObject({ name: "Mei", about: "Grows tea" });
+});

@@ -44,6 +44,11 @@ pub struct Status {
     pub is_suspended: bool,
     /// Whether this device was given a recovery phrase and waits for a peer that has the account.
     pub is_recovering: bool,
+    /// Whether this device was recovered and no peer has supplied the account. The phrase may be wrong,
+    /// or the user's relay is not added. It ends when the account arrives or the user sets a name.
+    pub is_account_missing: bool,
+    /// Whether settings or groups of an earlier device have arrived that only the recovery phrase opens.
+    pub needs_recovery_phrase: bool,
     /// Whether this device was retired or revoked.
     pub is_removed: bool,
     /// Whether the node is a relay.
@@ -88,6 +93,8 @@ impl Node {
                     is_linked: app.is_device_linked() || is_suspended,
                     is_suspended,
                     is_recovering: app.is_recovering(),
+                    is_account_missing: app.is_account_missing()?,
+                    needs_recovery_phrase: app.needs_recovery_phrase()?,
                     is_removed: app.get_local_device_state() >= Some(DeviceState::Retired),
                     is_relay: app.config.is_relay,
                     entry_count: app.count_entries()?,

@@ -39,6 +39,8 @@ interface Status {
   disk_full: boolean;
   is_linked: boolean;
   is_suspended: boolean;
+  is_account_missing: boolean;
+  needs_recovery_phrase: boolean;
   is_removed: boolean;
   version: string;
   incompatible_hosts: { older_count: number; newer_count: number };

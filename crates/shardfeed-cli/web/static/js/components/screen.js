@@ -66,6 +66,8 @@ function findWarning() {
   if (status.is_link_code_used) return { key: "linkCodeUsed", href: "#/devices" };
   const deviceState = getDeviceState();
   if (deviceState !== "live") return { key: `deviceWarning_${deviceState}`, href: "#/devices" };
+  if (status.is_account_missing) return { key: "accountMissing", href: "#/devices" };
+  if (status.needs_recovery_phrase) return { key: "phraseNeeded", href: "#/devices" };
   if (status.peers.some(exceedsLocalLimit)) return { key: "storageRefusing", href: "#/storage" };
   if (status.peers.some((peer) => peer.suggested_relay))
     return { key: "relaySuggestion", href: "#/network" };
@@ -116,6 +118,7 @@ function getSyncState() {
   if (deviceState === "removed" || deviceState === "suspended") return deviceState;
   if (states.length === 0) return "offline";
   if (deviceState === "unlinked") return deviceState;
+  if (status.is_account_missing) return "noAccount";
   if (states.includes("notAdded")) return "noRelay";
   if (states.includes("full")) return "full";
   if (states.includes("syncing") || hasUnscannedEntries) return "syncing";

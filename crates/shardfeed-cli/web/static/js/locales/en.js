@@ -3,6 +3,9 @@ export default {
   about: "About you",
   accept: "Accept",
   acceptKey: "Accept the new key",
+  accountMissing: "No account was found for this recovery phrase.",
+  accountMissingHint:
+    "No relay or device in reach has an account with this recovery phrase. Add the relay that you used before, or enter another phrase. To start afresh with this phrase, set your name under Settings.",
   addMirror: "Add a mirror",
   addPeer: "Add a relay or device",
   addPoster: "Allow to write",
@@ -99,6 +102,7 @@ export default {
   enlarge: "Enlarge",
   enterCode: "Enter code",
   enterNewCode: "Enter a new code",
+  enterOtherPhrase: "Enter another phrase",
   entryCount: "Entries",
   error_profile_link_as_address:
     "This link leads to a person, not to a relay. Ask the relay's operator for its code.",
@@ -178,6 +182,10 @@ export default {
   event_left: "{user} left",
   event_removed: "{author} removed {user}",
   event_renamed: "{author} renamed the group to “{name}”",
+  event_renaming_reverted:
+    "{user} revoked a device, so a new group name from that device does not apply",
+  event_restriction_reverted:
+    "{user} revoked a device, so that device’s change of who may write does not apply",
   excerpt: "Preview: some earlier entries by this author are not on this device.",
   excludeHint:
     "{user} keeps what they have received and gets nothing more from members who have learnt of the removal. Their earlier messages stay visible.",
@@ -221,6 +229,8 @@ export default {
     "This message is hidden for every member. An admin can show it again under Members.",
   hostedSize: "Takes {size}. All groups that this person asked for take {total}.",
   hostingTotals: "Groups: {count}, taking {size}. The groups of one person may take {quota}.",
+  ignoreDeletionHint:
+    "This stays as it is, with its replies and likes. People whose devices have already erased it do not get it back.",
   invitationMirrors:
     "Held for absent members by the relay {relays}, which sees who is in the chat but cannot read it.",
   invite: "Invite",
@@ -240,6 +250,7 @@ export default {
     "{user} will count as a member, and can read what you write here until the removal arrives or an admin repeats it. Continue only if no other member will come online.",
   keep: "Keep",
   keepChangeHint: "This change takes effect everywhere, as if you had made it now.",
+  keepDeletionHint: "This is deleted for everyone. That cannot be undone.",
   keepHint:
     "This entry, and the ones of the same kind that the device wrote before it, are shown to everyone.",
   keyChanged:
@@ -365,6 +376,7 @@ export default {
   phraseErased: "The recovery phrase is not stored on this device. Keep your paper copy safe.",
   phraseHint:
     "Write these words on paper, in order. They restore your account if you lose your devices. Anyone who has them can take over your account.",
+  phraseNeeded: "An earlier device left settings or chats that only your recovery phrase opens.",
   phraseWord: "Word {number}",
   phraseWritten: "I have written it down",
   pictureWaiting: "Waiting for a device that has this picture",
@@ -372,6 +384,7 @@ export default {
   primaryDevice: "Primary",
   profile: "Profile",
   profileHint: "Your profile and posts are public. Chats are private.",
+  publishAgain: "Publish again",
   qrCode: "QR code",
   receivedSinceStart: "Received since start",
   recordVoice: "Record a voice note",
@@ -430,6 +443,9 @@ export default {
   resetLinksHint: "Nobody can ask to join with a link that any member has shared so far.",
   restrictPosting: "Only admins write",
   restrictPostingHint: "Other members can still read, but cannot write.",
+  reviewDeletions: "Review deletions",
+  reviewDeletionsHint:
+    "A device that you revoked deleted messages of yours in this chat. Keep or undo each deletion before you leave.",
   reviewDeviceHint:
     "A revoked device linked this one, so it is suspended. A thief may have added it: revoke it unless you recognise its ID.",
   reviewDeviceKeep: "This is mine",
@@ -488,6 +504,7 @@ export default {
   summaryPicture: "[Picture]",
   summaryVoice: "[Voice note]",
   sync_full: "Storage full",
+  sync_noAccount: "No account",
   sync_noRelay: "No relay",
   sync_notAdded: "Not added",
   sync_partitioned: "Synced nearby",
@@ -523,6 +540,8 @@ export default {
   unknownTime: "Unknown time",
   unlinkedHint:
     "Keep this device and your primary device connected. A link code works once and for one hour: if it was used or is older, enter a new one.",
+  unlockKeyring: "Enter the recovery phrase",
+  unlockKeyringHint: "This device uses the phrase once and does not store it.",
   unnamedDevice: "Unnamed device",
   unnamedGroup: "Private group",
   unnamedUser: "Unknown name",

@@ -6,6 +6,9 @@ const messages = {
   about: "个人简介",
   accept: "接受",
   acceptKey: "接受新密钥",
+  accountMissing: "没有找到与这组助记词对应的账号。",
+  accountMissingHint:
+    "能连接到的中继站和设备上都没有与这组助记词对应的账号。请添加你以前使用的中继站，或输入另一组助记词。如果想用这组助记词重新开始，请在“设置”里填写名字。",
   addMirror: "添加代存中继站",
   addPeer: "添加中继站或设备",
   addPoster: "允许发言",
@@ -93,6 +96,7 @@ const messages = {
   enlarge: "查看大图",
   enterCode: "输入邀请码",
   enterNewCode: "输入新的关联码",
+  enterOtherPhrase: "输入另一组助记词",
   entryCount: "条目",
   error_profile_link_as_address:
     "这是个人主页的链接，不是中继站的地址。请向中继站的管理者索取它的二维码。",
@@ -153,6 +157,8 @@ const messages = {
   event_left: "{user} 退出了聊天",
   event_removed: "{author} 移除了 {user}",
   event_renamed: "{author} 将群名称改为“{name}”",
+  event_renaming_reverted: "{user}吊销了一台设备，该设备修改的群名不生效",
+  event_restriction_reverted: "{user}吊销了一台设备，该设备对发言权限的更改不生效",
   excerpt: "预览：这位作者的部分较早内容还不在本设备上。",
   excludeHint:
     "{user} 已收到的内容仍会保留，但得知此事的成员不会再给对方任何新消息。对方以前的消息仍然可见。",
@@ -192,6 +198,7 @@ const messages = {
   hideMessageHint: "这条消息将对所有成员隐藏。管理员可以在“成员”里恢复显示。",
   hostedSize: "占用 {size}。此人请求代存的群共占用 {total}。",
   hostingTotals: "共 {count} 个群，占用 {size}。每人请求代存的群最多可占用 {quota}。",
+  ignoreDeletionHint: "这条内容保持原样，回复和点赞都会保留。已经删除了它的设备不会重新得到它。",
   invitationMirrors: "中继站 {relays} 会为不在线的成员代存消息。它知道谁在聊天里，但看不到内容。",
   invite: "邀请",
   inviteCode: "邀请码",
@@ -209,6 +216,7 @@ const messages = {
     "{user} 将被视为成员。在移除记录传到或管理员再次移除之前，对方能读到你在这里写的内容。只有在不会再有其他成员上线时才继续。",
   keep: "保留",
   keepChangeHint: "这项更改将在所有地方生效，就像你现在亲自做的一样。",
+  keepDeletionHint: "这条内容将对所有人删除，且无法恢复。",
   keepHint: "这一条，以及该设备在它之前写的同类内容，将对所有人显示。",
   keyChanged: "这个地址的密钥变了，因此暂不作为你的中继站信任。只有确认管理者重装过，才应接受。",
   keyChangedWarning: "你添加的中继站或设备更换了密钥，请查看。",
@@ -321,6 +329,7 @@ const messages = {
   phraseErased: "本设备上没有保存助记词，请妥善保管抄写的纸张。",
   phraseHint:
     "请按顺序把这些词抄在纸上。设备丢失时可用它们恢复账号。任何人拿到它们都能接管你的账号。",
+  phraseNeeded: "以前的设备留下了一些设置或聊天，只有用助记词才能打开。",
   phraseWord: "第 {number} 个词",
   phraseWritten: "我已抄好",
   pictureWaiting: "正在等待存有这张图片的设备",
@@ -328,6 +337,7 @@ const messages = {
   primaryDevice: "主设备",
   profile: "个人主页",
   profileHint: "个人资料和动态是公开的，聊天内容是私密的。",
+  publishAgain: "重新发布",
   qrCode: "二维码",
   receivedSinceStart: "启动以来接收",
   recordVoice: "录语音",
@@ -382,6 +392,9 @@ const messages = {
   resetLinksHint: "此前任何成员分享过的群二维码都将失效。",
   restrictPosting: "仅管理员发言",
   restrictPostingHint: "其他成员仍可阅读，但不能发言。",
+  reviewDeletions: "查看删除",
+  reviewDeletionsHint:
+    "你吊销的一台设备删除了你在这个聊天里的消息。退出之前，请先保留或撤销每一次删除。",
   reviewDeviceHint:
     "这台设备是由已吊销的设备关联的，因此已暂停。它可能是别人加的；如果不认识它的 ID，请吊销。",
   reviewDeviceKeep: "这是我的设备",
@@ -439,6 +452,7 @@ const messages = {
   summaryPicture: "[图片]",
   summaryVoice: "[语音]",
   sync_full: "存储已满",
+  sync_noAccount: "未找到账号",
   sync_noRelay: "无中继站",
   sync_notAdded: "未添加",
   sync_partitioned: "附近已同步",
@@ -472,6 +486,8 @@ const messages = {
   unknownTime: "时间未知",
   unlinkedHint:
     "请让本设备和主设备都保持连接。关联码只能用一次，一小时内有效；如果已用过或已过期，请输入新的。",
+  unlockKeyring: "输入助记词",
+  unlockKeyringHint: "本设备只使用这一次，不会保存这组助记词。",
   unnamedDevice: "未命名设备",
   unnamedGroup: "私密群聊",
   unnamedUser: "未知姓名",

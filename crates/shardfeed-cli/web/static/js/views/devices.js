@@ -84,16 +84,21 @@ async function showLinkDialog() {
   showCodeDialog(translate("linkDevice"), translate("linkDeviceHint"), code);
 }
 
-function showPrimaryDialog() {
+/**
+ * Asks for the recovery phrase and sends it to `path`.
+ * @param {"claimPrimary" | "unlockKeyring"} key Names the title and the hint.
+ * @param {string} path
+ */
+function showPhraseDialog(key, path) {
   const body = [
-    renderHint(translate("claimPrimaryHint")),
+    renderHint(translate(`${key}Hint`)),
     renderField(translate("recoveryPhrase"), "phrase", {
       autocapitalize: "none",
       spellcheck: false,
     }),
   ];
-  showFormDialog(translate("claimPrimary"), translate("confirm"), body, (values) =>
-    sendChange("POST", "/v1/devices/primary", values),
+  showFormDialog(translate(key), translate("confirm"), body, (values) =>
+    sendChange("POST", path, values),
   );
 }
 
@@ -110,9 +115,11 @@ export function DevicesView() {
   return html`
     <${Screen} title=${translate("devices")} parentHash="#/settings">
       ${state === "unlinked" && renderUnlinkedNotice()}
+      ${status.is_account_missing && renderNotice(translate("accountMissingHint"), renderButton(translate("enterOtherPhrase"), showJoinDialog, "primary"))}
+      ${status.needs_recovery_phrase && renderUnlockNotice()}
       <div class="row wrap">
         ${isPrimary && state === "live" && renderButton(translate("linkDevice"), showLinkDialog, "primary")}
-        ${canClaim && renderButton(translate("claimPrimary"), showPrimaryDialog)}
+        ${canClaim && renderButton(translate("claimPrimary"), () => showPhraseDialog("claimPrimary", "/v1/devices/primary"))}
       </div>
       ${canClaim && renderHint(translate("secondaryHint"))}
       ${sorted?.map((device) => renderDevice(device, sorted, isPrimary))}
@@ -120,6 +127,14 @@ export function DevicesView() {
       ${renderList(lateEntries, { getKey: getEntryKey, renderItem: (entry) => renderLateEntry(entry, isPrimary) })}
       ${renderButton(translate("useOtherAccount"), showJoinDialog)}
     <//>`;
+}
+
+function renderUnlockNotice() {
+  const showDialog = () => showPhraseDialog("unlockKeyring", "/v1/devices/unlock");
+  return renderNotice(
+    translate("phraseNeeded"),
+    renderButton(translate("unlockKeyring"), showDialog, "primary"),
+  );
 }
 
 function renderUnlinkedNotice() {
