@@ -107,7 +107,9 @@ export function getPeerState(peer) {
   if (!peer.connected) return "unreachable";
   if (peer.suggested_relay) return "notAdded";
   if (exceedsLocalLimit(peer)) return "full";
-  return findRefusal(peer.refused_by_peer) ? "refused" : peer.synced ? "synced" : "syncing";
+  if (findRefusal(peer.refused_by_peer)) return "refused";
+  if (!peer.synced) return "syncing";
+  return peer.unreachable_relay_count > 0 ? "partitioned" : "synced";
 }
 
 function getSyncState() {
@@ -122,7 +124,8 @@ function getSyncState() {
   if (states.includes("notAdded")) return "noRelay";
   if (states.includes("full")) return "full";
   if (states.includes("syncing") || hasUnscannedEntries) return "syncing";
-  return states.includes("refused") ? "refused" : "synced";
+  if (states.includes("refused")) return "refused";
+  return states.includes("partitioned") ? "partitioned" : "synced";
 }
 
 /** Peers do not announce the size of a backlog, so progress is the number of entries received. */
@@ -131,7 +134,7 @@ function renderSyncIndicator() {
   if (state !== "syncing" || entryCountBeforeSync === undefined)
     entryCountBeforeSync = status.entry_count;
   const count = status.entry_count - entryCountBeforeSync;
-  const fileCount = state === "synced" ? countPendingFiles() : 0;
+  const fileCount = state === "synced" || state === "partitioned" ? countPendingFiles() : 0;
   if (fileCount > 0)
     return html`<a class="tag syncing" href="#/network">${translate("syncFiles", { count: fileCount })}</a>`;
   const label = count > 0 ? translate("syncProgress", { count }) : translate(`sync_${state}`);

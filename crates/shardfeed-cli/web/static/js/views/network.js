@@ -144,7 +144,8 @@ function renderPeer(peer) {
       </div>
       ${peer.must_upgrade ? renderNotice(translate(getUpgradeKey(peer.must_upgrade))) : renderHint((!peer.connected && findTranslation(`peerError_${peer.last_error_code}`)) || traffic)}
       ${refusal && renderNotice(translate(`refusal_${refusal}`))}
-      ${peer.suggested_relay && renderNotice(translate("relaySuggestionHint"), renderButton(translate("addThisRelay"), addRelay))}
+      ${state === "partitioned" && renderNotice(translate("relayPartitioned", { count: peer.unreachable_relay_count }))}
+      ${peer.suggested_relay && !peer.key_changed && renderNotice(translate("relaySuggestionHint"), renderButton(translate("addThisRelay"), addRelay))}
       ${peer.key_changed && renderNotice(translate("keyChanged"), renderButton(translate("acceptKey"), acceptKey))}
     </div>`;
 }
