@@ -8,7 +8,7 @@
 
 **Cause.** A regression of 33d36b4, which took an entry's arrival at any relay for the time at which it left the phone.
 
-**Fix.** A relay's prefix only adds valid entries. Beyond it the timestamps decide, as in 0.4.0. That reopens [revoked_phone_changes_settings](revoked_phone_changes_settings.md).
+**Fix.** A relay's prefix only adds valid entries. Beyond it, the settings that add something apply ([recovered-keys.md](../recovered-keys.md)).
 Trusting only an arrival straight from a device was built first, but it still made a setting late that the phone had made offline.
 
 **Test.** `recovery_through_a_relay_that_held_only_an_earlier_prefix_restores_the_settings` and

@@ -1,6 +1,6 @@
 # A copy of a recovered device reads later settings
 
-**Status:** open.
+**Status:** fixed, except for a copy from before the first keyring sync.
 
 **Found by** a review of the causes of the bugs at fc745e9, by a model that wrote none of the code.
 
@@ -15,5 +15,7 @@ recovers follows, blocks and groups. That conflict does not depend on the deriva
 unknown primary or do not, whether that primary came earlier or later. Only a clock, or asking for the phrase again, separates the two. The attempt also left the
 keys of the devices that outlive the theft, which the root would have to replace.
 
-**Test.** `copy_of_a_recovered_device_reads_no_setting_after_its_revocation` in `crates/shardfeed-node/tests/node/identity/revoked_settings.rs` is expected to fail.
-`recovery_from_an_outdated_root_reads_the_settings_of_an_unknown_primary` in the same file is the test that the attempt broke.
+**Fix.** After the first keyring sync the keys exist only in memory, and the device asks for the phrase again when it needs them ([recovered-keys.md](../recovered-keys.md)).
+
+**Test.** `copy_of_a_recovered_device_reads_no_setting_after_its_revocation` in `crates/shardfeed-node/tests/node/identity/revoked_settings.rs`, and `recovered_keys.rs` beside it.
+`recovery_from_an_outdated_root_reads_the_settings_of_an_unknown_primary` in the first file is the test that the attempt broke.
