@@ -112,6 +112,7 @@ impl App {
     /// of the conversation, or has not answered.
     pub(crate) fn extend_direct_group(&mut self, group_id: GroupId) -> Result<()> {
         self.offer_to_pending_partner(group_id)?;
+        self.review_twin_mirrors(group_id)?;
         if self.has_partner_left(group_id)
             && (self.list_active_twins(group_id).into_iter())
                 .any(|twin_id| !self.has_partner_left(twin_id))
@@ -267,6 +268,7 @@ impl App {
         {
             self.join_group(invitation_id)?;
         }
+        self.review_twin_mirrors(group_id)?;
         for &left_id in &group_ids {
             if self.has_undelivered_write(left_id, partner)? {
                 return self.invite_partner_again(left_id);

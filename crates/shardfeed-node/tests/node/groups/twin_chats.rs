@@ -299,7 +299,6 @@ fn left_conversation_awaits_the_delivery_of_each_group() {
 }
 
 #[test]
-#[should_panic(expected = "third")]
 fn message_to_a_twin_without_a_mirror_reaches_the_listed_one() {
     let mut fixture = Fixture::new(27);
     let (partner, group_ids) = create_twins(&mut fixture, [&[LEFT_RELAY], &[]]);
@@ -310,6 +309,44 @@ fn message_to_a_twin_without_a_mirror_reaches_the_listed_one() {
     fixture.network.disconnect(partner, RIGHT_RELAY);
     fixture.reconnect_nodes(&[FOUNDER]);
     fixture.wait_for_texts(FOUNDER, &["first", "second", "third"]);
+}
+
+#[test]
+fn mirror_that_is_copied_during_its_removal_is_removed_by_either_user() {
+    for has_copier_left in [false, true] {
+        let mut fixture = Fixture::new(30);
+        let partner = fixture.add_device(RIGHT_RELAY, IdentitySource::NewUser);
+        fixture.start_partition();
+        let mirrored_id = fixture.open_chat(FOUNDER, partner);
+        fixture.choose_mirrors(FOUNDER, &[LEFT_RELAY]);
+        let other_id = fixture.open_chat(partner, FOUNDER);
+        fixture.end_partition();
+        fixture.group_id = mirrored_id;
+        let has_copy = |fixture: &mut Fixture| {
+            fixture.call(FOUNDER, |app, _| {
+                Ok(app
+                    .get_group(other_id)
+                    .is_ok_and(|view| view.state == GroupState::Member))
+            })
+        };
+        while !has_copy(&mut fixture) {
+            assert!(fixture.network.get_elapsed_time() < 5 * DELIVERY_TIMEOUT);
+            fixture.network.run_for(std::time::Duration::from_millis(1));
+        }
+        fixture.network.disconnect(partner, RIGHT_RELAY);
+        fixture.choose_mirrors(partner, &[]);
+        if has_copier_left {
+            fixture.call(FOUNDER, App::leave_group);
+        }
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        fixture.network.connect(partner, RIGHT_RELAY);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        for group_id in [mirrored_id, other_id] {
+            fixture.group_id = group_id;
+            assert_eq!(fixture.get_view(partner).unwrap().mirror_ids, []);
+            fixture.wait_for_value(None, |fixture| fixture.get_view(LEFT_RELAY));
+        }
+    }
 }
 
 #[test]

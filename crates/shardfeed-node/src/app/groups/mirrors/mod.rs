@@ -20,6 +20,7 @@ mod start_ids;
 #[cfg(test)]
 mod tests;
 mod tombstones;
+mod twins;
 
 pub use self::choice::{DefaultMirrors, MAX_MIRRORS};
 pub use self::hosted_views::{HostedGroupList, HostedGroupView, HostingTotals};

@@ -6,6 +6,7 @@ use std::time::Duration;
 use shardfeed_core::group::{Change, Role};
 use shardfeed_core::{GroupId, UserId};
 
+use super::MirrorState;
 use crate::app::groups::GroupState;
 use crate::{App, Error, Result};
 
@@ -179,10 +180,33 @@ impl App {
         Ok(group_ids)
     }
 
-    /// Lists the former mirrors of `group_id` that declined it or stopped mirroring it by themselves.
+    /// Lists the mirrors on the roster of `group_id` whose last answer to this device was a refusal.
+    fn list_refusing_mirrors(&mut self, group_id: GroupId) -> Result<BTreeSet<UserId>> {
+        let mut mirror_ids = BTreeSet::from_iter(self.list_mirror_ids(group_id)?.to_vec());
+        mirror_ids.retain(|mirror_id| {
+            self.is_reader(group_id)
+                && self.get_contact_mut(*mirror_id).get_state(group_id) == MirrorState::Refused
+        });
+        Ok(mirror_ids)
+    }
+
+    /// Lists the other mirrors on that roster.
+    pub(in crate::app::groups) fn list_serving_mirrors(
+        &mut self,
+        group_id: GroupId,
+    ) -> Result<Vec<UserId>> {
+        let refusing_ids = self.list_refusing_mirrors(group_id)?;
+        let mut mirror_ids = self.list_mirror_ids(group_id)?.to_vec();
+        mirror_ids.retain(|mirror_id| !refusing_ids.contains(mirror_id));
+        Ok(mirror_ids)
+    }
+
+    /// Lists the mirrors of `group_id` that declined it or stopped mirroring it by themselves. One that
+    /// refuses it may still be on the roster.
     pub fn list_departed_mirrors(&mut self, group_id: GroupId) -> Result<Vec<UserId>> {
         self.get_listed_record(group_id)?;
-        let (ledger, mut mirror_ids) = (self.load_ledger(group_id)?, BTreeSet::new());
+        let ledger = self.load_ledger(group_id)?;
+        let mut mirror_ids = self.list_refusing_mirrors(group_id)?;
         for operation in ledger.roster.iter_valid_operations(&ledger.graph) {
             if let Change::Remove { membership, .. } = operation.change
                 && operation.is_departure()
