@@ -5,7 +5,7 @@ use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use shardfeed_core::{GroupId, Hash, UserId};
 use shardfeed_node::Node;
-use shardfeed_node::app::feed::PageRequest;
+use shardfeed_node::app::feed::{LateEntryList, PageRequest};
 use shardfeed_node::app::groups::{HiddenMessages, UndecidedMember};
 use utoipa::ToSchema;
 
@@ -15,6 +15,9 @@ pub(super) fn create_router() -> ApiRouter {
     ApiRouter::new()
         .routes(routes!(list_undecided_members))
         .routes(routes!(lift_suspensions))
+        .routes(routes!(list_late_messages))
+        .routes(routes!(keep_late_messages))
+        .routes(routes!(dismiss_late_messages))
         .routes(routes!(get_hidden_messages))
         .routes(routes!(hide_message, show_message))
         .routes(routes!(hide_author, show_author))
@@ -28,6 +31,22 @@ struct LiftRequest {
     author: UserId,
 }
 
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct KeepRequest {
+    /// Ids from `GET /v1/groups/{group_id}/late-messages`.
+    #[schema(value_type = Vec<String>)]
+    entry_ids: Vec<Hash>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct DismissRequest {
+    /// The removed member.
+    #[schema(value_type = String)]
+    user_id: UserId,
+}
+
 #[derive(Serialize, ToSchema)]
 struct UndecidedList {
     members: Vec<UndecidedMember>,
@@ -36,7 +55,8 @@ struct UndecidedList {
 
 /// List the users who await an admin's decision.
 ///
-/// Inviting one admits the user, and excluding one confirms the removal.
+/// Inviting a `suspended` or `unconfirmed` user admits it, and excluding one confirms the removal. For
+/// `late_messages`, see `GET /v1/groups/{group_id}/late-messages`.
 #[utoipa::path(get, path = "/v1/groups/{group_id}/undecided", tag = "groups",
     params(("group_id" = String, Path), PageRequest),
     responses((status = OK, body = UndecidedList)))]
@@ -60,6 +80,47 @@ async fn lift_suspensions(
     Json(request): Json<LiftRequest>,
 ) -> ApiResult<Empty> {
     node.lift_suspensions(group_id, request.author).await?;
+    Ok(Json(Empty {}))
+}
+
+/// List the stored messages of removed members that no member shows.
+///
+/// Only admins can. Such a message may have been written before or after the removal.
+#[utoipa::path(get, path = "/v1/groups/{group_id}/late-messages", tag = "groups",
+    params(("group_id" = String, Path), PageRequest),
+    responses((status = OK, body = LateEntryList)))]
+async fn list_late_messages(
+    State(node): State<Node>,
+    Path(group_id): Path<GroupId>,
+    Query(page): Query<PageRequest>,
+) -> ApiResult<LateEntryList> {
+    Ok(Json(node.list_late_messages(group_id, page).await?))
+}
+
+/// Show late messages, and those before them in their logs, to every member.
+#[utoipa::path(post, path = "/v1/groups/{group_id}/late-messages/keep", tag = "groups",
+    params(("group_id" = String, Path)),
+    request_body = KeepRequest, responses((status = OK, body = Empty)))]
+async fn keep_late_messages(
+    State(node): State<Node>,
+    Path(group_id): Path<GroupId>,
+    Json(request): Json<KeepRequest>,
+) -> ApiResult<Empty> {
+    node.keep_late_messages(group_id, request.entry_ids).await?;
+    Ok(Json(Empty {}))
+}
+
+/// Leave the late messages of a removed member hidden, and list no further ones.
+#[utoipa::path(post, path = "/v1/groups/{group_id}/late-messages/dismiss", tag = "groups",
+    params(("group_id" = String, Path)),
+    request_body = DismissRequest, responses((status = OK, body = Empty)))]
+async fn dismiss_late_messages(
+    State(node): State<Node>,
+    Path(group_id): Path<GroupId>,
+    Json(request): Json<DismissRequest>,
+) -> ApiResult<Empty> {
+    node.dismiss_late_messages(group_id, request.user_id)
+        .await?;
     Ok(Json(Empty {}))
 }
 

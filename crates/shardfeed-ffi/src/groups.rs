@@ -2,6 +2,7 @@
 
 use shardfeed_core::{GroupId, Hash, UserId};
 use shardfeed_node::app::feed::TimelineEntry;
+use shardfeed_node::app::feed::{LateEntryList, PageRequest};
 use shardfeed_node::app::groups::{
     Chat, DefaultMirrors, GroupEvent, GroupEventKind, GroupState, GroupUpdate, GroupView,
     HiddenMessages, MemberRole, MemberView, MirrorState, NewGroup, PartnerState, RefusalReason,
@@ -123,6 +124,8 @@ struct GroupUpdate {
 enum UndecidedKind {
     Suspended,
     Unconfirmed,
+    LateMessages,
+    UndeliveredExclusion,
 }
 
 #[uniffi::remote(Record)]
@@ -294,6 +297,25 @@ impl Node {
     /// Lists the users who await an admin's decision.
     async fn list_undecided_members(&self, group_id: GroupId) -> Result<Vec<UndecidedMember>> {
         Ok(self.0.list_undecided_members(group_id).await?)
+    }
+
+    /// Lists, for an admin, the stored messages of removed members that no member shows.
+    async fn list_late_messages(
+        &self,
+        group_id: GroupId,
+        page: PageRequest,
+    ) -> Result<LateEntryList> {
+        Ok(self.0.list_late_messages(group_id, page).await?)
+    }
+
+    /// Shows late messages, and those before them in their logs, to every member.
+    async fn keep_late_messages(&self, group_id: GroupId, entry_ids: Vec<Hash>) -> Result<()> {
+        Ok(self.0.keep_late_messages(group_id, entry_ids).await?)
+    }
+
+    /// Leaves the late messages of a removed member hidden, and lists no further ones.
+    async fn dismiss_late_messages(&self, group_id: GroupId, user_id: UserId) -> Result<()> {
+        Ok(self.0.dismiss_late_messages(group_id, user_id).await?)
     }
 
     /// Lifts all suspensions by `author`, future ones included.

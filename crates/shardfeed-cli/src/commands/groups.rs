@@ -107,12 +107,27 @@ pub(super) enum Command {
         #[arg(long, value_name = "true|false")]
         only_admins_post: Option<bool>,
     },
-    /// List the users who await an admin's decision; invite or exclude each
+    /// List the users who await an admin's decision; invite or exclude each, or see `late`
     Undecided {
         group_id: GroupId,
         #[command(flatten)]
         page: PageArguments,
     },
+    /// List the stored messages of removed members that no member shows
+    Late {
+        group_id: GroupId,
+        #[command(flatten)]
+        page: PageArguments,
+    },
+    /// Show late messages, and those before them in their logs, to every member
+    KeepLate {
+        group_id: GroupId,
+        /// Ids from `shardfeed group late`
+        #[arg(required = true)]
+        entry_ids: Vec<Hash>,
+    },
+    /// Leave the late messages of a removed member hidden, and list no further ones
+    DismissLate(Membership),
     /// Readmit everyone whom a removed user or a revoked device of that user suspended
     LiftSuspensions(Membership),
     /// Hide messages from every member
@@ -358,6 +373,26 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
         Command::Undecided { group_id, page } => {
             let path = format!("/v1/groups/{group_id}/undecided");
             context.print_table(&path, page, "members", &["user_id", "kind", "author"])
+        }
+        Command::Late { group_id, page } => {
+            let path = format!("/v1/groups/{group_id}/late-messages");
+            context.print_table(&path, page, "entries", &["entry_id", "author", "content"])
+        }
+        Command::KeepLate {
+            group_id,
+            entry_ids,
+        } => {
+            let path = format!("/v1/groups/{group_id}/late-messages/keep");
+            let response = client.post(&path, &json!({"entry_ids": entry_ids}))?;
+            context.print_response(&response, "Kept the messages")
+        }
+        Command::DismissLate(Membership { group_id, user_id }) => {
+            let path = format!("/v1/groups/{group_id}/late-messages/dismiss");
+            let response = client.post(&path, &json!({"user_id": user_id}))?;
+            context.print_response(
+                &response,
+                &format!("Dismissed the late messages of {user_id}"),
+            )
         }
         Command::LiftSuspensions(Membership { group_id, user_id }) => {
             let path = format!("/v1/groups/{group_id}/lift-suspensions");

@@ -2,6 +2,7 @@
 
 use shardfeed_core::{GroupId, Hash, UserId};
 
+use crate::app::feed::{LateEntryList, PageRequest};
 use crate::{
     Node, Result,
     app::groups::{
@@ -129,6 +130,28 @@ impl Node {
     /// Lists the users who await an admin's decision.
     pub async fn list_undecided_members(&self, group_id: GroupId) -> Result<Vec<UndecidedMember>> {
         self.call(move |app| app.list_undecided_members(group_id))
+            .await
+    }
+
+    /// See [`App::list_late_messages`](crate::App::list_late_messages).
+    pub async fn list_late_messages(
+        &self,
+        group_id: GroupId,
+        page: PageRequest,
+    ) -> Result<LateEntryList> {
+        self.call(move |app| app.list_late_messages(group_id, &page))
+            .await
+    }
+
+    /// See [`App::keep_late_messages`](crate::App::keep_late_messages).
+    pub async fn keep_late_messages(&self, group_id: GroupId, entry_ids: Vec<Hash>) -> Result<()> {
+        self.call(move |app| app.keep_late_messages(group_id, &entry_ids))
+            .await
+    }
+
+    /// See [`App::dismiss_late_messages`](crate::App::dismiss_late_messages).
+    pub async fn dismiss_late_messages(&self, group_id: GroupId, user_id: UserId) -> Result<()> {
+        self.call(move |app| app.dismiss_late_messages(group_id, user_id))
             .await
     }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use shardfeed_core::group::{
-    AdminAction, Change, HiddenContent, LateChange, Membership, OperationBody, Role, Roster,
+    AdminAction, Change, HiddenContent, Membership, OperationBody, Role, Roster,
 };
 use shardfeed_core::{GroupId, Hash, UserId};
 use utoipa::ToSchema;
@@ -23,9 +23,15 @@ pub enum UndecidedKind {
     Suspended,
     /// The user was invited by someone who was removed at the same time.
     Unconfirmed,
+    /// The user was removed, and has late messages that an admin can keep or dismiss. Only admins list
+    /// this kind.
+    LateMessages,
+    /// This device excluded the user and was revoked before any member had that exclusion, so the
+    /// user stays a member until another device repeats it. Only the revoked device lists this kind.
+    UndeliveredExclusion,
 }
 
-/// A user who gets no keys until an admin either invites or excludes them.
+/// A user about whom an admin has to decide.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct UndecidedMember {
     /// The user.
@@ -49,33 +55,56 @@ pub struct HiddenMessages {
     pub authors: Vec<UserId>,
 }
 
-/// Lists one change for each undecided user, ordered by user id.
-pub(super) fn list_undecided(roster: &Roster) -> Vec<(UndecidedKind, LateChange)> {
-    let suspensions = roster
-        .iter_suspensions()
-        .map(|change| (UndecidedKind::Suspended, *change));
-    let additions = roster
-        .iter_void_additions()
-        .map(|change| (UndecidedKind::Unconfirmed, *change));
-    let by_user: BTreeMap<_, _> = suspensions
-        .chain(additions)
-        .map(|item| (item.1.membership.user_id, item))
-        .collect();
-    by_user.into_values().collect()
-}
-
 impl App {
     /// Lists the users who await an admin's decision, ordered by `user_id`.
     pub fn list_undecided_members(&mut self, group_id: GroupId) -> Result<Vec<UndecidedMember>> {
         self.get_listed_record(group_id)?;
-        let undecided = list_undecided(&self.load_ledger(group_id)?.roster).into_iter();
-        Ok(undecided
-            .map(|(kind, change)| UndecidedMember {
-                user_id: change.membership.user_id,
+        self.collect_undecided_members(group_id)
+    }
+
+    /// Lists each user once. A decision on the membership precedes one on the messages.
+    fn collect_undecided_members(&mut self, group_id: GroupId) -> Result<Vec<UndecidedMember>> {
+        let (roster, mut members) = (&self.load_ledger(group_id)?.roster, BTreeMap::new());
+        let mut insert_member = |user_id, kind, author| {
+            let member = UndecidedMember {
+                user_id,
                 kind,
-                author: change.author,
-            })
-            .collect())
+                author,
+            };
+            members.insert(user_id, member);
+        };
+        for message in self.list_removed_members_messages(group_id, 1)? {
+            let user_id = message.membership.user_id;
+            insert_member(user_id, UndecidedKind::LateMessages, user_id);
+        }
+        for change in roster.iter_suspensions() {
+            insert_member(
+                change.membership.user_id,
+                UndecidedKind::Suspended,
+                change.author,
+            );
+        }
+        for change in roster.iter_void_additions() {
+            insert_member(
+                change.membership.user_id,
+                UndecidedKind::Unconfirmed,
+                change.author,
+            );
+        }
+        for user_id in self.list_undelivered_exclusions(group_id)? {
+            insert_member(
+                user_id,
+                UndecidedKind::UndeliveredExclusion,
+                self.get_user_id(),
+            );
+        }
+        Ok(members.into_values().collect())
+    }
+
+    /// Stores the length of [`Self::list_undecided_members`] in the group's details.
+    pub(super) fn update_undecided_count(&mut self, group_id: GroupId) -> Result<()> {
+        let count = self.collect_undecided_members(group_id)?.len();
+        self.update_details(group_id, |details| details.undecided_count = count)
     }
 
     /// Discards all that `author` did beyond the cut-offs of its past removals, demotions and

@@ -22,7 +22,7 @@ pub(super) struct GroupDetails {
     /// The name that the inviter gave for itself.
     pub(super) inviter_name: Option<String>,
     pub(super) hidden_entries: BTreeSet<Hash>,
-    /// The suspensions and void additions that await an admin.
+    /// The number of users that await an admin.
     pub(super) undecided_count: usize,
     /// Whether the membership last ended with the removal of an inviter, and not by an exclusion.
     pub(super) is_invitation_void: bool,
@@ -67,8 +67,8 @@ impl App {
             details.link_reset_count = roster.get_moderation().count_link_resets();
             details.only_admins_post = roster.get_moderation().is_posting_restricted();
             details.hidden_entries = hidden_entries;
-            details.undecided_count = super::decisions::list_undecided(roster).len();
-        })
+        })?;
+        self.update_undecided_count(group_id)
     }
 
     /// Returns what an invitee in `role` is told of the group.

@@ -133,6 +133,7 @@ impl App {
         self.resume_departure_waits()?;
         self.import_skipped_chat_deletions()?;
         self.finish_postponed_departures()?;
+        self.migrate_device_trust()?;
         // A start must not depend on a write.
         if let Err(error) = self.report_legacy_departures() {
             tracing::warn!(%error, "cannot report the departures of an earlier release");

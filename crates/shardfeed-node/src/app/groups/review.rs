@@ -48,6 +48,7 @@ impl App {
             self.review_handover(group_id)?;
         }
         let (mut needs_review, mut has_arrival, mut has_marker) = (false, false, false);
+        let mut has_late_entries = false;
         for change in heads {
             match self
                 .store
@@ -59,6 +60,7 @@ impl App {
                         &mut log,
                         change.previous_sequence.unwrap_or(0),
                     )?;
+                    has_late_entries |= log.visible_limit.is_some();
                     let author = self.get_log_author(&log)?;
                     has_arrival |= log.author != self.get_user_id()
                         && log.head.sequence > change.previous_sequence.unwrap_or(0);
@@ -80,6 +82,9 @@ impl App {
         if has_arrival {
             self.record_arrival(group_id)?;
             self.announce_restore(group_id)?;
+        }
+        if has_late_entries {
+            self.update_undecided_count(group_id)?;
         }
         if needs_review {
             self.review_changed_roster(group_id)?;

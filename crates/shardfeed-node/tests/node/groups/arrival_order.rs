@@ -151,7 +151,7 @@ fn nobody_joins_through_a_party_that_its_inviter_or_primary_removed() {
         fixture.end_partition();
         fixture.assert_agreement(&[FOUNDER, joiner]);
         for node in [FOUNDER, joiner] {
-            assert_eq!(fixture.count_ciphertexts(node), 0);
+            fixture.wait_for_texts(node, &[]);
         }
     }
 }

@@ -4,10 +4,10 @@
 
 use std::collections::BTreeSet;
 
-use shardfeed_core::group::{Author, Role};
+use shardfeed_core::group::{Author, Change, Role};
 use shardfeed_core::replica::{LogRequest, Replica};
 use shardfeed_core::tree::{AuthorityProof, DeviceCertificate};
-use shardfeed_core::{GroupId, Hash, Topic};
+use shardfeed_core::{GroupId, Hash, Topic, UserId};
 use shardfeed_store::LogKind;
 
 use super::Handover;
@@ -15,11 +15,14 @@ use crate::app::groups::GroupState;
 use crate::app::groups::admission::Transfer;
 use crate::app::groups::control::ControlSession;
 use crate::app::groups::control_message::{Hello, create_protocol_error};
-use crate::app::groups::control_verdict::BATCH_TARGET_BYTES;
+use crate::app::groups::control_verdict::{BATCH_TARGET_BYTES, covers_operation};
 use crate::app::groups::ledger::get_membership_subscription;
 use crate::app::groups::mirrors::MAX_NAMED_RECIPIENTS;
 use crate::app::identity::DeviceState;
 use crate::{App, Result};
+
+/// Names a topic's record of the users whose exclusion by this revoked device no member has shown.
+const UNDELIVERED_EXCLUSIONS_RECORD: &[u8] = b"handover undelivered exclusions";
 
 impl ControlSession {
     /// Whether the peer has sent a certificate that shows the device of `author` as removed.
@@ -60,6 +63,48 @@ impl App {
     /// Whether this device was retired or revoked.
     pub(in crate::app::groups) fn is_local_device_removed(&self) -> bool {
         self.get_local_device_state() >= Some(DeviceState::Retired)
+    }
+
+    /// On a revoked device, records which of its exclusions the member that sent `hello` lacks. No member
+    /// takes them any more, so the user has to repeat them on another device.
+    pub(super) fn record_undelivered_exclusions(
+        &mut self,
+        session: &ControlSession,
+        hello: &Hello,
+    ) -> Result<()> {
+        if self.get_local_device_state() != Some(DeviceState::Revoked)
+            || !hello.is_member
+            || self.store.is_disk_full()
+        {
+            return Ok(());
+        }
+        let (group_id, mut user_ids) = (session.group_id, BTreeSet::new());
+        let previous: Option<BTreeSet<UserId>> =
+            self.read_group_value(group_id, UNDELIVERED_EXCLUSIONS_RECORD)?;
+        for operation in self.load_ledger(group_id)?.graph.iter() {
+            if let Change::Remove { membership, .. } = operation.change
+                && operation.source.author.device_id == self.get_device_id()
+                && membership.user_id != self.get_user_id()
+                && !covers_operation(session, hello, operation)
+                && (previous.as_ref()).is_none_or(|held| held.contains(&membership.user_id))
+            {
+                user_ids.insert(membership.user_id);
+            }
+        }
+        self.write_group_value(group_id, UNDELIVERED_EXCLUSIONS_RECORD, &Some(user_ids))?;
+        self.update_undecided_count(group_id)
+    }
+
+    /// Returns the users of [`Self::record_undelivered_exclusions`].
+    pub(in crate::app::groups) fn list_undelivered_exclusions(
+        &self,
+        group_id: GroupId,
+    ) -> Result<BTreeSet<UserId>> {
+        if !self.is_local_device_removed() {
+            return Ok(BTreeSet::new());
+        }
+        let user_ids: Option<_> = self.read_group_value(group_id, UNDELIVERED_EXCLUSIONS_RECORD)?;
+        Ok(user_ids.unwrap_or_default())
     }
 
     /// Signs the `challenge` of a hello, as a live or as a removed device.
