@@ -13,6 +13,8 @@ use shardfeed_node::runtime::{StepEvent, StepObserver, StepPart};
 
 /// A slowed thread sleeps once it owes this much, because shorter sleeps are imprecise.
 const MIN_SLEEP: Duration = Duration::from_millis(4);
+/// The most that a late wake-up shortens later sleeps, so that a pause of the process ends no slowdown.
+const MAX_OVERSLEEP: Duration = Duration::from_millis(100);
 
 /// How one thread spent the time of its steps.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
@@ -38,6 +40,8 @@ pub(crate) struct StepTimes {
 #[derive(Debug)]
 pub(crate) struct StepMeter {
     slowdown: f64,
+    /// The sleep that the engine and the storer owe. It is negative after a late wake-up.
+    sleep_debts_s: [Mutex<f64>; 2],
     queued_at: Mutex<Option<Instant>>,
     times: Mutex<StepTimes>,
 }
@@ -54,18 +58,15 @@ struct Reading {
 /// The part of a step that the current thread executes.
 #[derive(Clone, Copy)]
 struct Part {
+    kind: StepPart,
     start: Reading,
-    is_slowed: bool,
-    /// The CPU time up to which the slowdown is in [`SLEEP_DEBT_S`].
+    /// The CPU time up to which the slowdown has been added to the sleep debt.
     charged_cpu: Duration,
-    slept: Duration,
 }
 
 thread_local! {
     static SCHEDULER_STATISTICS: Option<File> = File::open("/proc/thread-self/schedstat").ok();
     static PART: Cell<Option<Part>> = const { Cell::new(None) };
-    /// It is negative after a sleep that took too long.
-    static SLEEP_DEBT_S: Cell<f64> = const { Cell::new(0.0) };
 }
 
 fn read_cpu_time() -> Duration {
@@ -90,11 +91,31 @@ fn read_clocks() -> Reading {
     }
 }
 
+fn start_part(kind: StepPart) -> Reading {
+    let start = read_clocks();
+    PART.set(Some(Part {
+        kind,
+        start,
+        charged_cpu: start.cpu,
+    }));
+    start
+}
+
+impl StepTimes {
+    fn get_thread_mut(&mut self, part: StepPart) -> &mut WorkTimes {
+        match part {
+            StepPart::Calls | StepPart::Engine => &mut self.engine,
+            StepPart::Storer => &mut self.storer,
+        }
+    }
+}
+
 impl StepMeter {
     /// Creates a meter that makes computations outside calls take `slowdown` times as long.
     pub(crate) fn new(slowdown: f64) -> Arc<Self> {
         Arc::new(Self {
             slowdown,
+            sleep_debts_s: Default::default(),
             queued_at: Mutex::default(),
             times: Mutex::default(),
         })
@@ -113,59 +134,50 @@ impl StepMeter {
     fn handle_event(&self, event: StepEvent) {
         match event {
             StepEvent::Queued => *self.queued_at.lock() = Some(Instant::now()),
-            StepEvent::Started(part) => {
-                let start = read_clocks();
+            StepEvent::Started(kind) => {
+                let start = start_part(kind);
                 if let Some(queued_at) = self.queued_at.lock().take() {
                     self.times.lock().engine.host += start.wall - queued_at;
                 }
-                PART.set(Some(Part {
-                    start,
-                    is_slowed: self.slowdown > 1.0 && part != StepPart::Calls,
-                    charged_cpu: start.cpu,
-                    slept: Duration::ZERO,
-                }));
             }
-            StepEvent::Progressed => self.apply_slowdown(MIN_SLEEP),
-            StepEvent::Finished(part) => {
-                // The storer's thread ends, and the engine's next step may run on another one.
-                self.apply_slowdown(Duration::ZERO);
-                if let Some(finished) = PART.take() {
-                    self.add_part(part, finished);
-                }
+            StepEvent::Progressed => self.apply_slowdown(),
+            StepEvent::Finished(_) => {
+                self.apply_slowdown();
+                self.finish_part();
             }
         }
     }
 
-    fn apply_slowdown(&self, min_sleep: Duration) {
-        let Some(mut part) = PART.get().filter(|part| part.is_slowed) else {
+    fn apply_slowdown(&self) {
+        let is_slowed = |part: &Part| self.slowdown > 1.0 && part.kind != StepPart::Calls;
+        let Some(mut part) = PART.get().filter(is_slowed) else {
             return;
         };
         let cpu = read_cpu_time();
         let used_s = (cpu - std::mem::replace(&mut part.charged_cpu, cpu)).as_secs_f64();
-        let mut debt_s = SLEEP_DEBT_S.get() + used_s * (self.slowdown - 1.0);
-        if debt_s > min_sleep.as_secs_f64() {
-            let before = read_clocks();
-            std::thread::sleep(Duration::from_secs_f64(debt_s));
-            let after = read_clocks();
-            let elapsed = after.wall - before.wall;
-            debt_s -= elapsed.as_secs_f64();
-            let counted = (after.runnable - before.runnable) + (after.cpu - before.cpu);
-            part.slept += elapsed.saturating_sub(counted);
-            part.charged_cpu = after.cpu;
-        }
-        SLEEP_DEBT_S.set(debt_s);
         PART.set(Some(part));
+        let mut debt_s = self.sleep_debts_s[usize::from(part.kind == StepPart::Storer)].lock();
+        *debt_s += used_s * (self.slowdown - 1.0);
+        if *debt_s >= MIN_SLEEP.as_secs_f64() {
+            self.finish_part();
+            let asleep_at = Instant::now();
+            std::thread::sleep(Duration::from_secs_f64(*debt_s));
+            let slept = start_part(part.kind).wall - asleep_at;
+            *debt_s = (*debt_s - slept.as_secs_f64()).max(-MAX_OVERSLEEP.as_secs_f64());
+            self.times.lock().get_thread_mut(part.kind).computing += slept;
+        }
     }
 
-    fn add_part(&self, kind: StepPart, Part { start, slept, .. }: Part) {
-        let (end, mut totals) = (read_clocks(), self.times.lock());
-        let elapsed = end.wall - start.wall;
-        let times = match kind {
-            StepPart::Calls => return totals.engine.lab_calls += elapsed,
-            StepPart::Engine => &mut totals.engine,
-            StepPart::Storer => &mut totals.storer,
+    fn finish_part(&self) {
+        let Some(Part { kind, start, .. }) = PART.take() else {
+            return;
         };
-        let computing = (end.cpu - start.cpu + slept).min(elapsed);
+        let (end, mut totals) = (read_clocks(), self.times.lock());
+        let (elapsed, times) = (end.wall - start.wall, totals.get_thread_mut(kind));
+        if kind == StepPart::Calls {
+            return times.lab_calls += elapsed;
+        }
+        let computing = (end.cpu - start.cpu).min(elapsed);
         let host = (end.runnable - start.runnable).min(elapsed - computing);
         times.computing += computing;
         times.host += host;

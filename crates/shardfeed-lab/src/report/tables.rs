@@ -8,6 +8,9 @@ use serde::Serialize;
 use super::histogram::compute_percentile;
 use super::{Activities, LatencyReport, RejoinReport, Report, SlowDeviceReport, TailReport};
 
+/// A longer cell does not widen the other cells of its column.
+const MAX_PADDED_WIDTH: usize = 60;
+
 /// Displays the tables of a report.
 pub(super) struct Tables<'a>(pub(super) &'a Report);
 
@@ -25,7 +28,7 @@ fn write_table(formatter: &mut fmt::Formatter<'_>, mut rows: Rows) -> fmt::Resul
     }
     let widths = Vec::from_iter((0..rows[0].len()).map(|column| {
         let lengths = rows.iter().map(|row| row[column].len());
-        lengths.fold(3, usize::max)
+        lengths.fold(3, usize::max).min(MAX_PADDED_WIDTH)
     }));
     rows.insert(1, widths.iter().map(|&width| "-".repeat(width)).collect());
     for row in rows {
@@ -65,7 +68,7 @@ fn format_list<Key: Serialize>(
 }
 
 fn format_shares(shares: &Activities) -> String {
-    format_list(shares.0.clone(), 0.005, format_percent)
+    format_list(shares.0.clone(), 0.006, format_percent)
 }
 
 fn format_times(name: &str, times: &LatencyReport) -> Vec<String> {

@@ -6,6 +6,10 @@ use std::process::{Child, Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
 use serde_json::Value;
+use shardfeed_core::SeededRng;
+use shardfeed_lab::plan::Plan;
+use shardfeed_lab::scenario::Scenario;
+use shardfeed_store::{LogKind, Store};
 
 const SCENARIO: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/lab/small.toml");
 const COMMIT_LOG_NAME: &str = "lab-commits.jsonl";
@@ -90,6 +94,37 @@ fn competing_rejoins_load_without_a_warning_and_report_each_uplink() {
         );
     }
     assert!(sum_values(&relay["outbound_bytes_by_cause"]) >= long["relay_bytes"].as_f64().unwrap());
+}
+
+#[test]
+fn only_restored_devices_announce_logs_of_a_new_generation() {
+    let directory = tempfile::tempdir().unwrap();
+    run_mixed_scenario(&format!("--data-dir {}", directory.path().display()));
+    let scenario = Scenario::parse(include_str!("mixed.toml"), &[]).unwrap();
+    let plan = Plan::generate(scenario).unwrap();
+    let devices = plan.topology.devices.clone();
+    let restored = devices
+        .clone()
+        .filter(|&node| plan.faults.get_node(node).is_restored);
+    let restored_groups = Vec::from_iter(restored.flat_map(|node| plan.list_initial_groups(node)));
+    assert!(!restored_groups.is_empty());
+    for node in devices {
+        let path = directory.path().join(format!("store-{node}"));
+        let mut store = Store::open(&path, &mut SeededRng::from_system()).unwrap();
+        let mut new_log_count = 0;
+        for (topic, _) in store.read_changed_topics(0).unwrap() {
+            for log in store.list_logs_of_kind(&topic, LogKind::Group).unwrap() {
+                let generation = store.describe_leaf(&log).unwrap().shard.generation;
+                // The lab gives every device this generation.
+                new_log_count += usize::from(generation != 0x5eed_5eed_5eed_5eed);
+            }
+        }
+        let groups = plan.list_initial_groups(node);
+        let expected = restored_groups
+            .iter()
+            .filter(|group| groups.contains(group));
+        assert_eq!(new_log_count, expected.count(), "node {node}");
+    }
 }
 
 #[test]

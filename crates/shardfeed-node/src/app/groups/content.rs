@@ -81,6 +81,13 @@ impl App {
         Ok(())
     }
 
+    /// After [`Self::provision_restore`], makes the announcements that each group's next sync would
+    /// cause if the node kept running.
+    pub fn provision_restore_announcements(&mut self) -> Result<()> {
+        (self.list_active_group_ids().into_iter())
+            .try_for_each(|group_id| self.announce_restore(group_id))
+    }
+
     fn get_message_log_spec(&self, group_id: GroupId) -> Result<LeafSpec> {
         let record = self.get_record(group_id)?;
         Ok(
