@@ -10,7 +10,7 @@ use shardfeed_node::{
     Error, Node,
     app::{
         feed::{LateEntryList, PageRequest},
-        identity::{DeviceView, IdentitySource},
+        identity::{DeviceState, DeviceView, IdentitySource},
     },
 };
 use utoipa::{IntoParams, ToSchema};
@@ -96,13 +96,20 @@ struct RevocationQuery {
 
 #[derive(Serialize, ToSchema)]
 struct Revocation {
-    /// The revoked devices.
+    /// The revoked devices. They include each retired one that the named device linked, unless a
+    /// primary that is not revoked retired it.
     #[schema(value_type = Vec<String>)]
     device_ids: Vec<DeviceId>,
     /// The devices that are suspended because a revoked device linked them. A thief may have added
     /// one: revoke or confirm each.
     #[schema(value_type = Vec<String>)]
     unreviewed_device_ids: Vec<DeviceId>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Retirement {
+    /// `revoked` if the device was suspended or revoked, and otherwise `retired`.
+    state: DeviceState,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -227,7 +234,7 @@ async fn rename_device(
 
 /// Revoke a lost or stolen device.
 ///
-/// It gets no later secret. Peers keep showing what they have shown. Its public entries that this
+/// It gets no later secret. Peers keep showing what they have shown. Its posts and messages that this
 /// device does not hold yet are late; see `GET /v1/late-entries`.
 #[utoipa::path(delete, path = "/v1/devices/{device_id}", tag = "devices", params(("device_id" = String, Path), RevocationQuery), responses((status = OK, body = Revocation)))]
 async fn revoke_device(
@@ -246,7 +253,9 @@ async fn revoke_device(
     }))
 }
 
-/// Confirm that a suspended device is the user's own, which gives it its access back.
+/// Confirm that the user still has a suspended or replaced device.
+///
+/// A suspended device gets its access back.
 #[utoipa::path(post, path = "/v1/devices/{device_id}/confirm", tag = "devices", params(("device_id" = String, Path)), responses((status = OK, body = Empty)))]
 async fn confirm_device(
     State(node): State<Node>,
@@ -258,7 +267,7 @@ async fn confirm_device(
 
 /// List what revoked or suspended devices wrote beyond their cut-offs.
 ///
-/// A public entry or deletion has effect only on the peers that had accepted it before the revocation.
+/// A post, a group message or a deletion has effect only on the peers that had accepted it before the revocation.
 /// A setting is in force on all of the user's devices or on none.
 #[utoipa::path(get, path = "/v1/late-entries", tag = "devices", params(PageRequest), responses((status = OK, body = LateEntryList)))]
 async fn list_late_entries(
@@ -270,7 +279,7 @@ async fn list_late_entries(
 
 /// Give late entries effect on every peer.
 ///
-/// Keeping a public entry also keeps those before it in its log, and only the primary device can.
+/// Keeping an entry also keeps those before it in its log. Only the primary device can keep a public one.
 #[utoipa::path(post, path = "/v1/late-entries/keep", tag = "devices", request_body = LateEntryIds, responses((status = OK, body = Empty)))]
 async fn keep_late_entries(
     State(node): State<Node>,
@@ -282,7 +291,7 @@ async fn keep_late_entries(
 
 /// Undo late entries on every peer.
 ///
-/// A public entry is deleted, the target of a deletion is published again under a new id, and a
+/// A post or a message is deleted, the target of a deletion is published again under a new id, and a
 /// setting gets its previous value.
 #[utoipa::path(post, path = "/v1/late-entries/delete", tag = "devices", request_body = LateEntryIds, responses((status = OK, body = Empty)))]
 async fn delete_late_entries(
@@ -295,14 +304,18 @@ async fn delete_late_entries(
 
 /// Retire a trusted device.
 ///
-/// It gets no later secret. Its entries stay visible.
-#[utoipa::path(post, path = "/v1/devices/{device_id}/retire", tag = "devices", params(("device_id" = String, Path)), responses((status = OK, body = Empty)))]
+/// It gets no later secret. Its entries stay visible. A suspended device is revoked instead; to trust
+/// it, confirm it first.
+#[utoipa::path(post, path = "/v1/devices/{device_id}/retire", tag = "devices", params(("device_id" = String, Path)), responses((status = OK, body = Retirement)))]
 async fn retire_device(
     State(node): State<Node>,
     Path(device_id): Path<DeviceId>,
-) -> ApiResult<Empty> {
+) -> ApiResult<Retirement> {
     node.retire_device(device_id).await?;
-    Ok(Json(Empty {}))
+    let mut devices = node.list_devices().await?.into_iter();
+    let device = devices.find(|device| device.device_id == device_id);
+    let state = device.map_or(DeviceState::Retired, |device| device.state);
+    Ok(Json(Retirement { state }))
 }
 
 /// Get the recovery phrase.

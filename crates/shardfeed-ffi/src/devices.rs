@@ -23,6 +23,8 @@ struct DeviceView {
     is_local: bool,
     linked_by: Option<DeviceId>,
     needs_review: bool,
+    is_replaced: bool,
+    last_active: Option<u64>,
 }
 
 #[uniffi::remote(Enum)]
@@ -70,28 +72,28 @@ impl Node {
         Ok(self.0.rename_device(device_id, name).await?)
     }
 
-    /// Takes a trusted device out of use.
+    /// Takes a trusted device out of use. A suspended one is revoked instead.
     async fn retire_device(&self, device_id: DeviceId) -> Result<()> {
         Ok(self.0.retire_device(device_id).await?)
     }
 
     /// Revokes a lost or stolen device. Afterwards, ask the user to revoke or confirm each device
-    /// that is listed with `needs_review`.
-    async fn revoke_device(&self, device_id: DeviceId) -> Result<()> {
-        Ok(self.0.revoke_device(device_id).await?)
+    /// that is listed with `needs_review`. Returns it and the retired devices that are revoked with it.
+    async fn revoke_device(&self, device_id: DeviceId) -> Result<Vec<DeviceId>> {
+        Ok(self.0.revoke_device_with_links(device_id, false).await?)
     }
 
-    /// Ends the suspension of a device that the user recognises.
+    /// Records that the user still has a suspended or replaced device, and ends its suspension.
     async fn confirm_device(&self, device_id: DeviceId) -> Result<()> {
         Ok(self.0.confirm_device(device_id).await?)
     }
 
-    /// Lists the entries, deletions and settings that revoked or suspended devices wrote beyond their cut-offs.
+    /// Lists the entries, messages, deletions and settings that revoked or suspended devices wrote beyond their cut-offs.
     async fn list_late_entries(&self, page: PageRequest) -> Result<LateEntryList> {
         Ok(self.0.list_late_entries(page).await?)
     }
 
-    /// Gives late entries effect on every peer, and with a public entry those before it in its log.
+    /// Gives late entries effect on every peer, and with an entry those before it in its log.
     async fn keep_late_entries(&self, entry_ids: Vec<Hash>) -> Result<()> {
         Ok(self.0.keep_late_entries(entry_ids).await?)
     }

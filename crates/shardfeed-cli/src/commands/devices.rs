@@ -58,7 +58,7 @@ pub(super) enum Command {
         /// The new name
         name: String,
     },
-    /// Take a trusted device out of use; its entries stay visible
+    /// Take a trusted device out of use; its entries stay visible. A suspended one is revoked
     Retire {
         /// The device to retire
         device_id: DeviceId,
@@ -71,14 +71,14 @@ pub(super) enum Command {
         #[arg(long)]
         include_linked: bool,
     },
-    /// Give a suspended device its access back
+    /// State that you still have a suspended or replaced device; a suspended one gets its access back
     Confirm {
         /// The device that you recognise
         device_id: DeviceId,
     },
-    /// List the posts, deletions and settings that a revocation or suspension did not cover
+    /// List the posts, messages, deletions and settings that a revocation or suspension did not cover
     Late(PageArguments),
-    /// Give late entries effect on every peer, and with a post those before it in its log
+    /// Give late entries effect on every peer, and with a post or message those before it in its log
     KeepLate {
         /// Ids from `shardfeed device late`
         #[arg(required = true)]
@@ -128,6 +128,8 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
                 "is_primary",
                 "is_local",
                 "needs_review",
+                "is_replaced",
+                "last_active",
             ],
         ),
         Command::LinkCode => {
@@ -164,7 +166,11 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
         }
         Command::Retire { device_id } => {
             let response = client.post(&format!("/v1/devices/{device_id}/retire"), &json!({}))?;
-            context.print_response(&response, &format!("Retired {device_id}"))
+            let message = match response["state"].as_str() {
+                Some("revoked") => format!("Revoked {device_id}, which was not a trusted device"),
+                _ => format!("Retired {device_id}"),
+            };
+            context.print_response(&response, &message)
         }
         Command::Revoke {
             device_id,
@@ -189,7 +195,14 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
             "/v1/late-entries",
             page,
             "entries",
-            &["entry_id", "device_id", "kind", "purpose", "content"],
+            &[
+                "entry_id",
+                "device_id",
+                "kind",
+                "purpose",
+                "group_id",
+                "content",
+            ],
         ),
         Command::KeepLate { entry_ids } => context.print_response(
             &client.post("/v1/late-entries/keep", &json!({"entry_ids": entry_ids}))?,
@@ -202,7 +215,7 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
         Command::ClaimPrimary { recover_file } => {
             let phrase = read_phrase(&recover_file)?;
             let response = client.post("/v1/devices/primary", &json!({"phrase": phrase}))?;
-            context.print_response(&response, "This device is the primary")
+            context.print_response(&response, "This device is the primary. If the former one is lost, revoke it; `shardfeed device list` shows it as is_replaced")
         }
         Command::Unlock { recover_file } => {
             let phrase = read_phrase(&recover_file)?;

@@ -11,7 +11,7 @@ use crate::{
 impl Node {
     /// Lists every device that was ever linked, ordered by id.
     pub async fn list_devices(&self) -> Result<Vec<DeviceView>> {
-        self.call(|app| app.list_devices()).await
+        self.call(|app| app.list_devices_with_activity()).await
     }
 
     /// Issues a single-use code for a new device. Only the primary device can.
@@ -36,7 +36,7 @@ impl Node {
             .await
     }
 
-    /// Takes a trusted device out of use. Its entries stay visible.
+    /// Takes a trusted device out of use. Its entries stay visible. A suspended one is revoked instead.
     pub async fn retire_device(&self, device_id: DeviceId) -> Result<()> {
         self.call(move |app| app.retire_device(device_id)).await
     }
@@ -56,7 +56,7 @@ impl Node {
             .await
     }
 
-    /// Ends the suspension of a device that the user recognises.
+    /// Records that the user still has a suspended or replaced device, and ends its suspension.
     pub async fn confirm_device(&self, device_id: DeviceId) -> Result<()> {
         self.call(move |app| app.confirm_device(device_id)).await
     }

@@ -184,3 +184,33 @@ fn recovered_device_opens_an_invitation_to_a_device_without_settings() {
     let recovered = fixture.add_device(LEFT_RELAY, IdentitySource::Recover(phrase));
     fixture.wait_for_state(recovered, GroupState::Invited);
 }
+
+#[test]
+fn former_primary_is_listed_as_replaced_until_the_user_decides() {
+    let mut fixture = Fixture::new(7);
+    let phrase = fixture.call(FOUNDER, |app, _| app.get_recovery_phrase());
+    let tablet = fixture.link_device(FOUNDER, LEFT_RELAY);
+    let [founder_id, tablet_id] =
+        [FOUNDER, tablet].map(|node| fixture.call(node, |app, _| Ok(app.get_device_id())));
+    let list_replaced_ids = |fixture: &mut Fixture, node| {
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        let devices = fixture.call(node, |app, _| app.list_devices()).into_iter();
+        Vec::from_iter(devices.filter_map(|device| device.is_replaced.then_some(device.device_id)))
+    };
+    assert_eq!(list_replaced_ids(&mut fixture, FOUNDER), []);
+    fixture.call(tablet, |app, _| app.claim_primary(&phrase));
+    assert_eq!(list_replaced_ids(&mut fixture, tablet), [founder_id]);
+    fixture.call(tablet, |app, _| app.confirm_device(founder_id));
+    assert_eq!(list_replaced_ids(&mut fixture, tablet), []);
+    let phone = fixture.add_device(LEFT_RELAY, IdentitySource::Recover(phrase));
+    assert_eq!(list_replaced_ids(&mut fixture, phone), [tablet_id]);
+    fixture.send_message(FOUNDER, "message");
+    fixture.wait_for_texts(phone, &["message"]);
+    let timestamp = fixture.list_entries(phone)[0].timestamp;
+    for device in fixture.call(phone, |app, _| app.list_devices_with_activity()) {
+        let is_recent = device.last_active >= Some(timestamp);
+        assert_eq!(is_recent, device.device_id == founder_id, "{device:?}");
+    }
+    revoke_device(&mut fixture, phone, tablet);
+    assert_eq!(list_replaced_ids(&mut fixture, phone), []);
+}
