@@ -66,10 +66,11 @@ def count_readers_without_message() -> int:
     return sum("unsent" not in node.get_texts(group_id=group_id) for node in (member, new_phone))
 
 
-poll_until(lambda: count_readers_without_message() == 0, 70)
-late_count = len(new_phone.call("GET", "/v1/late-entries")["entries"])
-print("late entries:", late_count)
-report_failures(
-    "devices that neither show nor offer the retired tablet's message",
-    0 if late_count else count_readers_without_message(),
-)
+def list_late_ids() -> list[str]:
+    return [entry["entry_id"] for entry in new_phone.call("GET", "/v1/late-entries")["entries"]]
+
+
+poll_until(lambda: count_readers_without_message() == 0 or list_late_ids(), 70)
+new_phone.call("POST", "/v1/late-entries/keep", {"entry_ids": list_late_ids()})
+poll_until(lambda: count_readers_without_message() == 0)
+report_failures("devices without the retired tablet's message", count_readers_without_message())

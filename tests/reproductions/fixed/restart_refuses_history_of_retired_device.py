@@ -62,8 +62,15 @@ def list_missing_notes() -> set[str]:
     return {"phone note", "tablet note"} - new_phone.get_texts(group_id=group_id)
 
 
+def list_late_ids() -> list[str]:
+    return [entry["entry_id"] for entry in new_phone.call("GET", "/v1/late-entries")["entries"]]
+
+
 if not poll_until(lambda: not list_missing_notes(), 20):
     new_phone.publish("new note", group_id=group_id)
+    # The phone's revocation also revokes the tablet, so the notes await the user's decision.
+    if is_phone_revoked and poll_until(lambda: len(list_late_ids()) == 2):
+        new_phone.call("POST", "/v1/late-entries/keep", {"entry_ids": list_late_ids()})
     poll_until(lambda: not list_missing_notes(), 60)
 print("missing:", list_missing_notes(), "on the tablet:", tablet.get_texts())
 print("waiting_for:", new_phone.call("GET", f"/v1/groups/{group_id}")["waiting_for"])
