@@ -274,7 +274,11 @@ export async function createFirefoxDevice(appUrl, profileDirectory, firefoxUserP
   const device = Object.assign(new Browser(), { appUrl, profileDirectory, context, page });
   await device.loadApp();
   await device.call("POST", "/v1/entries", { purpose: "profile", content: { name: "phone" } });
-  await device.page.evaluate(async () => void (await navigator.serviceWorker.ready));
+  await device.page.evaluate(async () => {
+    // An origin with little quota left installs no service worker.
+    const { quota } = await navigator.storage.estimate();
+    if (quota >= 600 * 2 ** 20) await navigator.serviceWorker.ready;
+  });
   await device.loadApp();
   return device;
 }

@@ -15,7 +15,6 @@ import {
   followRollback,
   installServiceWorker,
   monitorQuotaHeadroom,
-  removeFailedServiceWorker,
   retryFailedUpdates,
   trustScriptUrl,
 } from "./updates.js";
@@ -168,11 +167,10 @@ async function requestPersistence() {
 }
 
 await waitForAdmission();
-await removeFailedServiceWorker().catch(console.warn);
+await monitorQuotaHeadroom();
 await applyUpdate();
 await followRollback();
 retryFailedUpdates();
-monitorQuotaHeadroom();
 routeRequests(startNode());
 document.documentElement.dataset.host = "browser";
 requestPersistence();

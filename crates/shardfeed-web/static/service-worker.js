@@ -5,8 +5,6 @@
  * Under the URL of an earlier store version this worker is transitional: a relay that is rolled back
  * could replace it, so it must not migrate the store. It serves the earlier release, with a boot
  * script that installs this one under its own URL. Its download may outlast its installation.
- *
- * With the query `?passive` it handles no request; `lacksQuotaHeadroom` in `updates.js` says why.
  */
 
 /** The relay replaces these placeholders. */
@@ -155,8 +153,7 @@ function handleFetch(event) {
     event.respondWith(serveFile(event.request));
 }
 
-const isPassive = location.search === "?passive";
-scope.oninstall = (event) => event.waitUntil(isPassive ? scope.skipWaiting() : installRelease());
+scope.oninstall = (event) => event.waitUntil(installRelease());
 scope.onactivate = (event) => event.waitUntil(deleteOtherReleases());
 scope.onmessage = (event) => event.waitUntil(activateIfAlone());
-if (!isPassive) scope.onfetch = handleFetch;
+scope.onfetch = handleFetch;

@@ -6,14 +6,11 @@ const STORE_VERSION = "%STORE_VERSION%";
 const SERVICE_WORKER_URL = `/service-worker-${STORE_VERSION}.js`;
 /** Every release has this path. */
 const LEGACY_SERVICE_WORKER_URL = "/service-worker.js";
-const PASSIVE_QUERY = "?passive";
 /** Firefox's limit of 400 MiB, and room for what is written between two checks. */
 const MIN_HEADROOM_BYTES = 500 << 20;
 /** Keeps the cached release itself from changing the result. */
 const HEADROOM_HYSTERESIS_BYTES = 50 << 20;
 const HEADROOM_CHECK_INTERVAL_MS = 5000;
-/** The relay replaces this by the release, which is in the entity tag of each file. */
-const VERSION = "%VERSION%";
 const STORE_VERSION_KEY = "shardfeed.storeVersion";
 const UPDATE_TIMEOUT_MS = 2000;
 /** Browsers stop a service worker after 30 s without an event. */
@@ -41,61 +38,35 @@ function reportUpdateFailure(error) {
   return undefined;
 }
 
-function isControllerPassive() {
-  return navigator.serviceWorker.controller?.scriptURL.endsWith(PASSIVE_QUERY) ?? false;
-}
-
 /**
- * On a full disk Firefox cannot start a service worker. After three requests that one should have handled,
- * it deletes the data of an origin with little quota left. Such an origin must use the network instead,
- * unless its storage is not persistent: Firefox may then delete it anyway, and the user is told so.
+ * On a full disk Firefox cannot start a service worker. After three navigations that one should have
+ * handled, it deletes the data of an origin with little quota left. Such an origin must have none.
+ * Returns whether this is such an origin. It needs no network.
  */
-async function lacksQuotaHeadroom() {
+async function unregisterNearQuota() {
   if (!navigator.userAgent.includes("Firefox/")) return false;
-  return (
-    (await navigator.storage.persisted().catch(() => true)) && isNearQuota(isControllerPassive())
-  );
-}
-
-/** @param {boolean} fallback The result if the browser cannot tell. */
-async function isNearQuota(fallback) {
-  const estimate = await navigator.storage.estimate().catch(reportUpdateFailure);
-  if (!estimate?.quota) return fallback;
-  const minBytes = MIN_HEADROOM_BYTES + (isControllerPassive() ? HEADROOM_HYSTERESIS_BYTES : 0);
-  return estimate.quota - (estimate.usage ?? 0) < minBytes;
-}
-
-/**
- * Firefox loads a page from the network if its service worker fails. Near the quota, this removes that worker
- * before the third failure deletes the origin's data. The next start of the node installs another.
- */
-export async function removeFailedServiceWorker() {
-  if (!navigator.userAgent.includes("Firefox/") || navigator.serviceWorker.controller) return;
   const registration = await navigator.serviceWorker.getRegistration();
-  if (registration?.active?.state === "activated" && (await isNearQuota(true)))
-    await registration.unregister();
+  const estimate = await navigator.storage.estimate().catch(reportUpdateFailure);
+  const minBytes = MIN_HEADROOM_BYTES + (registration ? 0 : HEADROOM_HYSTERESIS_BYTES);
+  // The estimate fails on a full disk. A page without a controller shows that the worker failed too.
+  const isNearQuota = estimate?.quota
+    ? estimate.quota - (estimate.usage ?? 0) < minBytes
+    : !registration || !navigator.serviceWorker.controller;
+  if (isNearQuota) await registration?.unregister();
+  return isNearQuota;
 }
 
-/** Installs the passive service worker once the origin nears its quota. */
+/** Removes the service worker now, or once the origin nears its quota. */
 export function monitorQuotaHeadroom() {
-  setInterval(async () => {
-    if (!isControllerPassive() && (await lacksQuotaHeadroom())) installServiceWorker();
-  }, HEADROOM_CHECK_INTERVAL_MS);
+  const checkHeadroom = () => unregisterNearQuota().catch(console.warn);
+  setInterval(checkHeadroom, HEADROOM_CHECK_INTERVAL_MS);
+  return checkHeadroom();
 }
 
-/** Reloads the page, unless it already runs the release that the network would supply. */
-async function handleControllerChange() {
-  const response =
-    isControllerPassive() &&
-    (await fetch(SERVICE_WORKER_URL, { method: "HEAD" }).catch(reportUpdateFailure));
-  if (response === false || response?.headers.get("etag")?.includes(VERSION) === false)
-    location.reload();
-}
-
-/** Returns the registration, unless the relay does not supply this release's service worker. */
+/** Returns the registration, unless the origin may have none or the relay lacks this release's script. */
 export async function installServiceWorker() {
-  const query = (await lacksQuotaHeadroom()) ? PASSIVE_QUERY : "";
-  return registerScript(trustScriptUrl(SERVICE_WORKER_URL + query)).catch(reportUpdateFailure);
+  if (await unregisterNearQuota().catch(() => true)) return undefined;
+  return registerScript(trustScriptUrl(SERVICE_WORKER_URL)).catch(reportUpdateFailure);
 }
 
 /**
@@ -104,7 +75,7 @@ export async function installServiceWorker() {
  */
 export async function applyUpdate() {
   const isControlled = navigator.serviceWorker.controller !== null;
-  navigator.serviceWorker.oncontrollerchange = () => isControlled && handleControllerChange();
+  navigator.serviceWorker.oncontrollerchange = () => isControlled && location.reload();
   const update = (await navigator.serviceWorker.getRegistration())?.waiting;
   update?.postMessage("activate");
   // The browser activates it only while the old service worker has no request to answer.
