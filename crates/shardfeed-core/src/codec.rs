@@ -145,9 +145,13 @@ pub fn encode_value<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
 
 /// Decodes a postcard value that fills `input` exactly.
 pub fn decode_value<T: DeserializeOwned>(input: &[u8]) -> Result<T, DecodeError> {
-    let (value, remaining) = postcard::take_from_bytes(input)
-        .map_err(|_| DecodeError::Invalid(std::any::type_name::<T>()))?;
+    let (value, remaining) = decode_prefix(input)?;
     Reader::new(remaining).finish().map(|()| value)
+}
+
+/// Decodes the postcard value at the start of `input`, and returns it with the bytes that follow it.
+pub fn decode_prefix<T: DeserializeOwned>(input: &[u8]) -> Result<(T, &[u8]), DecodeError> {
+    postcard::take_from_bytes(input).map_err(|_| DecodeError::Invalid(std::any::type_name::<T>()))
 }
 
 #[cfg(test)]

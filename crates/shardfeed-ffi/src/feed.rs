@@ -104,6 +104,7 @@ struct TimelineEntry {
     like_count: Count,
     own_like_id: Option<Hash>,
     stored_elsewhere: bool,
+    lacks_file: bool,
     forked: bool,
     logical_clock: u64,
 }

@@ -98,7 +98,13 @@ impl PendingReplies {
             && engine.reload_if_stale().is_ok()
             && !engine.get_store().has_uncommitted_arrivals())
         .then(|| engine.get_store().count_operation_rows());
+        let previous_row_count = engine.get_store().count_operation_rows();
         let reply = call(engine);
+        if engine.has_uncommitted_writes()
+            && engine.get_store().count_operation_rows() != previous_row_count
+        {
+            engine.get_store().mark_local_write();
+        }
         // A query of durable state does not depend on the commit.
         if engine.has_uncommitted_writes()
             && reloaded_row_count != Some(engine.get_store().count_operation_rows())

@@ -100,6 +100,8 @@ define_reasons! {
     LeftGroup: Forbidden,
     /// This user was excluded from the group.
     ExcludedFromGroup: Forbidden,
+    /// The entry names a file that this device neither holds nor knows from a stored entry.
+    UnknownFile: Conflict,
     /// The other user is blocked.
     UserBlocked: Conflict,
 }

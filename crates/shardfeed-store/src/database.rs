@@ -1,14 +1,18 @@
 //! The SQLite connection: cached statements, the implicit transaction and failure tracking.
 
 use std::cell::{Cell, RefCell};
+use std::fs::File;
+use std::io::Cursor;
 use std::ops::ControlFlow;
 use std::path::PathBuf;
 
 use rusqlite::{Connection, ErrorCode, Params, Row};
 
-use crate::StoreError;
+use crate::directory::WAL_FILE_NAME;
+use crate::open::read_page_size;
 use crate::recovery::DAMAGED_DIRECTORY_NAME;
-use crate::wal::{compute_wal_length, discard_wal_commits};
+use crate::wal::{WalMark, compute_wal_length, create_wal_mark, discard_wal_commits};
+use crate::{HostFiles, StoreError};
 
 /// The largest integer that SQLite stores.
 pub(crate) const INTEGER_MAX: u64 = i64::MAX as u64;
@@ -21,8 +25,8 @@ pub(crate) struct Database {
     failure: RefCell<Option<StoreError>>,
     /// The data directory of a database in a file.
     pub(crate) directory: Option<PathBuf>,
-    /// Returns the header of a hosted database's WAL, or fewer bytes if that is unreadable.
-    pub(crate) read_wal_header: Option<fn() -> Vec<u8>>,
+    /// The files of a hosted database.
+    pub(crate) host: Option<HostFiles>,
     /// Whether each commit of a transaction fails with [`StoreError::DiskFull`].
     #[cfg(feature = "testing")]
     pub(crate) is_wal_full: bool,
@@ -36,7 +40,7 @@ impl Database {
             read_row_count: Cell::new(0),
             failure: RefCell::new(None),
             directory,
-            read_wal_header: None,
+            host: None,
             #[cfg(feature = "testing")]
             is_wal_full: false,
         }
@@ -123,7 +127,10 @@ impl Database {
     fn discard_failed_commit(&self) {
         if let Some(directory) = &self.directory {
             self.rollback()
-                .and_then(|()| discard_wal_commits(directory, self.read_wal_length()?))
+                .and_then(|()| {
+                    let page_bytes = read_page_size(&self.connection)?;
+                    discard_wal_commits(directory, self.read_wal_length()?, page_bytes)
+                })
                 .expect("the frames of a failed commit can be removed from the WAL");
         } else if self.rollback().is_ok() {
             // This write fails only beyond its frame, or if the failed commit wrote no whole frame.
@@ -146,6 +153,14 @@ impl Database {
             read_column("PRAGMA wal_checkpoint(NOOP)", 1)?,
             read_column("PRAGMA page_size", 0)?,
         ))
+    }
+
+    /// Returns the mark of the commit that ends at `length` in the WAL.
+    pub(crate) fn read_wal_mark(&self, length: u64) -> Option<WalMark> {
+        match &self.directory {
+            Some(path) => create_wal_mark(length, || File::open(path.join(WAL_FILE_NAME)).ok()),
+            None => create_wal_mark(length, || Some(Cursor::new((self.host?.read_wal_header)()))),
+        }
     }
 
     pub(crate) fn rollback(&self) -> Result<(), StoreError> {

@@ -5,17 +5,27 @@ use std::io::Read;
 use rand::Rng;
 use rusqlite::{Connection, ErrorCode, config::DbConfig};
 use shardfeed_core::SeededRng;
-use shardfeed_core::replica::Cursor;
 
 use crate::database::Database;
 use crate::directory::WAL_FILE_NAME;
-use crate::open::renew_lower_bits;
-use crate::starts::Start;
+use crate::open::PAGE_BYTES;
+use crate::recovery::{CommitRecord, CommitRecorder, RecordLocation};
 use crate::wal::{Wal, WalState};
 use crate::{BlobStore, DATABASE_FILE_NAME, DatabaseStorage, Store, StoreError};
 
 const BLOB_DATABASE_NAME: &str = "blobs.sqlite";
 const KEY_COPY_DATABASE_NAME: &str = "keys.sqlite";
+
+/// A host's access to the bytes that SQLite does not read or write for the store.
+#[derive(Clone, Copy)]
+pub struct HostFiles {
+    /// Returns the first 32 bytes of the WAL, which SQLite has open, or fewer if that is unreadable.
+    pub read_wal_header: fn() -> Vec<u8>,
+    /// Returns the content of the commit record's file, or no bytes.
+    pub read_commit_record: fn() -> Vec<u8>,
+    /// Overwrites the start of that file, and syncs it if the flag is set. A failure is ignored.
+    pub write_commit_record: fn(&[u8], bool),
+}
 
 impl Store {
     /// The version to which opening migrates a store. Releases with a lower one refuse it.
@@ -25,45 +35,16 @@ impl Store {
     pub const KEY_COPY_DATABASE_NAME: &str = KEY_COPY_DATABASE_NAME;
 
     /// Checks the WAL of a hosted store before SQLite reads it. It fails with
-    /// [`StoreError::Damaged`] if SQLite would drop several commits. An interrupted commit is invalid
-    /// too, so [`Store::check_last_commit`] decides about the last one.
-    pub fn check_hosted_wal(wal_file: impl Read) -> Result<(), StoreError> {
-        let wal = Wal::from_reader(wal_file, || crate::open::PAGE_BYTES as usize)
+    /// [`StoreError::Damaged`] if SQLite would drop a commit that was confirmed.
+    pub fn check_hosted_wal(wal_file: impl Read, host: HostFiles) -> Result<(), StoreError> {
+        let record = CommitRecord::read_hosted(host);
+        let wal = Wal::from_reader(wal_file, || PAGE_BYTES as usize, record.as_ref())
             .map_err(StoreError::from_io(WAL_FILE_NAME))?;
         match wal.state {
             WalState::Damaged => Err(StoreError::Damaged(format!(
-                "{WAL_FILE_NAME} has commits after an invalid frame"
+                "{WAL_FILE_NAME} has an invalid or missing frame in a completed commit"
             ))),
             WalState::Intact | WalState::InvalidLastCommit => Ok(()),
-        }
-    }
-
-    /// Draws a new incarnation if the store lacks the commit that ended at `confirmed`, whose
-    /// entries peers may have. The host keeps that cursor outside the database.
-    pub fn check_last_commit(
-        &mut self,
-        confirmed: Cursor,
-        rng: &mut SeededRng,
-    ) -> Result<(), StoreError> {
-        if confirmed.incarnation == self.incarnation
-            && confirmed.position <= self.committed_position
-        {
-            return Ok(());
-        }
-        let file_identity = match self.pending_start.take() {
-            Some(start) => start.file_identity,
-            None => self.read_stored_identity()?.1,
-        };
-        let id = rng.next_u64();
-        self.pending_start = Some(Start {
-            id,
-            incarnation: renew_lower_bits(self.incarnation, id),
-            file_identity,
-        });
-        self.database.begin_transaction()?;
-        match self.commit() {
-            Ok(_) | Err(StoreError::DiskFull) => self.reload_state(),
-            Err(error) => Err(error),
         }
     }
 
@@ -76,21 +57,21 @@ impl Store {
 
     /// Opens or creates the store in the default virtual file system that the host has registered
     /// with SQLite. The host must keep every other store out of it, and replace a damaged one with
-    /// [`Store::rebuild_hosted`]. A changed `file_identity` marks the store as a restored copy.
-    /// `read_wal_header` returns the first 32 bytes of the WAL, which SQLite has open.
-    pub fn open_hosted(
-        file_identity: &[u8],
-        read_wal_header: fn() -> Vec<u8>,
+    /// [`Store::rebuild_hosted`]. A restored copy is not detected.
+    pub fn open_hosted(host: HostFiles, rng: &mut SeededRng) -> Result<Self, StoreError> {
+        let mut store = Self::open_unrecorded(host, rng)?;
+        store.commit_recorder = CommitRecorder::from_location(RecordLocation::Host(host));
+        Ok(store)
+    }
+
+    /// Like [`Store::open_hosted`], but no commit writes the commit record.
+    pub(crate) fn open_unrecorded(
+        host: HostFiles,
         rng: &mut SeededRng,
     ) -> Result<Self, StoreError> {
         let mut database = Database::new(Connection::open(DATABASE_FILE_NAME)?, None);
-        database.read_wal_header = Some(read_wal_header);
-        let mut store = Self::initialize(
-            database,
-            crate::open::PAGE_BYTES,
-            file_identity,
-            rng.next_u64(),
-        )?;
+        database.host = Some(host);
+        let mut store = Self::initialize(database, PAGE_BYTES, &[], rng.next_u64())?;
         // Opening has committed, which also synced whatever a killed host left in the WAL.
         store.blobs = BlobStore::new(DatabaseStorage::new(BLOB_DATABASE_NAME));
         store.is_hosted = true;

@@ -50,6 +50,7 @@ pub use directory::{
 pub use entries::EntryRow;
 pub use error::StoreError;
 pub(crate) use heads::ScopeFilter;
+pub use hosted::HostFiles;
 pub(crate) use log_row::NewLog;
 pub use log_row::{LogKey, LogKind, LogRow, Scope};
 pub use mirrored_groups::{GroupCapacity, GroupSize};
@@ -59,7 +60,10 @@ pub use query::{
     Order, Page, ReadState, RelatedEntry, Relation, UNINDEXED_POSITION_COUNT_MAX, UnreadEntries,
 };
 pub use records::{KeyValue, RecordOwner};
-pub use recovery::{IDENTITY_KEY, IDENTITY_NAMESPACE, UnsignedEntries, VOLATILE_NAMESPACE_PREFIX};
+pub use recovery::{
+    DamageReport, IDENTITY_KEY, IDENTITY_NAMESPACE, IncompleteLog, UnsignedEntries,
+    VOLATILE_NAMESPACE_PREFIX,
+};
 pub use replica::{
     DeletionCount, EvictedTopic, ImportError, Insertion, MAX_BRANCHES, MAX_INBOX_ENVELOPES,
     RangeDeletionCount,

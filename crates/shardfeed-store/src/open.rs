@@ -174,7 +174,7 @@ impl Store {
         store.reload_state()?;
         let (incarnation, stored_identity) = store.read_stored_identity()?;
         // Peers may have the entries of those commits, so the store counts as restored.
-        let has_lost_commits = store.has_lost_commits(incarnation);
+        let has_lost_commits = store.has_lost_commits(incarnation)?;
         if has_lost_commits {
             tracing::warn!(
                 "the store lacks confirmed commits: its write-ahead log was truncated or deleted, or its files were restored"
@@ -278,7 +278,7 @@ fn check_write_version(path: &Path) -> Result<(), StoreError> {
     }
 }
 
-fn read_page_size(connection: &Connection) -> Result<u64, StoreError> {
+pub(crate) fn read_page_size(connection: &Connection) -> Result<u64, StoreError> {
     Ok(connection.query_row("PRAGMA page_size", [], |row| row.get(0))?)
 }
 

@@ -118,7 +118,7 @@ impl UserList {
     pub(crate) const ALL: [Self; 2] = [Self::Blocked, Self::Admitted];
 
     /// Returns the namespace of the checksummed copy of the list, which a rebuild restores.
-    fn get_namespace(self) -> &'static str {
+    pub(crate) fn get_namespace(self) -> &'static str {
         match self {
             Self::Blocked => "storage/blocked users",
             Self::Admitted => "storage/admitted users",

@@ -18,8 +18,8 @@ const FRAME_HEADER_BYTES: usize = 24;
 const MAGIC: u32 = 0x377f_0682;
 /// Each restart of the log increments its first salt. A frame within this many restarts counts as earlier.
 const SALT_AGE_MAX: u32 = 1 << 20;
-/// A transaction of this many pages fits the smallest page cache.
-const UNSPILLED_FRAME_COUNT_MAX: usize = 128;
+/// The sector size of a host's file system, to which SQLite pads each commit.
+const HOST_SECTOR_BYTES: u64 = 4096;
 
 /// The end of a commit: the salts of the WAL, and its length in bytes.
 pub(crate) type WalMark = [u8; 16];
@@ -30,9 +30,10 @@ pub(crate) enum WalState {
     /// No commit.
     #[default]
     Intact,
-    /// One commit. A crash may have interrupted it, or it was durable and is damaged.
+    /// One commit that the [`CommitRecord`] does not cover. A crash may have interrupted it, or it was durable and is damaged.
     InvalidLastCommit,
-    /// A commit that was complete: another one follows, or a [`CommitRecord`] covers it.
+    /// A commit that was complete: another one follows, or the [`CommitRecord`] covers it. Without a
+    /// record, any commit may have been confirmed.
     Damaged,
 }
 
@@ -84,15 +85,24 @@ pub(crate) struct DamagedCommits {
 }
 
 impl Wal {
-    /// Reads the WAL in `directory`. No connection may write to it meanwhile.
+    /// Reads the WAL in `directory`. No connection may be open: if the header is invalid, this opens
+    /// and closes the database file, which releases the process's POSIX locks on it.
     pub(crate) fn read_file(directory: &Path) -> io::Result<Self> {
+        Self::read_file_with(directory, || read_page_size(directory))
+    }
+
+    /// Like [`Wal::read_file`], for an open database with pages of `page_bytes` that is not written meanwhile.
+    pub(crate) fn read_open_file(directory: &Path, page_bytes: u64) -> io::Result<Self> {
+        Self::read_file_with(directory, || page_bytes as usize)
+    }
+
+    fn read_file_with(directory: &Path, get_page_size: impl FnOnce() -> usize) -> io::Result<Self> {
         match File::open(directory.join(WAL_FILE_NAME)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Self::default()),
-            file => Self::read_frames(
-                file?,
-                || read_page_size(directory),
-                &CommitRecord::read_file(directory),
-            ),
+            file => {
+                let record = CommitRecord::read_file(directory);
+                Self::from_reader(file?, get_page_size, record.as_ref())
+            }
         }
     }
 
@@ -100,14 +110,7 @@ impl Wal {
     pub(crate) fn from_reader(
         reader: impl Read,
         get_page_size: impl FnOnce() -> usize,
-    ) -> io::Result<Self> {
-        Self::read_frames(reader, get_page_size, &CommitRecord::default())
-    }
-
-    fn read_frames(
-        reader: impl Read,
-        get_page_size: impl FnOnce() -> usize,
-        record: &CommitRecord,
+        record: Option<&CommitRecord>,
     ) -> io::Result<Self> {
         let (mut reader, mut header) = (BufReader::new(reader), [0; HEADER_BYTES]);
         if !fill_buffer(&mut reader, &mut header)? {
@@ -154,7 +157,7 @@ impl Wal {
         mut frames: Vec<Frame>,
         page_bytes: usize,
         header_salts: Option<[u32; 2]>,
-        record: &CommitRecord,
+        record: Option<&CommitRecord>,
     ) -> Self {
         let first_frame = frames.iter().find(|frame| frame.has_valid_checksum);
         let salts = header_salts
@@ -171,7 +174,8 @@ impl Wal {
             .count();
         let is_earlier =
             |frame: &Frame| (1..=SALT_AGE_MAX).contains(&salts[0].wrapping_sub(frame.salts[0]));
-        let (record_salts, record_length) = decode_mark(&record.mark);
+        let (record_salts, record_length) =
+            decode_mark(&record.map(|record| record.mark).unwrap_or_default());
         let synced_count = (1..=frames.len())
             .take_while(|count| {
                 record_salts == salts
@@ -195,7 +199,7 @@ impl Wal {
             _ if has_damaged_synced_frame => WalState::Damaged,
             0 if has_damaged_end => WalState::InvalidLastCommit,
             0 => WalState::Intact,
-            1 if !spans_two_commits(&frames, valid_count, salts) => WalState::InvalidLastCommit,
+            1 if record.is_some() => WalState::InvalidLastCommit,
             _ => WalState::Damaged,
         };
         let mut dropped_indexes = Vec::from_iter(
@@ -212,7 +216,7 @@ impl Wal {
             .rposition(|frame| frame.page_count > 0 && is_valid(frame));
         let (kept_count, page_count) = match last_index {
             _ if has_damaged_synced_frame && last_index < Some(synced_count - 1) => {
-                (synced_count, Some(record.page_count))
+                (synced_count, record.map(|record| record.page_count))
             }
             Some(index) => (index + 1, Some(frames[index].page_count)),
             None => (0, None),
@@ -303,29 +307,6 @@ impl Wal {
     }
 }
 
-/// Whether the frames from the last commit among the first `valid_count` of `frames` to the next commit
-/// frame are of two transactions. One writes each page but its last only once, and in ascending order
-/// unless it has outgrown the page cache.
-fn spans_two_commits(frames: &[Frame], valid_count: usize, salts: [u32; 2]) -> bool {
-    let start_index = (frames[..valid_count].iter())
-        .rposition(|frame| frame.page_count > 0)
-        .map_or(0, |index| index + 1);
-    let mut page_numbers = Vec::new();
-    for frame in
-        (frames[start_index..].iter()).filter(|frame| frame.salts == salts && frame.page_number > 0)
-    {
-        page_numbers.push(frame.page_number);
-        if frame.page_count > 0 {
-            break;
-        }
-    }
-    if page_numbers.len() > UNSPILLED_FRAME_COUNT_MAX {
-        page_numbers.pop();
-        page_numbers.sort_unstable();
-    }
-    !page_numbers.is_sorted_by(|left, right| left < right)
-}
-
 /// Checks the WAL that a killed process left in `directory`, before SQLite reads it.
 pub(crate) fn check_wal(directory: &Path) -> Result<(), StoreError> {
     let path = directory.join(WAL_FILE_NAME);
@@ -354,12 +335,17 @@ pub(crate) fn check_wal(directory: &Path) -> Result<(), StoreError> {
     sync_directory(directory)
 }
 
-/// Returns the mark of the commit that ends at `length` in the WAL in `directory`. An empty WAL has no salts.
-pub(crate) fn read_wal_mark(directory: &Path, length: u64) -> Option<WalMark> {
-    create_wal_mark(length, || File::open(directory.join(WAL_FILE_NAME)).ok())
+/// Returns the part of `length`, the end of a commit in a host's WAL, that was synced. SQLite syncs at the
+/// sector boundary within the last padding frame.
+pub(crate) fn exclude_unsynced_padding(length: u64, page_bytes: u64) -> u64 {
+    match length.is_multiple_of(HOST_SECTOR_BYTES) {
+        true => length,
+        false => length.saturating_sub(FRAME_HEADER_BYTES as u64 + page_bytes),
+    }
 }
 
-/// Like [`read_wal_mark`], for the WAL that `open_wal` reads from its start.
+/// Returns the mark of the commit that ends at `length` in the WAL that `open_wal` reads from its start.
+/// An empty WAL has no salts.
 pub(crate) fn create_wal_mark<R: Read>(
     length: u64,
     open_wal: impl FnOnce() -> Option<R>,
@@ -375,7 +361,7 @@ pub(crate) fn create_wal_mark<R: Read>(
 }
 
 /// Returns the salts and the length of `mark`.
-fn decode_mark(mark: &WalMark) -> ([u32; 2], u64) {
+pub(crate) fn decode_mark(mark: &WalMark) -> ([u32; 2], u64) {
     let [salts @ .., high_word, low_word] = decode_words::<4>(mark);
     (salts, u64::from(high_word) << 32 | u64::from(low_word))
 }
@@ -387,10 +373,16 @@ pub(crate) fn compute_wal_length(frame_count: u64, page_bytes: u64) -> u64 {
 
 /// Ensures that the WAL in `directory` has no commit beyond `byte_count` bytes. On a read-only disk
 /// it succeeds if none was written.
-pub(crate) fn discard_wal_commits(directory: &Path, byte_count: u64) -> Result<(), StoreError> {
-    truncate_wal_file(directory, byte_count).or_else(|error| match Wal::read_file(directory) {
-        Ok(wal) if wal.compute_length() <= byte_count => Ok(()),
-        _ => Err(error),
+pub(crate) fn discard_wal_commits(
+    directory: &Path,
+    byte_count: u64,
+    page_bytes: u64,
+) -> Result<(), StoreError> {
+    truncate_wal_file(directory, byte_count).or_else(|error| {
+        match Wal::read_open_file(directory, page_bytes) {
+            Ok(wal) if wal.compute_length() <= byte_count => Ok(()),
+            _ => Err(error),
+        }
     })
 }
 
@@ -447,12 +439,12 @@ mod tests {
     fn encode_wal(frames: &[(u32, u32, u8)]) -> Vec<u8> {
         let encode_words =
             |words: &[u32]| Vec::from_iter(words.iter().flat_map(|word| word.to_be_bytes()));
-        let mut output = encode_words(&[MAGIC, 3_007_000, PAGE_BYTES as u32, 0, 7, 8]);
+        let mut output = encode_words(&[MAGIC, 3_007_000, PAGE_BYTES as u32, 0, 7 << 24, 8]);
         let mut checksum = extend_checksum([0; 2], &output, false);
         output.extend(encode_words(&checksum));
         for &(page_number, page_count, byte) in frames {
             let (header, page) = (
-                encode_words(&[page_number, page_count, 7, 8]),
+                encode_words(&[page_number, page_count, 7 << 24, 8]),
                 [byte; PAGE_BYTES],
             );
             checksum = extend_checksum(checksum, &[&header[..8], &page].concat(), false);
@@ -462,17 +454,24 @@ mod tests {
     }
 
     #[test]
-    fn zeroed_commit_frame_before_an_intact_commit_is_damage() {
-        for (page_number, expected) in [
-            (1, WalState::Damaged),
-            (2, WalState::Damaged),
-            (4, WalState::InvalidLastCommit),
+    fn zeroed_commit_frame_before_an_intact_commit_is_damage_unless_the_record_precedes_it() {
+        let mut bytes = encode_wal(&[(2, 0, 2), (3, 5, 3), (4, 0, 4), (5, 5, 5)]);
+        let offset = compute_wal_length(1, PAGE_BYTES as u64) as usize;
+        bytes[offset..offset + FRAME_HEADER_BYTES].fill(0);
+        for (recorded_frame_count, expected) in [
+            (None, WalState::Damaged),
+            (Some(4), WalState::Damaged),
+            (Some(2), WalState::Damaged),
+            (Some(0), WalState::InvalidLastCommit),
         ] {
-            let mut bytes = encode_wal(&[(2, 0, 2), (3, 5, 3), (page_number, 0, 4), (5, 5, 5)]);
-            let offset = compute_wal_length(1, PAGE_BYTES as u64) as usize;
-            bytes[offset..offset + FRAME_HEADER_BYTES].fill(0);
-            let wal = Wal::from_reader(&bytes[..], || PAGE_BYTES).unwrap();
-            assert_eq!(wal.state, expected);
+            let record = recorded_frame_count.map(|frame_count| {
+                let length = compute_wal_length(frame_count, PAGE_BYTES as u64);
+                let mut record = CommitRecord::default();
+                record.mark = create_wal_mark(length, || Some(&bytes[..])).unwrap();
+                record
+            });
+            let wal = Wal::from_reader(&bytes[..], || PAGE_BYTES, record.as_ref()).unwrap();
+            assert_eq!(wal.state, expected, "{recorded_frame_count:?}");
         }
     }
 
@@ -482,7 +481,8 @@ mod tests {
             let mut bytes = encode_wal(&[(2, 0, 2), (3, 0, 3), (4, 4, 4), (4, 4, last_byte)]);
             let overwrite = encode_wal(&[(1, 4, 1)]);
             bytes[..overwrite.len()].copy_from_slice(&overwrite);
-            let wal = Wal::from_reader(&bytes[..], || PAGE_BYTES).unwrap();
+            let wal = Wal::from_reader(&bytes[..], || PAGE_BYTES, Some(&CommitRecord::default()))
+                .unwrap();
             assert_eq!(wal.state, expected);
         }
     }

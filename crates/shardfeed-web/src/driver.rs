@@ -6,8 +6,8 @@ use std::time::Duration;
 use axum::Router;
 use js_sys::Promise;
 use shardfeed_api::ApiState;
-use shardfeed_core::replica::Cursor;
 use shardfeed_core::{Instant, SeededRng};
+use shardfeed_node::app::AppConfig;
 use shardfeed_node::engine::{
     AddressKind, Clock, DialConfig, Engine, EngineConfig, Input, LinkId, Output,
 };
@@ -50,8 +50,11 @@ extern "C" {
     #[wasm_bindgen(method, js_name = reportFailure)]
     fn report_failure(this: &Host, message: &str);
 
-    #[wasm_bindgen(method, js_name = saveCommitRecord)]
-    fn save_commit_record(this: &Host, record: &[u8]);
+    #[wasm_bindgen(method, js_name = readCommitRecord)]
+    pub(crate) fn read_commit_record(this: &Host) -> Vec<u8>;
+
+    #[wasm_bindgen(method, js_name = writeCommitRecord)]
+    pub(crate) fn write_commit_record(this: &Host, content: &[u8], must_sync: bool);
 
     #[wasm_bindgen(method, js_name = readFilePrefix)]
     pub(crate) fn read_file_prefix(this: &Host, name: &str, byte_count: usize) -> Vec<u8>;
@@ -71,19 +74,12 @@ pub struct Device {
 }
 
 /// Opens the store in the origin's private file system and dials `relay_address`. No other worker of
-/// the origin may do the same until this one has ended. `file_identity` differs in a copy of the files.
-/// `commit_record` is the last argument of `Host.saveCommitRecord`, or empty.
+/// the origin may do the same until this one has ended.
 #[wasm_bindgen(js_name = startDevice)]
-pub async fn start_device(
-    host: Host,
-    relay_address: String,
-    file_identity: String,
-    commit_record: Vec<u8>,
-) -> Result<Device, JsError> {
+pub async fn start_device(host: Host, relay_address: String) -> Result<Device, JsError> {
     crate::console::initialize_logging();
     let mut rng = SeededRng::from_system();
-    let confirmed = decode_cursor(&commit_record);
-    let mut store = open_store(host.clone(), file_identity.as_bytes(), confirmed, &mut rng).await?;
+    let mut store = open_store(host.clone(), &mut rng).await?;
     store.set_cache_size(PAGE_CACHE_BYTES)?;
     store.get_blobs().set_cache_quota(FILE_CACHE_BYTES);
     let config = EngineConfig {
@@ -91,6 +87,10 @@ pub async fn start_device(
         dial: DialConfig {
             address_kind: AddressKind::Web,
             ..DialConfig::default()
+        },
+        app: AppConfig {
+            has_undetectable_restores: true,
+            ..AppConfig::default()
         },
         ..EngineConfig::default()
     };
@@ -184,7 +184,6 @@ async fn run_steps(
     mut inputs: mpsc::UnboundedReceiver<(LinkId, Input)>,
 ) {
     let events = calls.get_event_sender();
-    let mut recorded_cursor = None;
     loop {
         let delay = engine
             .poll_timeout()
@@ -212,10 +211,6 @@ async fn run_steps(
             engine.push_input(link, input);
         }
         let result = engine.run_step();
-        let cursor = engine.read_cursor();
-        if recorded_cursor.replace(cursor) != Some(cursor) {
-            host.save_commit_record(&encode_cursor(cursor));
-        }
         while let Some(output) = engine.poll_output() {
             match output {
                 Output::Dial(link, address) => host.dial_link(link.0, &address),
@@ -236,20 +231,6 @@ async fn run_steps(
             return drop(engine.shut_down());
         }
     }
-}
-
-fn encode_cursor(cursor: Cursor) -> Vec<u8> {
-    [cursor.incarnation, cursor.position]
-        .map(u64::to_le_bytes)
-        .concat()
-}
-
-fn decode_cursor(bytes: &[u8]) -> Option<Cursor> {
-    let [incarnation, position] = bytes.as_chunks().0.first_chunk()?.map(u64::from_le_bytes);
-    Some(Cursor {
-        incarnation,
-        position,
-    })
 }
 
 fn read_time() -> Instant {

@@ -8,8 +8,7 @@ use std::io::{self, BufReader, Read, Seek, SeekFrom};
 use std::rc::Rc;
 
 use shardfeed_core::SeededRng;
-use shardfeed_core::replica::Cursor;
-use shardfeed_store::{DATABASE_FILE_NAME, Store, StoreError};
+use shardfeed_store::{DATABASE_FILE_NAME, HostFiles, Store, StoreError};
 use sqlite_wasm_rs::vfs::VfsFilesManager;
 use sqlite_wasm_rs::vfs::transfer::{DbTransfer, ExportSource};
 use sqlite_wasm_vfs::sahpool::{self, OpfsSAHPoolCfg, OpfsSAHPoolUtil};
@@ -26,6 +25,14 @@ const DAMAGED_WAL_NAME: &str = "damaged.wal";
 /// Those three, two databases with their WALs, the key copy, a journal, the reserve for deletions, and
 /// the salvaged files with their journal.
 const FILE_COUNT: usize = 12;
+const HOST_FILES: HostFiles = HostFiles {
+    // The pool exports no file that SQLite has open, so the host reads it.
+    read_wal_header: || call_host(|host| host.read_file_prefix(WAL_NAME, WAL_HEADER_BYTES)),
+    read_commit_record: || call_host(Host::read_commit_record),
+    write_commit_record: |content, must_sync| {
+        call_host(|host| host.write_commit_record(content, must_sync));
+    },
+};
 
 thread_local! {
     /// The pool is not `Send`, which a [`PoolFile`] must be.
@@ -41,13 +48,8 @@ struct PoolFile {
     offset: u64,
 }
 
-/// Opens the store, and rebuilds it if it is damaged. `confirmed` is the cursor of its last known commit.
-pub(crate) async fn open_store(
-    host: Host,
-    file_identity: &[u8],
-    confirmed: Option<Cursor>,
-    rng: &mut SeededRng,
-) -> Result<Store, JsError> {
+/// Opens the store, and rebuilds it if it is damaged.
+pub(crate) async fn open_store(host: Host, rng: &mut SeededRng) -> Result<Store, JsError> {
     HOST.with(|cell| drop(cell.set(host)));
     let pool = sahpool::install::<sqlite_wasm_rs::WasmOsCallback>(&OpfsSAHPoolCfg::default(), true)
         .await?;
@@ -60,16 +62,13 @@ pub(crate) async fn open_store(
     let wal_file = open_file(&pool, WAL_NAME)?;
     let intact = (!is_lost && !pool.contains(MARKER_NAME)?).then(|| {
         if let Some(file) = wal_file {
-            Store::check_hosted_wal(BufReader::with_capacity(WAL_BUFFER_BYTES, file))?;
+            let reader = BufReader::with_capacity(WAL_BUFFER_BYTES, file);
+            Store::check_hosted_wal(reader, HOST_FILES)?;
         }
-        let mut store = Store::open_hosted(file_identity, read_wal_header, rng)?;
-        if let Some(cursor) = confirmed {
-            store.check_last_commit(cursor, rng)?;
-        }
-        Ok(store)
+        Store::open_hosted(HOST_FILES, rng)
     });
     let store = match intact {
-        None | Some(Err(StoreError::Damaged(_))) => rebuild_store(&pool, file_identity, rng)?,
+        None | Some(Err(StoreError::Damaged(_))) => rebuild_store(&pool, rng)?,
         Some(result) => result?,
     };
     for name in [MARKER_NAME, DAMAGED_WAL_NAME, DAMAGED_DATABASE_NAME] {
@@ -78,10 +77,8 @@ pub(crate) async fn open_store(
     Ok(store)
 }
 
-/// The pool exports no file that SQLite has open, so the host reads it.
-fn read_wal_header() -> Vec<u8> {
-    let read_header = |host: &Host| host.read_file_prefix(WAL_NAME, WAL_HEADER_BYTES);
-    HOST.with(|cell| cell.get().map(read_header).unwrap_or_default())
+fn call_host<T: Default>(operation: impl FnOnce(&Host) -> T) -> T {
+    HOST.with(|cell| cell.get().map(operation).unwrap_or_default())
 }
 
 /// Makes the next [`open_store`] rebuild the store.
@@ -89,23 +86,13 @@ pub(crate) fn mark_damaged() -> Result<(), JsError> {
     Ok(rusqlite::Connection::open(MARKER_NAME).map(drop)?)
 }
 
-fn rebuild_store(
-    pool: &OpfsSAHPoolUtil,
-    file_identity: &[u8],
-    rng: &mut SeededRng,
-) -> Result<Store, JsError> {
+fn rebuild_store(pool: &OpfsSAHPoolUtil, rng: &mut SeededRng) -> Result<Store, JsError> {
     tracing::error!("the store is damaged; rebuilding it");
     mark_damaged()?;
     move_database(pool)?;
     let [database_file, wal_file] =
         [DAMAGED_DATABASE_NAME, DAMAGED_WAL_NAME].map(|name| open_file(pool, name));
-    let result = Store::rebuild_hosted(
-        database_file?,
-        wal_file?,
-        file_identity,
-        read_wal_header,
-        rng,
-    );
+    let result = Store::rebuild_hosted(database_file?, wal_file?, HOST_FILES, rng);
     Ok(result.inspect_err(|_| drop(move_database(pool)))?)
 }
 

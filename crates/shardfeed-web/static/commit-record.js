@@ -1,11 +1,13 @@
-/**
- * A file that names the store's last commit. It is written after that commit is durable and before a peer
- * learns of it, so it tells a damaged commit from one that a closing tab interrupted.
- */
+/** The file in which the store records its last commit, to tell a damaged one from an interrupted one. */
 
 const RECORD_NAME = "commit.record";
+/** Set aside after the first write, so that the record can grow on a full disk. */
+const RESERVED_BYTES = 4096;
 
-/** Without space for the file, the record is empty and `save` does nothing. */
+/**
+ * Without space for the file, the record is empty and is never written.
+ * @returns {Promise<CommitRecordFile>}
+ */
 export async function openCommitRecord() {
   const directory = await navigator.storage.getDirectory();
   const handle = await directory
@@ -16,19 +18,19 @@ export async function openCommitRecord() {
       if (error.name === "NoModificationAllowedError") throw error;
       console.warn("cannot open the commit record", error);
     });
-  const bytes = new Uint8Array(handle?.getSize() ?? 0);
-  handle?.read(bytes, { at: 0 });
   return {
-    bytes,
-    /**
-     * It does not flush, because a record that is behind the store is valid.
-     * @param {Uint8Array} record
-     */
-    save(record) {
+    readCommitRecord() {
+      const bytes = new Uint8Array(handle?.getSize() ?? 0);
+      handle?.read(bytes, { at: 0 });
+      return bytes;
+    },
+    writeCommitRecord(content, mustSync) {
       try {
-        handle?.write(record, { at: 0 });
+        handle?.write(content, { at: 0 });
+        if (mustSync) handle?.flush();
+        if (handle && handle.getSize() < RESERVED_BYTES) handle.truncate(RESERVED_BYTES);
       } catch (error) {
-        console.warn("cannot save the commit record", error);
+        console.warn("cannot write the commit record", error);
       }
     },
   };

@@ -1,5 +1,11 @@
+interface CommitRecordFile {
+  readCommitRecord(): Uint8Array;
+  /** Overwrites the start of the file. */
+  writeCommitRecord(content: Uint8Array, mustSync: boolean): void;
+}
+
 /** What the engine's driver needs from its worker. */
-interface Host {
+interface Host extends CommitRecordFile {
   /** Opens a socket, which reports to the `Device`. */
   dialLink(link: bigint, address: string): void;
   sendBytes(link: bigint, bytes: Uint8Array<ArrayBuffer>): void;
@@ -11,8 +17,6 @@ interface Host {
   yieldTask(): Promise<void>;
   /** Makes the page replace the worker. */
   reportFailure(message: string): void;
-  /** Replaces the bytes that the next `startDevice` gets as `commitRecord`. */
-  saveCommitRecord(record: Uint8Array): void;
   /** Returns up to `byteCount` bytes of the pool's file `name`, or none if it is unreadable. */
   readFilePrefix(name: string, byteCount: number): Uint8Array;
 }
@@ -43,12 +47,7 @@ interface Device {
 /** The module that `scripts/build-browser-engine` generates. */
 interface EngineModule {
   default(options: { module_or_path: Response }): Promise<unknown>;
-  startDevice(
-    host: Host,
-    relayAddress: string,
-    fileIdentity: string,
-    commitRecord: Uint8Array,
-  ): Promise<Device>;
+  startDevice(host: Host, relayAddress: string): Promise<Device>;
 }
 
 /** From the worker that holds the lock to all pages. */

@@ -11,7 +11,6 @@ import {
   REQUEST_CHANNEL,
 } from "./channels.js";
 import { openCommitRecord } from "./commit-record.js";
-import { readFileIdentity } from "./file-identity.js";
 import { readFilePrefix, recordAccessHandles } from "./pool-reader.js";
 import { repairPool } from "./pool-repair.js";
 
@@ -36,10 +35,10 @@ function announceNode(announcement) {
 
 /**
  * @param {() => Device} getDevice
- * @param {Host["saveCommitRecord"]} saveCommitRecord
+ * @param {CommitRecordFile} commitRecord
  * @returns {Host}
  */
-function createHost(getDevice, saveCommitRecord) {
+function createHost(getDevice, commitRecord) {
   /** @type {Map<bigint, WebSocket>} */
   const sockets = new Map();
   const taskChannel = new MessageChannel();
@@ -79,7 +78,7 @@ function createHost(getDevice, saveCommitRecord) {
     },
     readFilePrefix,
     reportFailure,
-    saveCommitRecord,
+    ...commitRecord,
     yieldTask() {
       return new Promise((resolve) => {
         taskChannel.port1.onmessage = () => resolve();
@@ -213,10 +212,8 @@ async function runNode() {
   const relayAddress = `${location.hostname}:${location.port || (isSecure ? 443 : 80)}`;
   /** @type {Device} */
   const device = await engine.startDevice(
-    createHost(() => device, commitRecord.save),
+    createHost(() => device, commitRecord),
     relayAddress,
-    await readFileIdentity(),
-    commitRecord.bytes,
   );
   servePages(device);
   // The lock is released when the worker ends.

@@ -1,6 +1,6 @@
 /**
- * Steps: as in open/restored_profile_with_times_forks_log.mjs, which forks the device's log of posts. The user then opens
- * the screen that the app's notice of the fork links to.
+ * Steps: a browser profile and its relay are both restored from copies. The device syncs and posts, which forks its log of
+ * posts once the original relay returns. The user then opens the screen that the app's notice of the fork links to.
  *
  * Expected: ORD3. The screen shows the posts of both branches.
  * Got: only the command line and the API listed them, and the user of a browser has neither.
@@ -20,15 +20,30 @@ async function publishAndStop(text) {
   await phone.stop();
 }
 
+async function startAndSync() {
+  await phone.start();
+  const isSynced = async () =>
+    (await phone.call("GET", "/v1/peers")).peers.some((peer) => peer.synced);
+  await driver.waitUntil(isSynced, "the device syncs");
+}
+
 await publishAndStop("first");
 const copyDirectory = `${phone.profileDirectory}.copy`;
 cpSync(phone.profileDirectory, copyDirectory, { recursive: true, preserveTimestamps: true });
-await phone.start();
+await relay.stop();
+const relayDirectory = relay.directory;
+cpSync(relayDirectory, `${relayDirectory}.copy`, { recursive: true });
+await relay.start();
+await startAndSync();
 await publishAndStop(texts[0]);
 await relay.stop();
 phone.profileDirectory = copyDirectory;
-await phone.start();
+relay.directory = `${relayDirectory}.copy`;
+await relay.start();
+await startAndSync();
 await phone.publish(texts[1]);
+await relay.stop();
+relay.directory = relayDirectory;
 await relay.start();
 const hasFork = async () => (await phone.call("GET", "/v1/forks")).forks.length > 0;
 await driver.waitUntil(hasFork, "the device flags the fork");

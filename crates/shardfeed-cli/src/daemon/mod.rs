@@ -101,7 +101,7 @@ pub(crate) async fn run_node(data_directory: &Path, arguments: RunArguments) -> 
     if let Err(error) = remove_staged_backups(data_directory) {
         tracing::warn!(%error, "cannot delete an interrupted backup");
     }
-    tokio::spawn(expire_upgrade_backups(data_directory.to_owned()));
+    tokio::spawn(expire_retained_stores(data_directory.to_owned()));
     let result = serve_api(
         &node,
         data_directory,
@@ -212,11 +212,11 @@ fn remove_staged_backups(data_directory: &Path) -> io::Result<()> {
     Ok(())
 }
 
-async fn expire_upgrade_backups(data_directory: PathBuf) {
+async fn expire_retained_stores(data_directory: PathBuf) {
     loop {
         tokio::time::sleep(BACKUP_EXPIRY_INTERVAL).await;
         if let Err(error) = tokio::task::block_in_place(|| {
-            shardfeed_store::Store::expire_upgrade_backups(&data_directory)
+            shardfeed_store::Store::expire_retained_stores(&data_directory)
         }) {
             tracing::warn!(%error, "cannot delete an expired backup");
         }

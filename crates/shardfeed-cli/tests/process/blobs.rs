@@ -385,6 +385,7 @@ fn deleting_an_entry_keeps_uploads_that_are_in_use() {
     );
     let [unposted, shared, single] =
         [1, 2, 3].map(|size| upload_blob(&author, &query, &generate_content(size)));
+    assert_eq!(upload_blob(&member, &query, &generate_content(1)), unposted);
     let foreign_path = publish_attachments(&member, audience.clone(), &[&unposted]);
     author.wait_for_texts(&query, &["files"]);
     member.delete(&foreign_path);

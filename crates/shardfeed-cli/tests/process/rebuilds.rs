@@ -629,3 +629,105 @@ fn backup_into_the_directory_of_the_config_file_keeps_that_file() {
     node.run_json_command(&["backup", directory.path().to_str().unwrap()]);
     assert!(fs::read_to_string(path).unwrap() == expected_text);
 }
+
+fn list_findings(node: &TestNode, code: &str) -> Vec<String> {
+    let output = node.run_command(&["doctor", "--json"]);
+    let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    let findings = report["findings"].as_array().unwrap().iter();
+    (findings.filter(|finding| finding["code"] == code))
+        .map(|finding| format!("{} {}", finding["message"], finding["advice"]))
+        .collect()
+}
+
+#[test]
+fn doctor_names_a_log_with_a_destroyed_certificate_until_a_peer_refills_it() {
+    let mut member = TestNode::start(&[]);
+    let mut author = TestNode::start_device(&[&member]);
+    let group_id = author.create_group("growers");
+    author.add_member(&group_id, &member);
+    let entry = author.post(
+        "/v1/entries",
+        json!({"group_id": group_id, "content": {"text": "message"}}),
+    );
+    let (log_id, group_query) = (get_string(&entry, "log_id"), format!("group_id={group_id}"));
+    member.wait_for_texts(&group_query, &["message"]);
+    author.stop();
+    member.stop();
+    let sql = "UPDATE certificates SET value = zeroblob(length(value))
+               WHERE log = (SELECT key FROM logs WHERE log_id = ?)";
+    let log_id_bytes = log_id.parse::<shardfeed_core::LogId>().unwrap().0;
+    assert_eq!(open_database(&member).execute(sql, [log_id_bytes]), Ok(1));
+    start_with_rebuild(&mut member);
+    let findings = list_findings(&member, "incomplete_log");
+    assert_eq!(findings.len(), 1);
+    assert!(findings[0].contains(&log_id) && findings[0].contains(&group_id));
+
+    let damaged_directory = member.data_directory().join("damaged-1");
+    let restart_after_15_days = |member: &mut TestNode| {
+        member.stop();
+        let modified_at = std::time::SystemTime::now() - Duration::from_hours(15 * 24);
+        let directory = fs::File::open(&damaged_directory).unwrap();
+        directory.set_modified(modified_at).unwrap();
+        member.restart();
+    };
+    restart_after_15_days(&mut member);
+    assert!(damaged_directory.exists());
+
+    author.restart();
+    member.wait_for_texts(&group_query, &["message"]);
+    wait_until("doctor reports the refill", || {
+        list_findings(&member, "damaged_store")[0].contains("deletes it after 14 days")
+    });
+    assert!(list_findings(&member, "incomplete_log").is_empty());
+    member.restart();
+    assert!(damaged_directory.exists());
+    restart_after_15_days(&mut member);
+    assert!(!damaged_directory.exists());
+}
+
+#[test]
+fn removal_from_a_list_survives_damage_to_any_frame_of_its_commit() {
+    for (resource, has_record) in [
+        ("follows", true),
+        ("blocks", true),
+        ("admissions", true),
+        ("follows", false),
+        ("blocks", false),
+    ] {
+        let mut original = TestNode::start(&[]);
+        let user_id = TestNode::start(&[]).get_user_id();
+        let path = format!("/v1/{resource}/{user_id}");
+        match resource {
+            "admissions" => original.post("/v1/admissions", json!({"user_ids": [user_id]})),
+            _ => original.put(&path, json!({})),
+        };
+        original.stop();
+        original.restart();
+        let read_wal_size = |node: &TestNode| {
+            let metadata = fs::metadata(node.data_directory().join(WAL_FILE_NAME));
+            metadata.unwrap().len() as usize
+        };
+        original.publish_post("before");
+        let start_offset = read_wal_size(&original);
+        original.delete(&path);
+        let end_offset = read_wal_size(&original);
+        original.publish_post("after");
+        original.kill();
+        assert!(start_offset < end_offset);
+        for frame_offset in (start_offset..end_offset).step_by(24 + 2048) {
+            let mut node = copy_node(&original);
+            modify_file(&node, WAL_FILE_NAME, |content| {
+                content[frame_offset + 24..][..2048].fill(0)
+            });
+            if !has_record {
+                fs::remove_file(node.data_directory().join("store.commit")).unwrap();
+            }
+            start_with_rebuild(&mut node);
+            assert_eq!(
+                node.get(&format!("/v1/{resource}"))[resource],
+                json!([]),
+                "{resource}, has_record {has_record}, frame_offset {frame_offset}"
+            );
+        }
+    }
+}

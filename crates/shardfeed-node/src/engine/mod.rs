@@ -290,11 +290,6 @@ impl Engine {
         self.app.store.has_uncommitted_writes()
     }
 
-    /// Returns the end of the store's arrival order. Right after a step, it is durable.
-    pub fn read_cursor(&self) -> shardfeed_core::replica::Cursor {
-        self.app.store.read_cursor()
-    }
-
     pub(crate) fn get_store(&mut self) -> &mut Store {
         &mut self.app.store
     }

@@ -63,7 +63,7 @@ impl Store {
         // A rebuild resets `database_file`, and the snapshot keeps reading the replaced file.
         if state.database_file.is_some()
             && let Some(pages) = &mut state.pages
-            && !Wal::read_file(&directory.path)
+            && !Wal::read_open_file(&directory.path, self.page_bytes)
                 .and_then(|wal| pages.save_pages(&wal))
                 .map_err(StoreError::from_io(&directory.path))?
         {

@@ -137,14 +137,14 @@ pub fn list_damaged_stores(data_directory: &Path) -> Result<Vec<(PathBuf, u64)>,
     Ok(stores.collect())
 }
 
-fn is_upgrade_backup(directory: &Path) -> bool {
+pub(super) fn is_upgrade_backup(directory: &Path) -> bool {
     directory
         .file_name()
         .is_some_and(|name| name.to_string_lossy().starts_with(UPGRADE_BACKUP_PREFIX))
 }
 
 /// A directory in which a node has run has a lock file, and belongs to that node.
-fn list_retained_directories(directory: &Path) -> Result<Vec<PathBuf>, StoreError> {
+pub(super) fn list_retained_directories(directory: &Path) -> Result<Vec<PathBuf>, StoreError> {
     let mut paths: Vec<_> = fs::read_dir(directory)
         .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect())
         .map_err(StoreError::from_io(directory))?;

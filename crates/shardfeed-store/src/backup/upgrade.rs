@@ -8,10 +8,12 @@ use std::time::{Duration, SystemTime};
 use rusqlite::Connection;
 use rusqlite::config::DbConfig;
 
-use super::retained::UPGRADE_BACKUP_PREFIX as NAME_PREFIX;
+use super::retained::{
+    UPGRADE_BACKUP_PREFIX as NAME_PREFIX, is_upgrade_backup, list_retained_directories,
+};
 use crate::directory::{WAL_FILE_NAME, sync_directory};
 use crate::open::SCHEMA_VERSION;
-use crate::{DATABASE_FILE_NAME, LOCK_FILE_NAME, Store, StoreError};
+use crate::{DATABASE_FILE_NAME, DamageReport, LOCK_FILE_NAME, Store, StoreError};
 
 /// What takes the place of the store version until the backup is complete.
 const PARTIAL_SUFFIX: &str = "partial";
@@ -33,24 +35,16 @@ const AGE_STEP_MAX: Duration = Duration::from_hours(24);
 const CHECK_FILE_NAME: &str = "age.checked";
 
 impl Store {
-    /// Deletes the backups in `data_directory` from before a migration, once they are 14 days old.
-    /// Opening a store calls it; a host that runs for days calls it at least daily.
-    pub fn expire_upgrade_backups(data_directory: &Path) -> io::Result<()> {
-        for entry in fs::read_dir(data_directory)? {
-            let entry = entry?;
-            let (name, path) = (entry.file_name(), entry.path());
-            let version = name
-                .to_str()
-                .and_then(|name| name.strip_prefix(NAME_PREFIX));
-            // An operator may run the earlier release in the backup itself, which creates its lock file.
-            if version.is_none_or(|text| text.parse::<u32>().is_err())
-                || path.join(LOCK_FILE_NAME).exists()
+    /// Deletes the backups in `data_directory` from before a migration once they are 14 days old, and the
+    /// damaged databases 14 days after peers have refilled the store. Opening a store calls it; a host
+    /// that runs for days calls it at least daily.
+    pub fn expire_retained_stores(data_directory: &Path) -> Result<(), StoreError> {
+        for path in list_retained_directories(data_directory)? {
+            if (is_upgrade_backup(&path) || DamageReport::read_file(&path).is_refilled)
+                && update_age(&path).map_err(StoreError::from_io(&path))? > LIFETIME
             {
-                continue;
-            }
-            if update_age(&path)? > LIFETIME {
-                tracing::info!(?path, "deleting the backup from before the last upgrade");
-                fs::remove_dir_all(path)?;
+                tracing::info!(?path, "deleting an expired copy of the store");
+                fs::remove_dir_all(&path).map_err(StoreError::from_io(&path))?;
             }
         }
         Ok(())
@@ -76,7 +70,7 @@ fn update_age(directory: &Path) -> io::Result<Duration> {
 /// Backs up `directory` if its store needs a migration. A failure, such as a lack of space, is only
 /// logged, because the node must still start. No connection to the database may be open.
 pub(crate) fn back_up_before_migration(directory: &Path) {
-    if let Err(error) = Store::expire_upgrade_backups(directory) {
+    if let Err(error) = Store::expire_retained_stores(directory) {
         tracing::warn!(%error, "cannot delete an expired backup");
     }
     let Some(version @ 1..SCHEMA_VERSION) = read_schema_version(directory) else {

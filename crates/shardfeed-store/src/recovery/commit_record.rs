@@ -1,70 +1,97 @@
-//! What a rebuild must know of the last durable commit, in a file that damage to the WAL spares.
+//! What a start must know of the last durable commit, in a file that damage to the WAL spares.
 //!
-//! The file is written after that commit's fsync and is never synced. After a power loss it may
-//! describe an earlier commit or be unreadable, but it never describes an interrupted one.
+//! The record is written after that commit's fsync, so it never describes an interrupted one. It is
+//! synced if the commit has a local write. After a power loss it may lack later imports, which peers repeat.
 
 use std::collections::BTreeSet;
 use std::fs;
 use std::io::Write;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use shardfeed_core::codec::{decode_value, encode_value};
+use shardfeed_core::codec::{decode_prefix, encode_value};
+use shardfeed_core::replica::Origin;
 
-use super::key_copy::{VOLATILE_NAMESPACE_PREFIX, ValueKey};
+use super::key_copy::{VOLATILE_NAMESPACE_PREFIX, ValueKey, is_salvaged};
 use crate::database::compute_checksum;
-use crate::directory::open_private_file;
-use crate::wal::{WalMark, compute_wal_length, read_wal_mark};
-use crate::{Store, StoreError};
+use crate::directory::{open_private_file, sync_directory};
+use crate::wal::{WalMark, compute_wal_length, decode_mark, exclude_unsynced_padding};
+use crate::{HostFiles, Store, StoreError};
 
 pub(super) const FILE_NAME: &str = "store.commit";
+/// Its empty key holds the number of commits with a local write that assigned no arrival position.
+const COMMIT_COUNT_NAMESPACE: &str = "volatile/commits without arrivals";
 
 type KeyHash = [u8; 12];
 
-/// The content of [`FILE_NAME`], before its checksum.
+/// The content of a record, before its checksum.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct CommitRecord {
     pub(crate) mark: WalMark,
     /// The size of the database in pages.
     pub(crate) page_count: u32,
-    /// The keys that were deleted since the key copy was written, and have no value at `mark`.
+    /// The deleted keys that have no value at `mark`, but may have one in the key copy or an earlier page.
     deleted_key_hashes: BTreeSet<KeyHash>,
     incarnation: u64,
-    /// The last arrival position, which never decreases within `incarnation`.
-    position: u64,
+    /// The result of [`Store::read_progress`], which never decreases within `incarnation`.
+    progress: u64,
+}
+
+/// Where a store keeps its record.
+pub(crate) enum RecordLocation {
+    Directory(PathBuf),
+    Host(HostFiles),
 }
 
 /// The state from which a store writes its next [`CommitRecord`].
 #[derive(Default)]
 pub(crate) struct CommitRecorder {
+    /// `None` for a store in memory, and until a store is open.
+    location: Option<RecordLocation>,
     record: CommitRecord,
     /// The keys that may enter or leave `record` with the next commit.
     changed_keys: BTreeSet<ValueKey>,
+    /// The keys that were deleted since the key copy was written.
+    copied_deletions: BTreeSet<KeyHash>,
+    /// The keys that the copy omits and that the current WAL deleted.
+    volatile_deletions: BTreeSet<KeyHash>,
+    /// Whether [`Store::mark_local_write`] was called since the last commit.
+    is_sync_requested: bool,
+    /// The size of the last record, which the next one overwrites.
+    written_bytes: usize,
 }
 
 impl CommitRecord {
-    /// Returns the default record, which matches no WAL, if `directory` has no valid one.
-    pub(crate) fn read_file(directory: &Path) -> Self {
-        let content = fs::read(directory.join(FILE_NAME)).unwrap_or_default();
-        (content.split_last_chunk())
-            .filter(|(body, checksum)| compute_checksum(&[body]).to_le_bytes() == **checksum)
-            .and_then(|(body, _)| decode_value(body).ok())
-            .unwrap_or_default()
+    /// Returns `None` if `directory` has no valid record.
+    pub(crate) fn read_file(directory: &Path) -> Option<Self> {
+        Self::decode(&fs::read(directory.join(FILE_NAME)).ok()?)
     }
 
-    /// Overwrites the file in place, which needs no free space.
-    fn write_file(&self, directory: &Path) -> Result<(), StoreError> {
-        let (path, mut content) = (directory.join(FILE_NAME), encode_value(self));
+    /// Returns `None` if `host` has no valid record.
+    pub(crate) fn read_hosted(host: HostFiles) -> Option<Self> {
+        let content = (host.read_commit_record)();
+        // Up to store version 4, a host's record had only these two fields.
+        if let (&[incarnation, progress], []) = content.as_chunks() {
+            return Some(Self {
+                incarnation: u64::from_le_bytes(incarnation),
+                progress: u64::from_le_bytes(progress),
+                ..Self::default()
+            });
+        }
+        Self::decode(&content)
+    }
+
+    /// Ignores the bytes after the checksum.
+    fn decode(content: &[u8]) -> Option<Self> {
+        let (record, remaining) = decode_prefix(content).ok()?;
+        let checksum = compute_checksum(&[&content[..content.len() - remaining.len()]]);
+        (remaining.starts_with(&checksum.to_le_bytes())).then_some(record)
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        let mut content = encode_value(self);
         content.extend(compute_checksum(&[&content]).to_le_bytes());
-        let mut file = open_private_file(&path)?;
-        let mut write_content = || {
-            file.write_all(&content)?;
-            match file.metadata()?.len() > content.len() as u64 {
-                true => file.set_len(content.len() as u64),
-                false => Ok(()),
-            }
-        };
-        write_content().map_err(StoreError::from_io(path))
+        content
     }
 
     pub(super) fn is_deleted(&self, namespace: &str, key: &[u8]) -> bool {
@@ -73,67 +100,135 @@ impl CommitRecord {
     }
 }
 
+impl RecordLocation {
+    fn read_record(&self) -> Option<CommitRecord> {
+        match self {
+            Self::Directory(directory) => CommitRecord::read_file(directory),
+            Self::Host(host) => CommitRecord::read_hosted(*host),
+        }
+    }
+
+    /// Overwrites the start of the file, which never shrinks and so rarely needs free space.
+    fn write_content(&self, content: &[u8], must_sync: bool) -> Result<(), StoreError> {
+        let directory = match self {
+            Self::Directory(directory) => directory,
+            Self::Host(host) => {
+                (host.write_commit_record)(content, must_sync);
+                return Ok(());
+            }
+        };
+        let path = directory.join(FILE_NAME);
+        let is_new = !path.exists();
+        let mut file = open_private_file(&path)?;
+        (file.write_all(content))
+            .and_then(|()| match must_sync || is_new {
+                true => file.sync_data(),
+                false => Ok(()),
+            })
+            .map_err(StoreError::from_io(path))?;
+        match is_new {
+            true => sync_directory(directory),
+            false => Ok(()),
+        }
+    }
+}
+
 impl CommitRecorder {
-    pub(super) fn from_directory(directory: &Path) -> Self {
+    pub(crate) fn from_location(location: RecordLocation) -> Self {
+        let record = location.read_record().unwrap_or_default();
         Self {
-            record: CommitRecord::read_file(directory),
-            changed_keys: BTreeSet::new(),
+            location: Some(location),
+            copied_deletions: record.deleted_key_hashes.clone(),
+            volatile_deletions: record.deleted_key_hashes.clone(),
+            written_bytes: record.encode().len(),
+            record,
+            ..Self::default()
         }
     }
 
     pub(super) fn has_deletions(&self) -> bool {
-        !self.record.deleted_key_hashes.is_empty()
+        !self.copied_deletions.is_empty()
     }
 
     /// Called once the key copy lacks the deleted keys.
     pub(super) fn clear_deletions(&mut self) {
-        self.record.deleted_key_hashes.clear();
+        self.copied_deletions.clear();
+    }
+
+    /// A failure leaves an earlier record or none, and does not affect the commit.
+    fn write_record(&mut self, must_sync: bool) {
+        let mut content = self.record.encode();
+        let previous_bytes = std::mem::replace(&mut self.written_bytes, content.len());
+        content.resize(content.len().max(previous_bytes), 0);
+        if let Some(location) = &self.location
+            && let Err(error) = location.write_content(&content, must_sync)
+        {
+            tracing::debug!(%error, "cannot update {FILE_NAME}");
+        }
     }
 }
 
 impl Store {
+    /// Marks the open transaction as a local write, so that its commit also syncs the commit record.
+    /// A transaction that appends an own entry needs no call.
+    pub fn mark_local_write(&mut self) {
+        self.commit_recorder.is_sync_requested = true;
+    }
+
     /// Called when the value at `key` in `namespace` is stored, or removed if `is_deletion`.
     pub(crate) fn track_value_change(&mut self, namespace: &str, key: &[u8], is_deletion: bool) {
         let recorder = &mut self.commit_recorder;
-        if self.directory.is_some()
-            && !namespace.starts_with(VOLATILE_NAMESPACE_PREFIX)
+        if recorder.location.is_some()
+            && is_salvaged(namespace)
             && (is_deletion || recorder.record.is_deleted(namespace, key))
         {
             recorder.changed_keys.insert((namespace.into(), key.into()));
         }
     }
 
-    /// Whether this newly opened store, whose last start had `incarnation`, lacks arrivals of a recorded commit.
+    /// Whether this newly opened store, whose last start had `incarnation`, lacks a recorded commit.
     /// The WAL cannot show that if it is missing or was truncated at the end of a commit.
-    pub(crate) fn has_lost_commits(&self, incarnation: u64) -> bool {
-        (self.database.directory.as_deref())
-            .map(CommitRecord::read_file)
-            .is_some_and(|record| {
-                record.incarnation == incarnation && record.position > self.counters.position
-            })
+    pub(crate) fn has_lost_commits(&self, incarnation: u64) -> Result<bool, StoreError> {
+        let record = match (&self.database.directory, self.database.host) {
+            (Some(directory), _) => CommitRecord::read_file(directory),
+            (None, host) => host.and_then(CommitRecord::read_hosted),
+        };
+        let progress = self.read_progress()?;
+        Ok(record
+            .is_some_and(|record| record.incarnation == incarnation && record.progress > progress))
+    }
+
+    /// Returns a number that each commit with an arrival or a local write increases.
+    fn read_progress(&self) -> Result<u64, StoreError> {
+        Ok(self.counters.position + self.read_commit_count()?)
+    }
+
+    fn read_commit_count(&self) -> Result<u64, StoreError> {
+        Ok(self.get_value(COMMIT_COUNT_NAMESPACE, &[])?.unwrap_or(0))
     }
 
     /// Called before a clean close, whose checkpoint leaves no WAL that could lose a commit.
     /// It has no effect until `pending_start` is committed, because the next start must detect the same loss.
     pub fn clear_recorded_position(&mut self) {
-        if self.pending_start.is_some() {
-            return;
-        }
-        let record = &mut self.commit_recorder.record;
-        record.position = 0;
-        if let Some(directory) = &self.directory
-            && let Err(error) = record.write_file(&directory.path)
-        {
-            tracing::debug!(%error, "cannot update {FILE_NAME}");
+        if self.pending_start.is_none() {
+            self.commit_recorder.record.progress = 0;
+            self.commit_recorder.write_record(false);
         }
     }
 
     /// Commits the transaction and records that before the automatic checkpoint. Once a checkpoint has
     /// copied a part of a commit into the database, dropping that commit would lose earlier rows.
     pub(crate) fn commit_with_record(&mut self) -> Result<(), StoreError> {
-        let Some(directory) = self.directory.clone() else {
+        if self.commit_recorder.location.is_none() {
             return self.database.commit();
-        };
+        }
+        let is_local = std::mem::take(&mut self.commit_recorder.is_sync_requested)
+            || (self.changes.iter()).any(|change| change.origin == Origin::Local);
+        if is_local && !self.has_uncommitted_arrivals() {
+            let commit_count = self.read_commit_count()? + 1;
+            self.put_value(COMMIT_COUNT_NAMESPACE, &[], &commit_count)?;
+        }
+        let progress = self.read_progress()?;
         let (connection, pragma) = (&self.database.connection, "wal_autocheckpoint");
         let frame_count_max: u64 =
             connection.pragma_query_value(None::<&str>, pragma, |row| row.get(0))?;
@@ -143,10 +238,7 @@ impl Store {
         (connection.pragma_update(None::<&str>, pragma, frame_count_max)).ok();
         result?;
         let length = self.database.read_wal_length().unwrap_or(0);
-        // A failure leaves an earlier record, as a power loss does.
-        if let Err(error) = self.write_commit_record(&directory.path, length) {
-            tracing::debug!(%error, "cannot update {FILE_NAME}");
-        }
+        self.update_commit_record(length, progress, is_local);
         if frame_count_max > 0 && length >= compute_wal_length(frame_count_max, self.page_bytes) {
             // SQLite also ignores a failure of its automatic checkpoint, which the next commit repeats.
             (self
@@ -159,26 +251,48 @@ impl Store {
     }
 
     /// `length` is that of the WAL in bytes.
-    fn write_commit_record(&mut self, directory: &Path, length: u64) -> Result<(), StoreError> {
+    fn update_commit_record(&mut self, length: u64, progress: u64, is_local: bool) {
+        let synced_length = match self.database.host {
+            Some(_) => exclude_unsynced_padding(length, self.page_bytes),
+            None => length,
+        };
+        let mark = (self.database.read_wal_mark(synced_length)).unwrap_or_default();
+        if decode_mark(&mark).0 != decode_mark(&self.commit_recorder.record.mark).0 {
+            self.commit_recorder.volatile_deletions.clear();
+        }
+        let mut must_sync = is_local;
         for (namespace, key) in std::mem::take(&mut self.commit_recorder.changed_keys) {
             // A rollback may have undone the change.
             let is_deleted = matches!(self.get_encoded_value(&namespace, &key), Ok(None));
-            let hashes = &mut self.commit_recorder.record.deleted_key_hashes;
-            match is_deleted {
-                true => hashes.insert(compute_key_hash(&namespace, &key)),
-                false => hashes.remove(&compute_key_hash(&namespace, &key)),
-            };
+            let is_volatile = namespace.starts_with(VOLATILE_NAMESPACE_PREFIX);
+            let (recorder, hash) = (
+                &mut self.commit_recorder,
+                compute_key_hash(&namespace, &key),
+            );
+            recorder.copied_deletions.remove(&hash);
+            recorder.volatile_deletions.remove(&hash);
+            match (is_deleted, is_volatile) {
+                (true, true) => _ = recorder.volatile_deletions.insert(hash),
+                (true, false) => _ = recorder.copied_deletions.insert(hash),
+                (false, _) => {}
+            }
+            // No peer repeats the deletion of a key or a setting.
+            must_sync |= !is_volatile;
         }
-        let page_count = self.database.query_value("PRAGMA page_count", [])?;
-        let record = &mut self.commit_recorder.record;
-        record.mark = read_wal_mark(directory, length).unwrap_or_default();
-        record.page_count = page_count.unwrap_or(0);
-        (record.incarnation, record.position) = (self.incarnation, self.counters.position);
-        record.write_file(directory)
+        let page_count = self.database.query_value("PRAGMA page_count", []);
+        let recorder = &mut self.commit_recorder;
+        recorder.record = CommitRecord {
+            mark,
+            page_count: page_count.unwrap_or_default().unwrap_or(0),
+            deleted_key_hashes: &recorder.copied_deletions | &recorder.volatile_deletions,
+            incarnation: self.incarnation,
+            progress,
+        };
+        recorder.write_record(must_sync);
     }
 }
 
-/// The file has hashes, so that it does not name an unfollowed user or a deleted group.
+/// The record has hashes, so that it does not name an unfollowed user or a deleted group.
 fn compute_key_hash(namespace: &str, key: &[u8]) -> KeyHash {
     let hash = blake3::hash(&encode_value(&(namespace, key)));
     std::array::from_fn(|index| hash.as_bytes()[index])

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::io::{Cursor, Write};
+use std::io::Write;
 use std::ops::{ControlFlow, RangeInclusive};
 use std::path::Path;
 
@@ -16,7 +16,7 @@ use crate::database::{compute_checksum, verify_checksum};
 use crate::directory::replace_file;
 use crate::hosted::{read_hosted_key_copy, write_hosted_key_copy};
 use crate::records::decode_checked;
-use crate::wal::{PageVersion, Wal, WalMark, WalState, create_wal_mark, read_wal_mark};
+use crate::wal::{PageVersion, Wal, WalMark, WalState};
 use crate::{Store, StoreError};
 
 /// The namespace of the device's keys. A commit that changes it also updates the copy.
@@ -113,13 +113,7 @@ impl Store {
                     || !fs::read(directory.join(FILE_NAME))
                         .is_ok_and(|saved| saved.starts_with(&content)) =>
             {
-                let length = self.database.read_wal_length().ok();
-                content.extend(
-                    length
-                        .and_then(|length| read_wal_mark(directory, length))
-                        .iter()
-                        .flatten(),
-                );
+                content.extend(self.read_current_mark().iter().flatten());
                 replace_file(directory, FILE_NAME, |file| file.write_all(&content))
             }
             _ => Ok(()),
@@ -131,16 +125,18 @@ impl Store {
         let Some(mut content) = self.encode_key_copy()? else {
             return Ok(());
         };
-        if read_hosted_key_copy()
-            .is_some_and(|saved| saved.starts_with(&content) && saved.len() > content.len())
+        if !self.commit_recorder.has_deletions()
+            && read_hosted_key_copy()
+                .is_some_and(|saved| saved.starts_with(&content) && saved.len() > content.len())
         {
             return Ok(());
         }
-        let length = self.database.read_wal_length().ok();
-        let open_wal = || Some(Cursor::new(self.database.read_wal_header?()));
-        let mark = length.and_then(|length| create_wal_mark(length, open_wal));
-        content.extend(mark.iter().flatten());
+        content.extend(self.read_current_mark().iter().flatten());
         write_hosted_key_copy(&content)
+    }
+
+    fn read_current_mark(&self) -> Option<WalMark> {
+        (self.database).read_wal_mark(self.database.read_wal_length().ok()?)
     }
 
     /// Returns the content of the copy, or `None` if the store has no identity yet.
@@ -200,10 +196,7 @@ pub(super) fn salvage_values(
     are_complete: bool,
     directory: Option<&Path>,
 ) -> Result<Values, StoreError> {
-    values.retain(|(namespace, _), _| {
-        !namespace.starts_with(VOLATILE_NAMESPACE_PREFIX)
-            || SALVAGED_VOLATILE_NAMESPACES.contains(&namespace.as_str())
-    });
+    values.retain(|(namespace, _), _| is_salvaged(namespace));
     if !are_complete || find_owner(&values).is_none() {
         values = (read_key_copy(directory).unwrap_or_default().0.into_iter())
             .filter(|(key, _)| !complete_ranges.iter().any(|range| range.contains(key)))
@@ -225,6 +218,12 @@ pub(super) fn salvage_values(
         )));
     }
     Ok(values)
+}
+
+/// Whether a rebuild keeps the values of `namespace`.
+pub(super) fn is_salvaged(namespace: &str) -> bool {
+    !namespace.starts_with(VOLATILE_NAMESPACE_PREFIX)
+        || SALVAGED_VOLATILE_NAMESPACES.contains(&namespace)
 }
 
 /// Returns the id of the device's user.

@@ -5,6 +5,7 @@
 //! it to `damaged-N`, so a rebuild that is interrupted starts again.
 
 mod commit_record;
+mod damage_report;
 mod detached;
 mod integrity;
 mod key_copy;
@@ -28,7 +29,8 @@ use rand::Rng;
 use rusqlite::Connection;
 use shardfeed_core::SeededRng;
 
-pub(crate) use self::commit_record::{CommitRecord, CommitRecorder};
+pub(crate) use self::commit_record::{CommitRecord, CommitRecorder, RecordLocation};
+pub use self::damage_report::{DamageReport, IncompleteLog};
 pub(crate) use self::key_copy::{FILE_NAME as KEY_COPY_FILE_NAME, KeyCopyState};
 pub use self::key_copy::{IDENTITY_KEY, IDENTITY_NAMESPACE, VOLATILE_NAMESPACE_PREFIX};
 pub(crate) use self::redaction::Redaction;
@@ -99,7 +101,8 @@ impl Store {
             result => result?,
         };
         store.blobs = BlobStore::new(DirectoryStorage::from_locked(&directory));
-        store.commit_recorder = CommitRecorder::from_directory(&directory.path);
+        store.commit_recorder =
+            CommitRecorder::from_location(RecordLocation::Directory(directory.path.clone()));
         store.directory = Some(directory);
         Ok(store)
     }
@@ -122,6 +125,7 @@ impl Store {
                 "{DATABASE_FILE_NAME} is missing or empty"
             )));
         }
+        version_copy::check_version_copy(directory)?;
         #[cfg(not(target_family = "wasm"))]
         crate::backup::upgrade::back_up_before_migration(directory);
         let store =
@@ -135,13 +139,6 @@ impl Store {
                             }) =>
                     {
                         StoreError::Damaged(cause.to_string())
-                    }
-                    StoreError::UnsupportedVersion { actual, .. }
-                        if version_copy::is_version_damaged(directory, *actual) =>
-                    {
-                        StoreError::Damaged(format!(
-                            "the schema version {actual} differs from its copy"
-                        ))
                     }
                     _ => error,
                 }

@@ -12,7 +12,9 @@ use super::commit_record::{CommitRecord, FILE_NAME as COMMIT_RECORD_FILE_NAME};
 use super::key_copy::{ValueFilter, Values, find_owner, salvage_values};
 use super::pages::PageReader;
 use super::source::DamagedDatabase;
-use super::{DAMAGED_DIRECTORY_NAME, REBUILD_NAMESPACE, read_wal_past_errors};
+use super::{
+    CommitRecorder, DAMAGED_DIRECTORY_NAME, REBUILD_NAMESPACE, RecordLocation, read_wal_past_errors,
+};
 use crate::database::Database;
 use crate::directory::{
     WAL_FILE_NAME, is_same_inode, open_private_file, read_file_identity, remove_file,
@@ -21,7 +23,7 @@ use crate::directory::{
 use crate::disk::remove_disk_reserve;
 use crate::open::{PAGE_BYTES, renew_lower_bits};
 use crate::wal::{Wal, WalState};
-use crate::{DATABASE_FILE_NAME, Store, StoreError, UserList};
+use crate::{DATABASE_FILE_NAME, HostFiles, Store, StoreError, UserList};
 
 impl Store {
     /// `incarnation` is that of the damaged file, if the caller knows it.
@@ -71,7 +73,7 @@ impl Store {
     ) -> Result<Self, StoreError> {
         let damaged_directory = directory.join(DAMAGED_DIRECTORY_NAME);
         let wal = read_wal_past_errors(directory, &damaged_directory)?;
-        let record = CommitRecord::read_file(&damaged_directory);
+        let record = CommitRecord::read_file(&damaged_directory).unwrap_or_default();
         let pages = PageReader::open(&damaged_directory, &wal)
             .map_err(StoreError::from_io(&damaged_directory))?;
         let mut damaged =
@@ -110,24 +112,26 @@ impl Store {
     pub fn rebuild_hosted<F: Read + Seek + Send + 'static>(
         database_file: Option<F>,
         mut wal_file: Option<F>,
-        file_identity: &[u8],
-        read_wal_header: fn() -> Vec<u8>,
+        host: HostFiles,
         rng: &mut SeededRng,
     ) -> Result<Self, StoreError> {
+        let record = CommitRecord::read_hosted(host);
         let wal = (wal_file.as_mut())
-            .map(|file| Wal::from_reader(file, || PAGE_BYTES as usize))
+            .map(|file| Wal::from_reader(file, || PAGE_BYTES as usize, record.as_ref()))
             .transpose()
             .map_err(StoreError::from_io(WAL_FILE_NAME))?
             .unwrap_or_default();
-        let record = CommitRecord::default();
+        let record = record.unwrap_or_default();
         let pages = PageReader::from_files(database_file, wal_file, &wal)
             .map_err(StoreError::from_io(DATABASE_FILE_NAME))?;
         let mut damaged =
             DamagedDatabase::scan_pages(pages, ValueFilter::new(None, &wal, &record))?;
         let values = std::mem::take(&mut damaged.values);
         let values = salvage_values(values, &damaged.complete_ranges, &record, false, None)?;
-        let mut store = Self::open_hosted(file_identity, read_wal_header, rng)?;
+        // A rebuild that is interrupted needs the same record again.
+        let mut store = Self::open_unrecorded(host, rng)?;
         store.fill_from_damaged(damaged, values, None)?;
+        store.commit_recorder = CommitRecorder::from_location(RecordLocation::Host(host));
         Ok(store)
     }
 

@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use rusqlite::types::Value::{Blob, Integer, Null};
 use shardfeed_core::{Hash, LogId, Topic};
 
+use super::DamageReport;
 use super::pages::{Cell, PageReader, RecordRanges};
 use super::rows::Row;
 use crate::directory::{WAL_FILE_NAME, remove_file, sync_directory};
@@ -43,8 +44,11 @@ struct RedactedDatabase {
     pending_pages: BTreeSet<u32>,
     /// The pages with a payload that the store lacked.
     retained_pages: BTreeSet<u32>,
-    /// The logs of such payloads in any pass.
+    /// The logs of such payloads in any pass, and those of `report`.
     retained_log_ids: BTreeSet<LogId>,
+    report: DamageReport,
+    /// Whether the current pass has yet to update `report`.
+    is_report_outdated: bool,
 }
 
 /// A cell whose last blob has content. Its checksum is ignored, because a damaged payload is still readable.
@@ -96,6 +100,7 @@ impl RedactedDatabase {
     fn open(directory: &Path) -> Result<Self, StoreError> {
         merge_wal(directory)?;
         let path = directory.join(DATABASE_FILE_NAME);
+        let report = DamageReport::read_file(directory);
         Ok(Self {
             pages: PageReader::open(directory, &Wal::default())
                 .map_err(StoreError::from_io(&path))?,
@@ -105,7 +110,9 @@ impl RedactedDatabase {
             log_ids: BTreeMap::new(),
             pending_pages: BTreeSet::new(),
             retained_pages: BTreeSet::new(),
-            retained_log_ids: BTreeSet::new(),
+            retained_log_ids: (report.incomplete_logs.iter().map(|log| log.log_id)).collect(),
+            report,
+            is_report_outdated: true,
         })
     }
 
@@ -114,7 +121,18 @@ impl RedactedDatabase {
     }
 
     fn has_work(&self) -> bool {
-        !self.is_indexed() || !self.pending_pages.is_empty()
+        !self.is_indexed() || !self.pending_pages.is_empty() || self.is_report_outdated
+    }
+
+    fn update_report(&mut self, store: &Store) -> Result<(), StoreError> {
+        self.report.remove_complete_logs(store)?;
+        self.report.is_refilled =
+            self.report.incomplete_logs.is_empty() && self.retained_pages.is_empty();
+        if let Some(directory) = self.path.parent() {
+            self.report.write_file(directory);
+        }
+        self.is_report_outdated = false;
+        Ok(())
     }
 
     /// The file is open only meanwhile, so that deleting it frees its space.
@@ -123,6 +141,7 @@ impl RedactedDatabase {
         self.pages.set_database_file(Some(file));
         let mut result = Ok(());
         match self.is_indexed() {
+            true if self.pending_pages.is_empty() => result = self.update_report(store),
             true => result = self.redact_next_pages(store),
             false => self.index_next_pages(),
         }
@@ -247,6 +266,7 @@ impl Store {
         {
             for database in &mut databases {
                 database.pending_pages = std::mem::take(&mut database.retained_pages);
+                database.is_report_outdated = true;
             }
         }
         let index = databases.iter().position(RedactedDatabase::has_work);
@@ -258,7 +278,7 @@ impl Store {
                 databases.remove(index);
             }
         }
-        databases.retain(|database| database.has_work() || !database.retained_pages.is_empty());
+        databases.retain(|database| database.has_work() || !database.report.is_refilled);
         self.redaction.databases = Some(databases);
         self.database.check_failure().map(|()| index.is_some())
     }

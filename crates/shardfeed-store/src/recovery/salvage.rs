@@ -1,15 +1,16 @@
 //! Copying logs out of a damaged store. It is treated as an untrusted peer: every record passes
 //! the verification of an import.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use shardfeed_core::batch::BatchWriter;
 use shardfeed_core::replica::{LogRequest, Origin, Replica};
 use shardfeed_core::tree::MetafeedEntry;
-use shardfeed_core::{Subscription, Topic, UserId};
+use shardfeed_core::{LogId, Subscription, Topic, UserId};
 
 use super::source::{Candidate, DamagedDatabase};
+use super::{DAMAGED_DIRECTORY_NAME, DamageReport, IncompleteLog};
 use crate::disk::read_available_bytes;
 use crate::log_row::get_sole_author;
 use crate::replica::LogIdentity;
@@ -29,6 +30,8 @@ struct Salvage<'a> {
     uncommitted_bytes: usize,
     /// The copy fails with [`StoreError::DiskFull`] once the disk has less free space.
     headroom_bytes: u64,
+    /// The leaf logs of which a copy ended early. A later copy may have completed them.
+    incomplete_logs: BTreeMap<LogId, IncompleteLog>,
 }
 
 impl Store {
@@ -57,15 +60,25 @@ impl Store {
             directory,
             uncommitted_bytes: 0,
             headroom_bytes: 0,
+            incomplete_logs: BTreeMap::new(),
         };
         salvage.copy_topics(damaged, &required_topics)?;
         salvage.headroom_bytes = HEADROOM_BYTES_MAX.min(damaged.pages.get_database_bytes() / 4);
-        match salvage.copy_topics(damaged, &optional_topics) {
+        let result = salvage.copy_topics(damaged, &optional_topics);
+        let mut report = DamageReport {
+            incomplete_logs: salvage.incomplete_logs.into_values().collect(),
+            is_refilled: false,
+        };
+        match result {
             Err(StoreError::DiskFull) => {
                 tracing::warn!("the disk has no room to salvage all public logs of other users");
                 self.rollback()?;
             }
             result => result?,
+        }
+        if let Some(directory) = directory {
+            report.remove_complete_logs(self)?;
+            report.write_file(&directory.join(DAMAGED_DIRECTORY_NAME));
         }
         self.set_policy(StoragePolicy::default(), None);
         Ok(())
@@ -132,7 +145,27 @@ impl Salvage<'_> {
                 self.store.resume_tombstones(&log)?;
             }
         }
+        self.record_incomplete_logs(topic, &logs)?;
         self.copy_application_records(source, topic)
+    }
+
+    fn record_incomplete_logs(&mut self, topic: Topic, logs: &[LogRow]) -> Result<(), StoreError> {
+        for log in logs {
+            let (log_id, sequence) = (log.head.log_id, log.head.sequence);
+            if (LogKind::Membership..=LogKind::Group).contains(&log.kind)
+                && (self.store.get_log(&topic, &log_id)?).map_or(0, |copy| copy.head.sequence)
+                    < sequence
+            {
+                let incomplete = IncompleteLog {
+                    topic,
+                    log_id,
+                    author: log.author,
+                    sequence,
+                };
+                self.incomplete_logs.insert(log_id, incomplete);
+            }
+        }
+        Ok(())
     }
 
     fn copy_logs(

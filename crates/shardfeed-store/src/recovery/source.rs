@@ -159,14 +159,21 @@ impl DamagedDatabase {
                 {
                     lists.clear();
                 }
-                if let Row::Value { namespace, key, .. } = &row
-                    && !namespace.starts_with(VOLATILE_NAMESPACE_PREFIX)
-                {
-                    has_values = true;
-                    if !is_recent.unwrap_or(!is_replaced)
-                        || filter.is_some_and(|(filter, version)| {
-                            filter.is_deleted_after(version, namespace, key)
-                        })
+                let is_deleted = |namespace: &str, key: &[u8]| {
+                    filter.is_some_and(|(filter, version)| {
+                        filter.is_deleted_after(version, namespace, key)
+                    })
+                };
+                // The key copy has the lists too.
+                if let Row::Author { user_id, lists, .. } = &mut row {
+                    lists.retain(|list| {
+                        is_recent != Some(false) && !is_deleted(list.get_namespace(), &user_id.0)
+                    });
+                }
+                if let Row::Value { namespace, key, .. } = &row {
+                    let is_copied = !namespace.starts_with(VOLATILE_NAMESPACE_PREFIX);
+                    has_values |= is_copied;
+                    if is_copied && !is_recent.unwrap_or(!is_replaced) || is_deleted(namespace, key)
                     {
                         continue;
                     }

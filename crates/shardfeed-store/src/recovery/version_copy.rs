@@ -31,19 +31,26 @@ impl Store {
     }
 }
 
-/// Whether the database file in `directory` has the unsupported `version`, and a copy of a supported one.
-/// No connection to it may be open.
-pub(super) fn is_version_damaged(directory: &Path, version: u32) -> bool {
+/// Fails if the schema version of the database file in `directory` differs from a valid copy of a
+/// supported one. No connection to it may be open.
+pub(super) fn check_version_copy(directory: &Path) -> Result<(), StoreError> {
     let mut header = [0; HEADER_BYTES];
     let result = File::open(directory.join(DATABASE_FILE_NAME))
         .and_then(|mut file| file.read_exact(&mut header));
     let read_field = |offset: usize| u32::from_be_bytes(header[offset..].as_chunks().0[0]);
-    result.is_ok()
-        && read_field(USER_VERSION_OFFSET) == version
-        && (COPIED_VERSION_MIN..=SCHEMA_VERSION).any(|schema_version| {
-            read_field(APPLICATION_ID_OFFSET)
-                == encode_version_copy(read_field(SQLITE_VERSION_OFFSET), schema_version)
-        })
+    let version = read_field(USER_VERSION_OFFSET);
+    let copied_version = (COPIED_VERSION_MIN..=SCHEMA_VERSION).find(|schema_version| {
+        read_field(APPLICATION_ID_OFFSET)
+            == encode_version_copy(read_field(SQLITE_VERSION_OFFSET), *schema_version)
+    });
+    match copied_version {
+        Some(copied_version) if result.is_ok() && copied_version != version => {
+            Err(StoreError::Damaged(format!(
+                "the schema version {version} differs from its copy, {copied_version}"
+            )))
+        }
+        _ => Ok(()),
+    }
 }
 
 fn encode_version_copy(sqlite_version: u32, schema_version: u32) -> u32 {

@@ -251,3 +251,26 @@ fn changed_unsigned_column_or_missing_row_is_detected() {
         assert!(matches!(result, Err(StoreError::Damaged(_))), "{statement}");
     }
 }
+
+#[test]
+fn start_detects_that_the_wal_lacks_a_local_write_without_an_entry() {
+    for is_cut in [false, true] {
+        let directory = tempdir().unwrap();
+        let mut store = Store::open(directory.path(), &mut create_rng(1)).unwrap();
+        let incarnation = store.read_cursor().incarnation;
+        let paths =
+            [DATABASE_FILE_NAME, "store.sqlite-wal"].map(|name| directory.path().join(name));
+        let contents = [1_u8, 2].map(|value| {
+            store.put_value("settings", b"key", &value).unwrap();
+            store.mark_local_write();
+            store.commit().unwrap();
+            paths.each_ref().map(|path| fs::read(path).unwrap())
+        });
+        drop(store);
+        for (path, content) in paths.iter().zip(&contents[usize::from(!is_cut)]) {
+            fs::write(path, content).unwrap();
+        }
+        let store = Store::open(directory.path(), &mut create_rng(2)).unwrap();
+        assert_eq!(store.read_cursor().incarnation != incarnation, is_cut);
+    }
+}

@@ -3,6 +3,7 @@
 mod mirrors;
 mod peers;
 mod refusals;
+mod retained_stores;
 
 use std::{fmt, path::Path};
 
@@ -100,15 +101,7 @@ fn collect_findings(data_directory: &Path) -> Result<Vec<Finding>> {
             "Correct config.toml: the node cannot start with it.",
         ));
     }
-    for (path, byte_count) in
-        shardfeed_store::list_damaged_stores(data_directory).unwrap_or_default()
-    {
-        findings.push(Finding::warning(
-            "damaged_store",
-            format!("{} holds a damaged database of {byte_count} bytes, which reduces a relay's default store_bytes_max.", path.display()),
-            "If no entry is missing since the rebuild, delete it; otherwise move it to another disk. Then restart the node.",
-        ));
-    }
+    findings.extend(retained_stores::check_retained_stores(data_directory));
     let connection = Client::from_data_directory(data_directory)
         .and_then(|client| Ok((client.get("/v1/status")?, client)));
     let (status, client) = match connection {

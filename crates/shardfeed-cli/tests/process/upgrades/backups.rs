@@ -68,3 +68,17 @@ fn migration_leaves_the_earlier_store_and_its_files_for_14_days() {
         assert_eq!(find_backup(&node.data_directory()), None);
     }
 }
+
+#[test]
+fn doctor_warns_of_group_names_while_the_backup_of_store_version_1_exists() {
+    for (release_name, expected) in [("shardfeed-0.1.0", true), ("shardfeed-0.2.0", false)] {
+        let node = Release::extract(release_name).start_upgraded_node("relay");
+        let has_warning = || {
+            let output = node.run_command(&["doctor", "--json"]);
+            String::from_utf8_lossy(&output.stdout).contains("backup_has_group_names")
+        };
+        assert_eq!(has_warning(), expected);
+        fs::remove_dir_all(find_backup(&node.data_directory()).unwrap()).unwrap();
+        assert!(!has_warning());
+    }
+}

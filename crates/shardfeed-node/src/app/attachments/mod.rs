@@ -14,7 +14,6 @@ mod readers;
 mod reference;
 mod release;
 mod scan;
-mod surplus_uploads;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -28,10 +27,10 @@ use self::losses::LossSchedule;
 pub(crate) use self::losses::{FileLossNotice, compute_tag};
 pub use self::quota::MAX_REPLICA_BYTES;
 pub(crate) use self::readers::{OWN_DEVICE_TAG, ReaderRelation, ReaderTag};
+pub(super) use self::reference::restore_mirrored_references;
 pub(crate) use self::reference::{EntryAddress, Keeper, Reference};
 use self::release::Release;
 use self::scan::Scans;
-use self::surplus_uploads::SurplusUploads;
 use crate::{App, Result};
 
 /// The module's state in memory.
@@ -41,7 +40,6 @@ pub(crate) struct Attachments {
     check: ReferenceCheck,
     forwarded: ForwardedFiles,
     losses: LossSchedule,
-    surplus_uploads: SurplusUploads,
     /// Committed deletions of files that have yet to be carried out.
     releases: BTreeSet<Release>,
     /// References in this user's entries that may need a transfer.
@@ -55,6 +53,9 @@ pub(crate) struct Attachments {
 impl App {
     pub(super) fn start_attachments(&mut self) -> Result<()> {
         self.attachments = Attachments::default();
+        if super::upgrade::is_upgrade_pending(&self.store)? {
+            self.copy_mirrored_references()?;
+        }
         self.load_scans()?;
         self.load_releases()?;
         self.load_uploads()?;
@@ -70,7 +71,6 @@ impl App {
 
     /// Runs the scans, checks and notices that are due.
     pub(crate) fn handle_attachments_timeout(&mut self) -> Result<()> {
-        self.discard_expired_uploads();
         self.handle_scan_timeout()
             .and(self.run_file_checks())
             .and(self.send_due_loss_notices())
@@ -125,7 +125,6 @@ impl App {
             self.attachments.check.due_at,
             self.attachments.forwarded.next_check_at,
             self.attachments.losses.due_at,
-            self.attachments.surplus_uploads.poll_timeout(),
         ];
         deadlines.into_iter().flatten().min()
     }

@@ -4,8 +4,9 @@ use shardfeed_core::BlobId;
 use shardfeed_store::BlobArea;
 
 use super::Reference;
+use super::reference::parse_attachments;
 use super::release::Release;
-use crate::{App, Error, Result};
+use crate::{App, Error, Reason, Result};
 
 /// The ids of the uploads that no entry has named since.
 const UPLOAD_NAMESPACE: &str = "volatile/files/uploads";
@@ -26,13 +27,6 @@ impl App {
             return Err(Error::Conflict(format!(
                 "blob_id {blob_id} was removed during its upload; upload it again"
             )));
-        }
-        if (self
-            .store
-            .get_value::<BlobId>(UPLOAD_NAMESPACE, &blob_id.0)?)
-        .is_some()
-        {
-            (self.attachments.surplus_uploads).add_upload(self.now, blob_id);
         }
         self.store.get_blobs().set_unattached(blob_id, true);
         self.store.delete_value(DELETED_NAMESPACE, &blob_id.0)?;
@@ -60,21 +54,41 @@ impl App {
         Ok(())
     }
 
+    /// Whether this device has a complete copy of `blob_id` that is not known to be damaged.
+    pub(super) fn holds_file(&self, blob_id: BlobId) -> bool {
+        let blobs = self.store.get_blobs();
+        blobs.has_durable_copy(blob_id) || blobs.is_intact((BlobArea::Cache, blob_id))
+    }
+
+    /// Fails if `content` names a file that this device neither holds nor knows from a stored entry.
+    /// Nobody might have that file: equal uploads have one id, so one entry's deletion removes them all.
+    pub(crate) fn require_known_files(&mut self, content: &[u8]) -> Result<()> {
+        for blob_id in parse_attachments(content) {
+            if !self.holds_file(blob_id)
+                && self.list_blob_references(blob_id)?.is_empty()
+                && !self.is_named_by_unscanned_entry(blob_id)?
+            {
+                self.store.get_blobs().require_complete_index()?;
+                return Err(Reason::UnknownFile.to_error(format!(
+                    "blob_id {blob_id} is neither on this device nor attached to a stored entry; upload the file again"
+                )));
+            }
+        }
+        Ok(())
+    }
+
     /// Records that a new entry of this user names `blob_id`.
     pub(super) fn mark_attached(&mut self, blob_id: BlobId) -> Result<()> {
         self.store.delete_value(DELETED_NAMESPACE, &blob_id.0)?;
         if self.store.get_blobs().is_unattached_upload(blob_id) {
             self.store.delete_value(UPLOAD_NAMESPACE, &blob_id.0)?;
             self.store.get_blobs().set_unattached(blob_id, false);
-        } else {
-            self.attach_surplus_upload(blob_id);
         }
         Ok(())
     }
 
     /// Deletes the upload `blob_id` in the background, unless an entry of this user names it.
     pub fn discard_upload(&mut self, blob_id: BlobId) -> Result<()> {
-        self.discard_surplus_uploads(blob_id);
         if self.store.get_blobs().is_unattached_upload(blob_id) {
             self.mark_attached(blob_id)?;
             self.record_release(Release::Upload(blob_id))?;
@@ -91,7 +105,6 @@ impl App {
         {
             return Ok(false);
         }
-        self.discard_surplus_uploads(blob_id);
         self.mark_attached(blob_id)?;
         for reference in self.list_blob_references(blob_id)? {
             if reference.is_own {

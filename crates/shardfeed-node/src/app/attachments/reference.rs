@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use serde::{Deserialize, Serialize};
-use shardfeed_core::codec::encode_value;
+use shardfeed_core::codec::{decode_value, encode_value};
 use shardfeed_core::group::Author;
 use shardfeed_core::{BlobId, GroupId, LogId, PeerKey, Topic, UserId};
-use shardfeed_store::{ContentEntry, EntryCursor};
+use shardfeed_store::{ContentEntry, EntryCursor, RecordOwner, Store, StoreError};
 
 use crate::app::Action;
 use crate::{App, Event, Result};
@@ -16,6 +16,9 @@ use crate::{App, Event, Result};
 const REFERENCE_NAMESPACE: &str = "volatile/files/references";
 /// Keyed by the blob id and then the reference's key, which is also the value.
 const BLOB_NAMESPACE: &str = "volatile/files/blobs";
+/// Starts the name of the group's record with a mirror's second copy of a reference. A mirror cannot read
+/// which files a message names, so a rebuild that lost the reference would keep the file after a deletion.
+const COPY_RECORD_PREFIX: &[u8] = b"file reference";
 /// Later elements of `attachments` are fetched on demand, but not kept on other nodes.
 const ATTACHMENT_COUNT_MAX: usize = 256;
 /// A keeper names itself, so a faulty one could extend the list without end.
@@ -81,6 +84,30 @@ impl Reference {
     pub(crate) fn encode_key(&self) -> Vec<u8> {
         encode_value(&(self.is_own, self.entry, self.blob_id))
     }
+
+    fn encode_copy_name(&self) -> Vec<u8> {
+        let fields = (self.entry.log_id, self.entry.sequence, self.blob_id);
+        [COPY_RECORD_PREFIX, &encode_value(&fields)].concat()
+    }
+
+    fn write_values(&self, store: &mut Store) -> Result<()> {
+        let key = self.encode_key();
+        store.put_value(REFERENCE_NAMESPACE, &key, self)?;
+        let blob_key = [&self.blob_id.0[..], &key].concat();
+        Ok(store.put_value(BLOB_NAMESPACE, &blob_key, &key)?)
+    }
+}
+
+/// Restores a mirror's references from their second copies, after `store` was rebuilt.
+pub(in crate::app) fn restore_mirrored_references(store: &mut Store) -> Result<()> {
+    for group_id in store.list_stored_groups()? {
+        let owner = RecordOwner::Topic(Topic::Group(group_id));
+        for (_, value) in store.list_records(owner, COPY_RECORD_PREFIX)? {
+            let reference: Reference = decode_value(&value).map_err(StoreError::from)?;
+            reference.write_values(store)?;
+        }
+    }
+    Ok(())
 }
 
 pub(super) fn parse_attachments(content: &[u8]) -> Vec<BlobId> {
@@ -108,6 +135,19 @@ impl App {
             }
         }
         Ok(true)
+    }
+
+    /// Whether `item` is this user's, and has an attachment that is neither here nor confirmed by another node.
+    pub(crate) fn lacks_unconfirmed_file(&self, item: &ContentEntry) -> Result<bool> {
+        if item.log.author != self.get_user_id() {
+            return Ok(false);
+        }
+        for blob_id in self.read_attachments(item)?.unwrap_or_default() {
+            if !self.holds_file(blob_id) && self.load_reference(item, blob_id)?.keepers.is_empty() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Returns the files that `item` names, or `None` if this device has no key for it.
@@ -157,10 +197,22 @@ impl App {
     }
 
     pub(crate) fn save_reference(&mut self, reference: &Reference) -> Result<()> {
-        let key = reference.encode_key();
-        self.store.put_value(REFERENCE_NAMESPACE, &key, reference)?;
-        let blob_key = [&reference.blob_id.0[..], &key].concat();
-        Ok(self.store.put_value(BLOB_NAMESPACE, &blob_key, &key)?)
+        if self.is_mirrored(reference) {
+            let owner = RecordOwner::Topic(reference.entry.topic);
+            let name = reference.encode_copy_name();
+            (self.store).put_record(owner, &name, &encode_value(reference))?;
+        }
+        reference.write_values(&mut self.store)
+    }
+
+    /// Up to store version 4, a mirror had no second copy of its references.
+    pub(super) fn copy_mirrored_references(&mut self) -> Result<()> {
+        for reference in self.list_topic_references(false, None)? {
+            if self.is_mirrored(&reference) {
+                self.save_reference(&reference)?;
+            }
+        }
+        Ok(())
     }
 
     /// Records that `keeper` stores the file of the reference at `key`.
@@ -187,6 +239,10 @@ impl App {
         }
         let key = reference.encode_key();
         self.store.delete_value(REFERENCE_NAMESPACE, &key)?;
+        (self.store).delete_record(
+            RecordOwner::Topic(entry.topic),
+            &reference.encode_copy_name(),
+        )?;
         let blob_key = [&reference.blob_id.0[..], &key].concat();
         Ok(self
             .store

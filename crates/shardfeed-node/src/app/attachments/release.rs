@@ -97,7 +97,6 @@ impl App {
             .flat_map(|area| blobs.list_area_files(area))
         {
             blobs.set_unattached(blob_id, false);
-            self.discard_surplus_uploads(blob_id);
             self.record_release(Release::Upload(blob_id))?;
         }
         self.record_release(Release::User { has_other_user })
@@ -225,10 +224,6 @@ impl App {
                         && !references.iter().any(|reference| reference.is_own)
                         && !blobs.is_unattached_upload(blob_id)
                     {
-                        if self.attachments.surplus_uploads.defer_release(blob_id) {
-                            unused_ids.extend(references.is_empty().then_some(blob_id));
-                            continue;
-                        }
                         let own_path = (BlobArea::Own, blob_id);
                         if blobs.contains(own_path)
                             && references.iter().any(|reference| reference.kept_bytes > 0)

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shardfeed_core::{GroupId, Instant, UserId};
+use shardfeed_core::{BlobId, GroupId, Instant, UserId};
 
 use crate::{App, Result};
 
@@ -106,6 +106,28 @@ impl App {
         };
         let scans = &self.attachments.scans;
         is_complete(&scans.own) && (!self.needs_full_scan() || is_complete(&scans.all))
+    }
+
+    /// Whether an entry that no scan has reached names `blob_id`. It writes nothing, but starts the scan.
+    pub(super) fn is_named_by_unscanned_entry(&mut self, blob_id: BlobId) -> Result<bool> {
+        self.request_attachment_scan();
+        let scans = &self.attachments.scans;
+        let mut position = (scans.own.position).min(scans.all.position);
+        for (group_id, gap) in scans.own.gaps.iter().chain(&scans.all.gaps) {
+            if self.has_new_key(*group_id, *gap) {
+                position = position.min(gap.0);
+            }
+        }
+        while position < self.store.get_last_position() {
+            let (items, end) = self.store.list_arrivals(position, None)?;
+            for item in items {
+                if (self.read_attachments(&item)?).is_some_and(|ids| ids.contains(&blob_id)) {
+                    return Ok(true);
+                }
+            }
+            position = end;
+        }
+        Ok(false)
     }
 
     fn needs_full_scan(&self) -> bool {

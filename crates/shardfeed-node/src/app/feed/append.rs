@@ -87,6 +87,10 @@ impl App {
             self.start_generation()?;
             return self.open_log(spec);
         }
+        if !self.can_continue_log(&leaf, log.is_some()) {
+            self.replace_generation()?;
+            return self.open_log(spec);
+        }
         if let Some(log) = log {
             writer.resume_after(log.head.sequence, log.head.hash);
         } else {

@@ -88,6 +88,7 @@ impl App {
         let mut audience_indexes = BTreeMap::<_, Vec<_>>::new();
         for (index, entry) in entries.iter().enumerate() {
             parse_content(entry.content.get().as_bytes())?;
+            self.require_known_files(entry.content.get().as_bytes())?;
             audience_indexes
                 .entry(entry.parse_audience()?)
                 .or_default()

@@ -167,7 +167,7 @@ impl App {
     }
 
     fn append_read_marks(&mut self, group_id: GroupId, marks: &[(LogPrefix, u64)]) -> Result<()> {
-        if self.shares_read_state() {
+        if self.prepare_read_state_entry()? {
             for chunk in marks.chunks(MAX_MARKS_PER_ENTRY) {
                 self.append_shared_state(&encode_value(&(ENTRY_TAG, group_id, chunk)))?;
             }

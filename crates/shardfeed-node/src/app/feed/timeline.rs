@@ -60,6 +60,8 @@ pub struct TimelineEntry {
     pub own_like_id: Option<Hash>,
     /// False while an entry written here is saved only on this device.
     pub stored_elsewhere: bool,
+    /// Whether an attachment of this user's entry is neither on this device nor confirmed by another node.
+    pub lacks_file: bool,
     /// Whether the entry's log is forked after it.
     pub forked: bool,
     /// The time that orders the entry. In a group it is the same on every device.
@@ -300,6 +302,7 @@ impl App {
             own_like_id,
             stored_elsewhere: self.is_stored_elsewhere(item)
                 && self.are_attachments_stored_elsewhere(item)?,
+            lacks_file: self.lacks_unconfirmed_file(item)?,
             logical_clock: item.cursor.order_ms.min(shardfeed_core::log::MAX_CLOCK),
             forked: item.log.fork_sequence.is_some(),
             entry,

@@ -34,10 +34,19 @@ impl App {
         tracing::warn!(
             "another copy of this device has written its logs; starting a new generation"
         );
+        self.identity.is_rolled_back = true;
+        self.replace_generation()
+    }
+
+    /// Like [`Self::start_generation`], without a sign of a rollback.
+    pub(crate) fn replace_generation(&mut self) -> Result<()> {
         self.identity.record.generation = self.rng.next_u64();
         self.identity.written_logs.clear();
-        self.identity.is_rolled_back = true;
         self.save_identity()
+    }
+
+    pub(crate) fn get_generation(&self) -> u64 {
+        self.identity.record.generation
     }
 
     /// Acts as if a peer had shown that this store was restored from a backup.

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use shardfeed_core::DeviceId;
 use shardfeed_core::tree::DeviceRecord;
+use shardfeed_core::{DeviceId, Topic};
 
 use crate::app::groups::Settings;
 use crate::{App, Result};
@@ -68,12 +68,23 @@ impl App {
     }
 
     pub(super) fn publish_read_state(&mut self) -> Result<()> {
-        if self.shares_read_state() {
+        if self.prepare_read_state_entry()? {
             self.publish_notifications()?;
             self.publish_read_marks()?;
             self.store.put_value(READ_STATE_NAMESPACE, &[], &())?;
         }
         Ok(())
+    }
+
+    /// Returns whether to publish a change of the read state now. One that would need a new generation
+    /// waits for the next sync of the own-devices group, before which no peer could get it.
+    pub(crate) fn prepare_read_state_entry(&mut self) -> Result<bool> {
+        let group_id = self.get_own_devices_group_id();
+        let must_wait = group_id.is_some_and(|id| !self.can_continue_logs(Topic::Group(id)));
+        if must_wait && self.shares_read_state() {
+            self.store.delete_value(READ_STATE_NAMESPACE, &[])?;
+        }
+        Ok(!must_wait && self.shares_read_state())
     }
 
     /// Notices that later read state stays local: this device is suspended, or the last other

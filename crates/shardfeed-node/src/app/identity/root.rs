@@ -1,5 +1,6 @@
 //! Writing the user's root, and settling its forks.
 
+use shardfeed_core::Topic;
 use shardfeed_core::replica::{Origin, TopicChange};
 use shardfeed_core::tree::{
     DeviceCertificate, RootOperation, RootState, TreeError, UserKeys, VerifiedCertificate,
@@ -80,6 +81,11 @@ impl App {
     pub(super) fn require_compared_root(&self) -> Result<()> {
         if self.identity.record.is_catching_up {
             return Err(Reason::NotSynced.to_error("the data directory was copied or restored; sync with a peer before changing devices".to_owned()));
+        }
+        if (self.log_continuation).may_be_outdated(&Topic::User(self.get_user_id())) {
+            return Err(Reason::NotSynced.to_error(
+                "this device has not synced since its start; connect to a relay before changing devices",
+            ));
         }
         Ok(())
     }

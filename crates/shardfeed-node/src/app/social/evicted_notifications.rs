@@ -78,7 +78,7 @@ impl App {
     }
 
     fn share_evicted_keys(&mut self, keys: &[ReactionKey]) -> Result<()> {
-        if self.shares_read_state() {
+        if self.prepare_read_state_entry()? {
             for chunk in keys.chunks(MAX_KEYS_PER_ENTRY) {
                 self.append_shared_state(&encode_value(&(ENTRY_TAG, chunk)))?;
             }

@@ -338,7 +338,7 @@ impl App {
     }
 
     pub(super) fn share_notifications(&mut self, records: &[Record]) -> Result<()> {
-        if !self.shares_read_state() {
+        if !self.prepare_read_state_entry()? {
             return Ok(());
         }
         for chunk in records.chunks(MAX_RECORDS_PER_ENTRY) {

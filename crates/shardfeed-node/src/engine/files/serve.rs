@@ -136,11 +136,7 @@ impl Engine {
                 let is_complete = !matches!(codec.audience, Audience::Mirrors(_))
                     || seal.is_some()
                     || copy.read_durable_size().is_some();
-                if is_complete
-                    && matches!(self.app.is_file_withheld(blob_id), Ok(false))
-                    && copy.has_last_block()
-                    && copy.read_block(block).is_ok()
-                {
+                if is_complete && copy.has_last_block() && copy.read_block(block).is_ok() {
                     self.files.replication.handle_demand(copy.get_blob_id());
                     self.files.routes.router.accept_query(self.app.now, route);
                     return Some(ServedRoute {

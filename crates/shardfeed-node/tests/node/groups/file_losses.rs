@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
+use rand::SeedableRng;
+use shardfeed_core::SeededRng;
 use shardfeed_node::App;
-use shardfeed_node::app::feed::{Audience, NewEntry};
+use shardfeed_node::app::feed::{Audience, NewEntry, PageRequest, TimelineQuery};
 use shardfeed_node::app::groups::{GroupState, MirrorPolicy};
+use shardfeed_node::app::identity::IdentitySource;
 use shardfeed_node::testing::NodeIndex;
 use shardfeed_store::BlobArea;
 
@@ -258,4 +261,61 @@ fn file_that_a_removed_mirror_hands_to_a_member_reaches_the_new_mirror() {
     fixture.end_partition();
     fixture.network.run_for(Duration::from_secs(30));
     fixture.wait_for_value(6, |fixture| list_sealed_ids(fixture, LEFT_RELAY).len());
+}
+
+#[test]
+fn keeper_that_joins_again_after_a_restore_gets_the_file_again() {
+    for is_detected in [false, true] {
+        let fixture = &mut Fixture::new(10);
+        fixture.network.disconnect(FOUNDER, LEFT_RELAY);
+        let keeper = fixture.add_device(FOUNDER, IdentitySource::NewUser);
+        let invite_code = fixture.call_with_user(FOUNDER, App::invite_member, keeper);
+        let mut backup = copy_store(fixture, keeper);
+        let join_group = |fixture: &mut Fixture| {
+            fixture.call(keeper, |app, _| app.join_group_by_code(&invite_code));
+            fixture.wait_for_state(keeper, GroupState::Member);
+        };
+        join_group(fixture);
+        let files = attach_photos(fixture, FOUNDER, Visibility::Group, 0..1);
+        assert_eq!(count_marked_files(fixture, keeper, &files), 1);
+
+        if is_detected {
+            backup
+                .renew_incarnation(&mut SeededRng::seed_from_u64(1))
+                .unwrap();
+        }
+        replace_store(fixture, keeper, backup);
+        set_budget(fixture, keeper, 1);
+        join_group(fixture);
+        assert_eq!(count_marked_files(fixture, keeper, &files), 0);
+        set_budget(fixture, keeper, 1 << 30);
+        fixture.network.run_for(10 * DELIVERY_TIMEOUT);
+        assert_eq!(count_marked_files(fixture, keeper, &files), 1);
+    }
+}
+
+#[test]
+fn recovered_device_reports_that_it_lacks_a_file_of_the_revoked_one() {
+    let fixture = &mut Fixture::new(11);
+    let read_marks = |fixture: &mut Fixture, node| {
+        let timeline = fixture.call(node, |app, _| {
+            app.list_timeline(&TimelineQuery::default(), &PageRequest::default())
+        });
+        Vec::from_iter(
+            (timeline.entries.iter()).map(|item| (item.stored_elsewhere, item.lacks_file)),
+        )
+    };
+    let size = shardfeed_node::engine::MAX_REPLICA_BYTES as usize + 1;
+    fixture.attach_file(FOUNDER, Visibility::Public, size);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    assert_eq!(read_marks(fixture, FOUNDER), [(false, false)]);
+    let (phrase, device_id) = fixture.call(FOUNDER, |app, _| {
+        Ok((app.get_recovery_phrase()?, app.get_device_id()))
+    });
+    fixture.network.disconnect(FOUNDER, LEFT_RELAY);
+    let phone = fixture.add_device(LEFT_RELAY, IdentitySource::Recover(phrase));
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.call(phone, |app, _| app.revoke_device(device_id));
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    assert_eq!(read_marks(fixture, phone), [(false, true)]);
 }

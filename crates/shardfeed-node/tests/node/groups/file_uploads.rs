@@ -2,7 +2,11 @@
 
 use std::time::Duration;
 
+use serde_json::json;
+use shardfeed_core::BlobId;
 use shardfeed_node::app::feed::{Audience, NewEntry};
+use shardfeed_node::testing::NodeIndex;
+use shardfeed_node::{Error, Reason};
 
 use super::file_budgets::set_mirror_quota;
 use super::file_damage::restart_node;
@@ -78,7 +82,7 @@ fn repeated_send_leaves_no_copy_of_a_deleted_file() {
         let fixture = &mut Fixture::new(5);
         for is_deleted in [is_deleted_first, !is_deleted_first] {
             let blob_id = fixture.network.upload_file(FOUNDER, None, b"file").unwrap();
-            let content = serde_json::json!({"attachments": [{"blob_id": blob_id}]});
+            let content = json!({"attachments": [{"blob_id": blob_id}]});
             let entry = NewEntry::new(Audience::Public("posts".into()), &content);
             let published = fixture.call(FOUNDER, |app, _| app.publish_entry_once(b"key", &entry));
             if is_deleted {
@@ -90,8 +94,39 @@ fn repeated_send_leaves_no_copy_of_a_deleted_file() {
     }
 }
 
+fn assert_publication_refused(fixture: &mut Fixture, node: NodeIndex, blob_id: BlobId) {
+    let contents = [json!({}), json!({"attachments": [{"blob_id": blob_id}]})];
+    let entries = contents.map(|content| NewEntry::new(Audience::Public("posts".into()), &content));
+    let entry_count = fixture.network.get_store(node).count_entries();
+    let result = (fixture.network).call(node, |app| app.publish_entries(&entries));
+    assert!(matches!(
+        result,
+        Err(Error::Refused(Reason::UnknownFile, _))
+    ));
+    assert_eq!(fixture.network.get_store(node).count_entries(), entry_count);
+}
+
 #[test]
-fn second_upload_of_a_file_outlasts_the_deletion_of_the_first_entry() {
+fn file_of_a_stored_entry_can_be_attached_without_a_download_until_that_entry_is_deleted() {
+    for is_deleted in [false, true] {
+        let fixture = &mut Fixture::new(5);
+        let follower = fixture.add_follower(LEFT_RELAY);
+        let mut file = fixture.attach_file(FOUNDER, Visibility::Public, PHOTO_BYTES);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        assert_eq!(fixture.get_file_bytes(follower), 0);
+        if is_deleted {
+            fixture.call(FOUNDER, |app, _| app.delete_entry(file.entry_id));
+            fixture.network.run_for(DELIVERY_TIMEOUT);
+            assert_publication_refused(fixture, follower, file.blob_id);
+        } else {
+            file.entry_id = fixture.publish_reference(follower, Visibility::Public, file.blob_id);
+            fixture.assert_readable(follower, &file);
+        }
+    }
+}
+
+#[test]
+fn second_entry_with_an_equal_upload_is_confirmed_only_with_its_file() {
     for is_deleted_first in [true, false] {
         let fixture = &mut Fixture::new(5);
         let follower = fixture.add_follower(LEFT_RELAY);
@@ -100,7 +135,9 @@ fn second_upload_of_a_file_outlasts_the_deletion_of_the_first_entry() {
         let first_id = fixture.publish_reference(FOUNDER, Visibility::Public, blob_id);
         if is_deleted_first {
             fixture.call(FOUNDER, |app, _| app.delete_entry(first_id));
-            fixture.network.run_for(DELIVERY_TIMEOUT * 10);
+            fixture.network.run_for(DELIVERY_TIMEOUT * 70);
+            assert_publication_refused(fixture, FOUNDER, blob_id);
+            fixture.network.upload_file(FOUNDER, None, b"file").unwrap();
         }
         let second_id = fixture.publish_reference(FOUNDER, Visibility::Public, blob_id);
         if !is_deleted_first {
@@ -116,27 +153,18 @@ fn second_upload_of_a_file_outlasts_the_deletion_of_the_first_entry() {
 }
 
 #[test]
-fn deleted_file_of_a_retried_upload_is_not_served_and_is_removed_later() {
-    for cause in ["timeout", "restart", "discard"] {
-        let fixture = &mut Fixture::new(5);
-        let follower = fixture.add_follower(LEFT_RELAY);
-        let earlier = fixture.attach_file(FOUNDER, Visibility::Public, PHOTO_BYTES);
-        fixture.call(FOUNDER, |app, _| app.delete_entry(earlier.entry_id));
-        fixture.wait_until_files_deleted(&[FOUNDER]);
-        (fixture.network.upload_file(FOUNDER, None, &earlier.content)).unwrap();
-        let file = fixture.attach_file(FOUNDER, Visibility::Public, PHOTO_BYTES);
-        fixture.wait_until_stored(FOUNDER, &file);
-        fixture.call(FOUNDER, |app, _| app.delete_entry(file.entry_id));
-        fixture.wait_until_files_deleted(&[LEFT_RELAY]);
-        assert!(fixture.download_file(follower, &file).is_err());
-
-        match cause {
-            "timeout" => fixture.network.run_for(DELIVERY_TIMEOUT * 60),
-            "restart" => restart_node(fixture, FOUNDER),
-            _ => fixture.call(FOUNDER, |app, _| app.discard_upload(file.blob_id)),
-        }
-        fixture.wait_until_files_deleted(&[FOUNDER]);
-    }
+fn deleted_file_of_a_retried_upload_is_removed_at_once() {
+    let fixture = &mut Fixture::new(5);
+    let follower = fixture.add_follower(LEFT_RELAY);
+    let earlier = fixture.attach_file(FOUNDER, Visibility::Public, PHOTO_BYTES);
+    fixture.call(FOUNDER, |app, _| app.delete_entry(earlier.entry_id));
+    fixture.wait_until_files_deleted(&[FOUNDER]);
+    (fixture.network.upload_file(FOUNDER, None, &earlier.content)).unwrap();
+    let file = fixture.attach_file(FOUNDER, Visibility::Public, PHOTO_BYTES);
+    fixture.wait_until_stored(FOUNDER, &file);
+    fixture.call(FOUNDER, |app, _| app.delete_entry(file.entry_id));
+    fixture.wait_until_files_deleted(&[FOUNDER, LEFT_RELAY]);
+    assert!(fixture.download_file(follower, &file).is_err());
 }
 
 #[test]

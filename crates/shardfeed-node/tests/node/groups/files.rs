@@ -451,7 +451,10 @@ fn a_file_stays_until_its_last_entry_is_deleted() {
         [(); 2].map(|()| fixture.attach_file(FOUNDER, Visibility::Public, PHOTO_BYTES));
     fixture.wait_until_stored(FOUNDER, &second);
     let stranger = fixture.add_device(LEFT_RELAY, IdentitySource::NewUser);
-    let foreign_id = fixture.publish_reference(stranger, Visibility::Public, first.blob_id);
+    let content = json!({"attachments": [{"blob_id": first.blob_id}]}).to_string();
+    let audience = Audience::Public("posts".into());
+    let published = fixture.call(stranger, |app, _| app.publish_bytes(&audience, &[content]));
+    let foreign_id = published[0].entry_id;
     fixture.network.run_for(DELIVERY_TIMEOUT);
     fixture.call(stranger, |app, _| app.delete_entry(foreign_id));
     fixture.call(FOUNDER, |app, _| app.delete_entry(first.entry_id));

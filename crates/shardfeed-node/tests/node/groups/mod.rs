@@ -52,3 +52,4 @@ mod stale_revocations;
 mod suspension;
 mod turns;
 mod twin_chats;
+mod undetectable_restores;

@@ -90,7 +90,8 @@ fn pages_list_each_notification_once_although_they_are_marked_as_read_meanwhile(
 fn changes_without_a_new_entry_emit_their_events() {
     let mut village = Village::new();
     let (author, _, [reader]) = village.create_post(["Lan"]);
-    let (author_id, blob_id) = (village.get_user_id(author), shardfeed_core::BlobId([1; 32]));
+    let author_id = village.get_user_id(author);
+    let blob_id = village.network.upload_file(author, None, b"file").unwrap();
     let entry_id = village.publish(
         author,
         POSTS_PURPOSE,

@@ -100,11 +100,11 @@ export function renderBody(entry, isExpanded = false) {
 }
 
 /** @param {Entry} entry */
-function renderDelivery({ author, stored_elsewhere }) {
+function renderDelivery({ author, stored_elsewhere, lacks_file }) {
   const state = stored_elsewhere ? "stored" : "saved";
   return (
     author === status.user_id &&
-    html`<div class="row muted delivery">${renderIcon(state)}${translate(state)}</div>`
+    html`<div class="row muted delivery">${renderIcon(state)}${translate(lacks_file ? "savedWithoutFile" : state)}</div>`
   );
 }
 

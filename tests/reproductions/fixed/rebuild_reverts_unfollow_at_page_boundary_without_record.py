@@ -1,8 +1,8 @@
-"""Steps: as in fixed/damaged_commit_before_small_commit_drops_post.py, but store.commit is deleted after the kill.
-A power loss can revert that file, and a browser has none.
+"""Steps: as in fixed/rebuild_reverts_unfollow_at_page_boundary.py, but store.commit is deleted after the kill.
+A disk can lose that file, and earlier releases have none.
 
 Expected (OPS9, DUR3): the same result as with the file.
-Got: both commits are dropped.
+Got: some removed follows are back.
 """
 
 import runpy
@@ -20,5 +20,5 @@ def kill_and_delete_record(node: Node) -> None:
 
 Node.kill = kill_and_delete_record
 runpy.run_path(
-    str(Path(__file__).parents[1] / "fixed" / "damaged_commit_before_small_commit_drops_post.py")
+    str(Path(__file__).parents[1] / "fixed" / "rebuild_reverts_unfollow_at_page_boundary.py")
 )
