@@ -73,6 +73,7 @@ interface Entry {
   like_count: number;
   own_like_id: string | null;
   stored_elsewhere: boolean;
+  lacks_file: boolean;
   forked: boolean;
   late: boolean;
   is_excerpt: boolean;

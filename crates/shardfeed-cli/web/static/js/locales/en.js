@@ -174,6 +174,8 @@ export default {
     "This browser is not signed in. Run “shardfeed app” and open the link that it prints.",
   error_unavailable: "Shardfeed is shutting down. Start it and try again.",
   error_unreachable: "Shardfeed is not running on this device. Start it and try again.",
+  error_unknown_file:
+    "A file is no longer on this device. Send the message again to store it anew.",
   error_user_blocked: "You blocked this person. Unblock them under Settings first.",
   event_appointed: "{author} made {user} an admin",
   event_declined: "{user} declined the invitation",
@@ -462,6 +464,7 @@ export default {
   role_poster: "Member, allowed to write",
   save: "Save",
   saveOriginal: "Save original",
+  savedWithoutFile: "A file is not on this device, and no other has confirmed it",
   saved: "Only on this device",
   scanQrCode: "Scan a QR code",
   search: "Search",

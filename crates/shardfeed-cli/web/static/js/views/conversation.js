@@ -171,7 +171,9 @@ function WaitingNotice({ chat, items }) {
   const mirrorButton =
     role === "admin" && renderButton(translate("addMirror"), () => showMirrorDialog(chat));
   // `waiting_for` also covers a new name, a deletion and a change of the members.
-  const isMessage = items.some((item) => item.author === status.user_id && !item.stored_elsewhere);
+  const isMessage = items.some(
+    (item) => item.author === status.user_id && !item.stored_elsewhere && !item.lacks_file,
+  );
   return [
     role === "admin" && mirror_ids.length === 0 && html`<${DepartedMirrorNotice} chat=${chat} />`,
     (waiting_for === "key" || waiting_for === "history") &&
