@@ -103,7 +103,8 @@ def run_script(path: Path) -> Outcome:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="script or directory names; all by default")
-    default_job_count = max(2, len(os.sched_getaffinity(0)) * 5 // 8)
+    # A script mostly waits, and uses about an eighth of a core.
+    default_job_count = max(2, len(os.sched_getaffinity(0)))
     parser.add_argument("--jobs", type=int, default=default_job_count, help="scripts at a time")
     parser.add_argument("--exclude", nargs="+", default=[], help="names of scripts to leave out")
     parser.add_argument("--list", action="store_true", help="print the paths and run nothing")

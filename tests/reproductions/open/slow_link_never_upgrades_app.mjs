@@ -7,6 +7,7 @@
  * Expected: WEB8 and B4. The device runs the new release and syncs.
  * Got: the download takes about 448 s, so a slightly larger release or a busy machine leaves none waiting after 450 s.
  * Cause: the release has grown to nearly all that the link carries in that time.
+ * Depends on timing: the download ends within seconds of the limit.
  */
 
 import { resolve } from "node:path";
