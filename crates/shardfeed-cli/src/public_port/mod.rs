@@ -72,6 +72,17 @@ impl PublicPort {
         Self::load_certificates(config).map(drop)
     }
 
+    /// Returns why browsers would refuse the port's own certificate now.
+    pub(crate) fn list_certificate_problems(config: &Config) -> Result<Vec<String>> {
+        let Some(path) = &config.tls_certificate else {
+            return Ok(Vec::new());
+        };
+        let url = Self::parse_url(config)?.map(|url| url.parse::<axum::http::Uri>());
+        let url = url.transpose()?;
+        let host = url.as_ref().and_then(|url| url.host());
+        tls::list_certificate_problems(path, host, jiff::Timestamp::now())
+    }
+
     fn load_certificates(config: &Config) -> Result<Option<Certificates>> {
         let paths = config.tls_certificate.clone().zip(config.tls_key.clone());
         paths.map(Certificates::load).transpose()
@@ -85,6 +96,11 @@ impl PublicPort {
             return Ok(None);
         };
         let certificates = Self::load_certificates(config)?.map(Arc::new);
+        match Self::list_certificate_problems(config) {
+            Ok(problems) => (problems.iter())
+                .for_each(|problem| tracing::warn!("browsers refuse the web port: {problem}")),
+            Err(error) => tracing::warn!("cannot check the certificate: {error:#}"),
+        }
         let listener = TcpTransport::bind(address)
             .await
             .with_context(|| format!("cannot listen on {address}"))?;

@@ -2,6 +2,7 @@
 
 mod mirrors;
 mod peers;
+mod reachability;
 mod refusals;
 mod retained_stores;
 
@@ -91,15 +92,17 @@ pub(super) fn run_command(context: &Context) -> Result<()> {
 
 fn collect_findings(data_directory: &Path) -> Result<Vec<Finding>> {
     let mut findings = Vec::new();
-    if let Err(error) = Config::read(data_directory, None).and_then(|config| {
+    match Config::read(data_directory, None).and_then(|config| {
         config.to_node_config(data_directory)?;
-        config.check_host_settings()
+        config.check_host_settings()?;
+        reachability::check_reachability(&config)
     }) {
-        findings.push(Finding::error(
+        Ok(config_findings) => findings.extend(config_findings),
+        Err(error) => findings.push(Finding::error(
             "invalid_config",
             format_error(&error),
             "Correct config.toml: the node cannot start with it.",
-        ));
+        )),
     }
     findings.extend(retained_stores::check_retained_stores(data_directory));
     let connection = Client::from_data_directory(data_directory)
