@@ -1,5 +1,6 @@
 //! Replies, likes and follows between users who do not follow each other, and the directory.
 
+mod likes;
 mod lost_notices;
 mod notifications;
 mod positions;

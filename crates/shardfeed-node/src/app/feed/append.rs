@@ -6,6 +6,8 @@ use shardfeed_core::replica::Origin;
 use shardfeed_core::tree::{LeafDescriptor, LeafKind, LeafSpec};
 use shardfeed_core::{Hash, LogId};
 
+use super::LIKES_PURPOSE;
+use super::likes::read_likes_clock;
 use crate::{App, Error, Result};
 
 /// An entry that this device wrote.
@@ -34,6 +36,9 @@ impl App {
         let latest_clock = match leaf.kind {
             LeafKind::Group(group_id) | LeafKind::Membership(group_id) => {
                 self.read_latest_clock(group_id)?
+            }
+            LeafKind::Public(ref purpose) if purpose == LIKES_PURPOSE => {
+                read_likes_clock(&self.store, self.get_user_id())?
             }
             _ => 0,
         };

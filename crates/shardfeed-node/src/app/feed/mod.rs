@@ -14,6 +14,7 @@ mod follows;
 mod idempotency;
 mod indexer;
 mod late_entries;
+mod likes;
 mod logs;
 mod maintenance;
 mod paging;
@@ -130,6 +131,9 @@ impl App {
             self.emit_entries_event(topic);
         }
         self.schedule_indexing();
+        if (changes.iter()).any(|change| change.topic == Topic::User(self.get_user_id())) {
+            self.review_own_likes()?;
+        }
         for log_id in self.store.take_new_forks() {
             self.push_action(Action::Emit(Event::Fork { log_id }));
         }

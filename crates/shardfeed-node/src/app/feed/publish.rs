@@ -179,6 +179,7 @@ impl App {
             result => result?,
         };
         self.append_tombstone(&item)?;
+        self.withdraw_equal_likes(&item)?;
         if item.log.scope.as_purpose() == Some(PROFILE_PURPOSE) {
             self.announce_name_everywhere()?;
         }

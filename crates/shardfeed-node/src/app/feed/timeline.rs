@@ -55,7 +55,7 @@ pub struct TimelineEntry {
     pub reply_count: usize,
     /// The number of users whose like is on this device, up to 999.
     pub like_count: usize,
-    /// This user's like. Deleting that entry withdraws it.
+    /// This user's like. Deleting that entry withdraws it, also if several devices published one.
     #[schema(value_type = Option<String>)]
     pub own_like_id: Option<Hash>,
     /// False while an entry written here is saved only on this device.
@@ -200,7 +200,11 @@ impl App {
     }
 
     /// Selects the entries of `group_id`, or the public entries of `purpose` if there is no group.
-    fn create_audience_filter(&self, group_id: Option<GroupId>, purpose: &str) -> EntryFilter {
+    pub(super) fn create_audience_filter(
+        &self,
+        group_id: Option<GroupId>,
+        purpose: &str,
+    ) -> EntryFilter {
         let purpose = group_id.is_none().then(|| purpose.to_owned());
         self.create_entry_filter(&EntryQuery {
             purpose,
