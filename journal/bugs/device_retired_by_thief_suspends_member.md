@@ -1,6 +1,6 @@
 # A device that a thief retired can suspend a member
 
-**Status:** open. An admin can lift the suspension.
+**Status:** fixed.
 
 **Found by** an independent check of the fixes for groups and devices, by a model that wrote none of the code.
 
@@ -11,4 +11,6 @@
 **Attempt.** Taking only other users' operations from a retired device with cut-offs, as from a revoked one, was built, and the script passed. It was not kept: members cannot tell the thief's tablet from an honest one,
 whose undelivered exclusion would be dropped without notice, so that the excluded user would keep getting keys. That consequence follows from the code and was not run.
 
-**Test.** `tests/reproductions/open/device_retired_by_thief_suspends_member.py`, an expected failure.
+**Fix.** The tablet is revoked with the phone, so members take none of its operations. It lists the exclusions that they lack, so that an honest user can repeat them. See [device-trust.md](../device-trust.md).
+
+**Test.** `tests/reproductions/fixed/device_retired_by_thief_suspends_member.py`.

@@ -1,6 +1,6 @@
 # Late messages that only removed parties accepted reach no member
 
-**Status:** open; no fix is possible without giving up exclusions.
+**Status:** fixed.
 
 **Found by** a review of the fix of [handover_drops_excluded_authors_messages](handover_drops_excluded_authors_messages.md), by a model.
 
@@ -9,8 +9,10 @@ it, until their users delete the chat. The same holds for revoked devices.
 
 **Cause.** A receiver takes nothing beyond a cut-off on the word of an excluded member or a revoked device.
 
-**Fix.** None. Compare two histories: the two exchange the message before their exclusion, or they do so afterwards, offline, with any clock. In both, no remaining
+**Earlier attempt.** None. Compare two histories: the two exchange the message before their exclusion, or they do so afterwards, offline, with any clock. In both, no remaining
 party has seen the message, and nothing within either cut-off depends on it, so the receiver gets the same bytes. Accepting the first accepts the second: any two excluded users,
 or one with two devices, could post after their exclusion with unmodified clients.
 
-**Test.** `late_message_that_only_excluded_members_accepted_reaches_the_members` in `crates/shardfeed-node/tests/node/groups/handover/late_entries.rs` is expected to fail.
+**Fix.** That argument holds only for automatic acceptance. The message is stored without effect, and an admin keeps it. See [device-trust.md](../device-trust.md).
+
+**Test.** `admin_keeps_a_message_that_only_excluded_members_accepted` in `crates/shardfeed-node/tests/node/groups/handover/late_entries.rs`.

@@ -1,6 +1,6 @@
 # A restarted group refuses the history of a retired device
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** an independent check of the last batch of fixes at c5d5635, by a model that wrote none of the code.
 
@@ -8,6 +8,8 @@
 
 **Cause:** The fix of [restarted_group_admits_device_retired_by_thief](restarted_group_admits_device_retired_by_thief.md) makes such a device wait for cut-offs, which no later operation names. It takes back part of the fix of [restart_strands_messages_of_retired_device](restart_strands_messages_of_retired_device.md).
 
-**Fix:** None was tried. That fix stays: without it a thief's accomplice reads new messages, and at 0fe6f77 this history was stranded too.
+**Earlier attempt.** None was tried. That fix stays: without it a thief's accomplice reads new messages, and at 0fe6f77 this history was stranded too.
 
-**Test:** `tests/reproductions/open/restart_refuses_history_of_retired_device.py`, which is expected to fail.
+**Fix.** A revocation confirms every retired device, and the present primary names all missing cut-offs. If the lost phone is revoked, so is the tablet; its history is then listed as late after the user's first write. See [device-trust.md](../device-trust.md).
+
+**Test.** `tests/reproductions/fixed/restart_refuses_history_of_retired_device.py`.

@@ -1,6 +1,6 @@
 # A primary that is restored after a revocation omits the revoked device's mirror
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** the simulation, seed 8107272.
 
@@ -12,4 +12,6 @@
 after its revocation and the restore. The primary listed that relay and sent it the ciphertext of a new message, and it did neither without the attempt.
 Only the cut-offs that the restore destroyed tell the two additions apart, so the attempt was discarded.
 
-**Test.** `restored_revoker_lists_the_mirror_that_the_revoked_device_added` in `crates/shardfeed-lab/tests/lab/simulation.rs` is expected to fail.
+**Fix.** The present primary names the cut-offs again, and then lists the mirror as `unconfirmed` for the user to invite. See [device-trust.md](../device-trust.md).
+
+**Test.** `restored_revoker_lists_the_mirror_of_the_revoked_device_as_unconfirmed` in `crates/shardfeed-node/tests/node/groups/handover/removed_devices.rs`.

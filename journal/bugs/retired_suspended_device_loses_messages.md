@@ -10,4 +10,6 @@
 
 **Fix.** A retirement under the same or a later delegation replaces a suspension, on the roster and in the certificate of a handover. The primary copies it. Cost: one more rekey per group.
 
-**Test.** `device_that_is_retired_during_its_suspension_hands_over` in `crates/shardfeed-node/tests/node/groups/handover/removed_devices.rs`.
+**Test.** `device_that_is_retired_or_revoked_during_its_suspension_hands_over_for_a_review` in `crates/shardfeed-node/tests/node/groups/handover/removed_devices.rs`.
+
+**Since 0.5.0,** retiring a suspended device revokes it, and the user reviews its messages. See [device-trust.md](../device-trust.md).

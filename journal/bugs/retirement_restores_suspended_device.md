@@ -12,4 +12,6 @@
 Cost: an honest device's unsent invitations are void, unless the user confirms it before retiring it.
 
 **Test.** `device_that_is_retired_during_its_suspension_admits_nobody` in `crates/shardfeed-node/tests/node/groups/handover/removed_devices.rs`.
-`device_that_is_retired_during_its_suspension_hands_over` beside it had expected the invitation to count, and now expects it to be void.
+`device_that_is_retired_or_revoked_during_its_suspension_hands_over_for_a_review` beside it had expected the invitation to count, and now expects it to be void.
+
+**Since 0.5.0,** retiring a suspended device revokes it, and the user reviews its messages. See [device-trust.md](../device-trust.md).

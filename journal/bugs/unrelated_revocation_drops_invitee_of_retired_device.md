@@ -1,6 +1,6 @@
 # An unrelated revocation drops the invitee of a retired device
 
-**Status:** open. It is a regression of a385a4be, which stays because it closes a leak.
+**Status:** fixed.
 
 **Found by** an independent check of the fixes for groups and devices, by a model that wrote none of the code.
 
@@ -11,4 +11,6 @@
 **Attempt.** None was built. One could confirm such a device until its linker is revoked, and name its cut-offs then. By the code, that would let a thief's device into a restarted group, which defers its cut-offs,
 and would leave it confirmed if a further primary revokes the linker.
 
-**Test.** `tests/reproductions/open/unrelated_revocation_drops_invitee_of_retired_device.py`, an expected failure.
+**Fix.** A revocation confirms every retired device. Whichever primary revokes its linker also revokes it by name. See [device-trust.md](../device-trust.md).
+
+**Test.** `tests/reproductions/fixed/unrelated_revocation_drops_invitee_of_retired_device.py`.
