@@ -2,6 +2,8 @@
 
 import { fetchList, importToken } from "./api.js";
 import { renderIcon } from "./components/icons.js";
+import { getDeviceState } from "./components/screen.js";
+import { setDefaultDeviceName } from "./device-name.js";
 import { resumeSubmissions } from "./drafts.js";
 import { formatError } from "./errors.js";
 import { language, translate } from "./i18n.js";
@@ -58,6 +60,11 @@ function App() {
   const { name, id, secondId } = getRoute();
   const home = status.is_relay ? [NetworkView, "network"] : [TimelineView, "timeline"];
   const [View, tab] = ROUTES.get(id ? `${name}/ID` : name) ?? home;
+  const canBeNamed = getDeviceState() === "live" && !status.is_relay;
+  useEffect(() => {
+    // After a failure, such as on a full disk, the next start tries again.
+    if (canBeNamed) setDefaultDeviceName().catch(console.warn);
+  }, [canBeNamed]);
   return html`
     <div class="shell">
       <${View} key=${getViewKey()} id=${id} secondId=${secondId} />

@@ -188,6 +188,8 @@ interface Device {
   is_local: boolean;
   linked_by: string | null;
   needs_review: boolean;
+  is_replaced: boolean;
+  last_active: number | null;
 }
 
 interface Relay {

@@ -83,6 +83,9 @@ export default {
   discardGroup: "Erase now",
   discardGroupHint:
     "Messages and files of this group that only this device holds are lost for all members. This cannot be undone.",
+  dismissMessages: "Dismiss all",
+  dismissMessagesHint:
+    "The waiting messages of {user} stay hidden, and admins are not asked about further ones. This cannot be undone.",
   done: "Done",
   downloading: "Downloading",
   draft: "Draft:",
@@ -255,11 +258,14 @@ export default {
   keepDeletionHint: "This is deleted for everyone. That cannot be undone.",
   keepHint:
     "This entry, and the ones of the same kind that the device wrote before it, are shown to everyone.",
+  keepMessageHint:
+    "This message, and those that the same device wrote before it in this chat, are shown to all members.",
   keyChanged:
     "This address now has another key, so it is not trusted as your relay. Accept it only if its operator reinstalled it.",
   keyChangedWarning: "A relay or device that you added has a new key. Review it.",
   largeFileWarning:
     "{name} is larger than the {limit} that a relay keeps. Others can fetch it only while one of your devices is online with Shardfeed open.",
+  lastActive: "Last activity seen here: {time}",
   lateEntries: "Written on a revoked device",
   lateEntriesHint:
     "These had not reached you when you revoked the device. They have effect only where they had already arrived. Keep those that are your own.",
@@ -274,6 +280,9 @@ export default {
   lateKind_unblock: "Unblocked {name}",
   lateKind_unfollow: "Unfollowed {name}",
   lateMessage: "The sender or their device was removed around the time of this message.",
+  lateMessages: "Messages from former members",
+  lateMessagesHint:
+    "These arrived after their author was removed, and may have been written before or after that. No member sees them until an admin keeps them.",
   lateMissingEntry: "an entry that is not on this device",
   latePost: "Written on a device that its owner has since revoked.",
   lateProfile: "Your profile, with the name “{name}”",
@@ -433,6 +442,12 @@ export default {
   removePoster: "Stop allowing to write",
   removePosterHint: "{user} can no longer write while only admins may.",
   rename: "Rename",
+  replacedDeviceHint:
+    "This was your primary device. If it is lost or stolen, revoke it: until then it can read your chats and write as you.",
+  replacedDeviceKeep: "I still have it",
+  replacedDeviceKeepHint:
+    "The device keeps its access to your account. You can still revoke it later.",
+  replacedReminder: "Your former primary device still has access. If it is lost, revoke it.",
   replies: "Replies ({count})",
   reply: "Reply",
   replyTo: "Reply to {name}",
@@ -456,6 +471,8 @@ export default {
   revokeHint:
     "The device can no longer write for you, and gets no further chat messages from anyone who has learnt of this. What others have already read stays visible, and so does what is stored on the device. This cannot be undone.",
   revokeLinked: "Revoke them too",
+  revokeRetired:
+    "The devices that it linked and retired are revoked too. You can review what they have not delivered yet.",
   revokeSuspends: "The devices that it linked ({count}) are suspended until you confirm them.",
   role_admin: "Admin",
   role_invited: "Invited, has not joined yet",
@@ -534,6 +551,8 @@ export default {
   undecided_suspended:
     "Removed by an admin or device that was itself removed. Gets no messages until you decide",
   undecided_unconfirmed: "Invited by someone who was removed. Gets no messages until you decide",
+  undeliveredExclusion:
+    "This device removed {user}, but was revoked before the group heard of that. To remove them, do it again on another device.",
   undo: "Undo",
   undoChangeHint: "All of your devices return to how it was before this change.",
   undoDeletionHint:

@@ -77,6 +77,9 @@ const messages = {
   discardGroup: "立即清除",
   discardGroupHint:
     "这个群里只存在本设备上的消息和文件将永久丢失，所有成员都收不到。此操作无法撤销。",
+  dismissMessages: "全部忽略",
+  dismissMessagesHint:
+    "{user} 这些待处理的消息将保持隐藏，之后的消息也不再提请管理员处理。此操作无法撤销。",
   done: "完成",
   downloading: "正在下载",
   draft: "[草稿]",
@@ -219,10 +222,12 @@ const messages = {
   keepChangeHint: "这项更改将在所有地方生效，就像你现在亲自做的一样。",
   keepDeletionHint: "这条内容将对所有人删除，且无法恢复。",
   keepHint: "这一条，以及该设备在它之前写的同类内容，将对所有人显示。",
+  keepMessageHint: "这条消息，以及同一设备在它之前写到这个聊天里的消息，将对所有成员显示。",
   keyChanged: "这个地址的密钥变了，因此暂不作为你的中继站信任。只有确认管理者重装过，才应接受。",
   keyChangedWarning: "你添加的中继站或设备更换了密钥，请查看。",
   largeFileWarning:
     "{name} 超过了中继站代存的上限（{limit}）。只有你的设备在线并开着 Shardfeed 时，别人才能下载。",
+  lastActive: "本设备所知的最近活动：{time}",
   lateEntries: "已吊销设备上写的内容",
   lateEntriesHint:
     "吊销设备时，这些内容和更改还没有传到你这里，只在当时已收到的地方生效。请保留你自己做的。",
@@ -237,6 +242,9 @@ const messages = {
   lateKind_unblock: "取消屏蔽了{name}",
   lateKind_unfollow: "取消关注了{name}",
   lateMessage: "发送者或其设备在这条消息前后被移除。",
+  lateMessages: "前成员的消息",
+  lateMessagesHint:
+    "这些消息在作者被移出之后才送达，可能写于移出之前，也可能写于之后。管理员保留之前，成员都看不到。",
   lateMissingEntry: "一条不在本设备上的内容",
   latePost: "这条内容写于一台现已被主人吊销的设备。",
   lateProfile: "你的个人资料，名字为“{name}”",
@@ -382,6 +390,11 @@ const messages = {
   removePoster: "取消发言权限",
   removePosterHint: "仅管理员可以发言时，{user} 将不能再发言。",
   rename: "重命名",
+  replacedDeviceHint:
+    "这是你以前的主设备。如果它已丢失或被盗，请吊销；吊销之前，它仍能阅读你的聊天并以你的名义发布内容。",
+  replacedDeviceKeep: "它还在我手里",
+  replacedDeviceKeepHint: "该设备将继续使用你的账号。以后仍可以吊销它。",
+  replacedReminder: "你以前的主设备仍能使用这个账号。如果它已丢失，请吊销。",
   replies: "回复（{count}）",
   reply: "回复",
   replyTo: "回复 {name}",
@@ -404,6 +417,7 @@ const messages = {
   revokeHint:
     "该设备不能再以你的名义发布内容，得知此事的人也不会再给它新的聊天消息。别人已经看到的内容仍然可见，该设备上已存的内容也不会被清除。此操作无法撤销。",
   revokeLinked: "一并吊销",
+  revokeRetired: "由它关联并停用的设备也将被吊销。这些设备尚未送达的内容会交给你确认。",
   revokeSuspends: "由它关联的设备（{count} 台）将暂停使用，直到你确认。",
   role_admin: "管理员",
   role_invited: "已邀请，尚未加入",
@@ -480,6 +494,8 @@ const messages = {
   undecidedNotice: "有 {count} 人在等待管理员处理",
   undecided_suspended: "被一位已遭移除的管理员或设备移出。在你处理之前收不到消息",
   undecided_unconfirmed: "邀请人已被移除。在你处理之前收不到消息",
+  undeliveredExclusion:
+    "这台设备移出了 {user}，但群里得知之前它就被吊销了。如仍要移出，请在另一台设备上重新操作。",
   undo: "撤销",
   undoChangeHint: "你的所有设备都将恢复到这项更改之前的状态。",
   undoDeletionHint: "这条内容将以今天的日期重新发布，原有的回复和点赞不再与它关联。",

@@ -27,6 +27,7 @@ import {
   describeInactiveChat,
   renderInvitationButtons,
 } from "./chats.js";
+import { UndeliveredExclusions } from "./late-messages.js";
 import { ChatMirrorNotices } from "./mirror-repair.js";
 import { DepartedMirrorNotice, showMirrorDialog } from "./mirrors.js";
 
@@ -155,6 +156,7 @@ function Conversation({ chat, targetId }) {
       ${renderList(messages, { getKey: getEntryKey, renderItem, empty: !isPending && translate("emptyConversation"), isReversed: true, className: "stack compact" })}
       ${messages.items && !messages.loadPrevious && renderEvents(items[0], undefined)}
       ${chat.state === "member" && !status.is_removed && !status.is_suspended && html`<${ChatMirrorNotices} chat=${chat} /><${WaitingNotice} chat=${chat} items=${items} />`}
+      ${status.is_removed && chat.undecided_count > 0 && html`<${UndeliveredExclusions} groupId=${group_id} />`}
     <//>`;
 }
 

@@ -24,7 +24,7 @@ import { addTitle, formatTitle } from "./chats.js";
 
 /**
  * @typedef {"follow" | "unfollow" | "block" | "unblock" | "device_name" | "default_mirrors" | "group_name" | "posting_restriction"} SettingKind
- * @typedef {Entry & {kind: "entry" | "deletion" | "departure" | SettingKind, subject: string}} LateEntry
+ * @typedef {Entry & {kind: "entry" | "deletion" | "departure" | SettingKind, subject: string, groupTitle: string}} LateEntry
  */
 
 /** The call of this page that links or recovers the device. @type {Promise<void> | undefined} */
@@ -151,6 +151,7 @@ async function fetchLateEntries(count) {
   const addSubject = async (/** @type {LateEntry} */ entry) => ({
     ...entry,
     subject: await fetchSubject(entry),
+    groupTitle: await fetchGroupTitle(entry.group_id),
   });
   return { ...page, items: await Promise.all(page.items.map(addSubject)) };
 }
@@ -173,8 +174,16 @@ async function fetchSubject(entry) {
   if (kind === "group_name") return name;
   const [userId, groupId] = [readId(content.user_id), readId(content.group_id)];
   if (userId) return formatUser(await fetchProfile(userId));
+  return (await fetchGroupTitle(groupId)) || name;
+}
+
+/**
+ * Returns the title of the group, or an empty string if this device has none with `groupId`.
+ * @param {string | null | undefined} groupId
+ */
+async function fetchGroupTitle(groupId) {
   const group = groupId && (await fetchJson(`/v1/groups/${groupId}`).catch(ignoreNotFound));
-  return group ? formatTitle(await addTitle(group)) : name;
+  return group ? formatTitle(await addTitle(group)) : "";
 }
 
 /** @param {LateEntry} entry */
@@ -196,9 +205,10 @@ function renderLateEntry(entry, isPrimary) {
   /** @param {"keep" | "delete"} decision */
   const sendDecision = (decision) =>
     sendChange("POST", `/v1/late-entries/${decision}`, { entry_ids: [entry.entry_id] });
+  const keepEntryHint = entry.group_id ? "keepMessageHint" : "keepHint";
   const keep = {
     label: translate("keep"),
-    consequence: translate(isEntry ? "keepHint" : "keepChangeHint"),
+    consequence: translate(isEntry ? keepEntryHint : "keepChangeHint"),
     action: () => sendDecision("keep"),
   };
   const undoHint = isDeletion ? "undoDeletionHint" : "undoChangeHint";
@@ -209,11 +219,11 @@ function renderLateEntry(entry, isPrimary) {
   };
   return html`
     <article class="card stack">
-      ${renderHint(formatTimestamp(entry.timestamp))}
+      ${renderHint([entry.groupTitle, formatTimestamp(entry.timestamp)].filter(Boolean).join(" · "))}
       <p class="text" dir="auto">${describeLateEntry(entry)}</p>
       <div class="row actions">
         ${(!isDeletion || hasContent(entry)) && renderCommand(undo, "danger")}
-        ${(isPrimary || !isEntry) && renderCommand(keep)}
+        ${(isPrimary || !isEntry || entry.group_id) && renderCommand(keep)}
       </div>
     </article>`;
 }
@@ -224,7 +234,7 @@ function renderLateEntry(entry, isPrimary) {
  * @param {boolean} isPrimary Whether this device is the primary, which alone changes the others.
  */
 function renderDevice(
-  { device_id, name, state, is_primary, is_local, needs_review },
+  { device_id, name, state, is_primary, is_local, needs_review, is_replaced, last_active },
   devices,
   isPrimary,
 ) {
@@ -241,17 +251,21 @@ function renderDevice(
     const count = devices.filter(
       (other) => other.linked_by === device_id && other.state === "live" && !other.is_local,
     ).length;
+    const hasRetired = devices.some(
+      (other) => other.linked_by === device_id && other.state === "retired",
+    );
     const body = html`
       <p><strong><bdi>${name || translate("unnamedDevice")}</bdi></strong> <code class="user-id">${device_id.slice(0, 8)}</code></p>
       <p>${translate("revokeHint")}</p>
+      ${hasRetired && renderHint(translate("revokeRetired"))}
       ${count > 0 && [renderHint(translate("revokeSuspends", { count })), renderCheckbox(translate("revokeLinked"), { name: "include_linked" })]}`;
     showFormDialog(translate("revoke"), translate("revoke"), body, (values) =>
       sendChange("DELETE", `${path}?include_linked=${"include_linked" in values}`),
     );
   };
   const confirm = {
-    label: translate("reviewDeviceKeep"),
-    consequence: translate("confirmDeviceHint"),
+    label: translate(needs_review ? "reviewDeviceKeep" : "replacedDeviceKeep"),
+    consequence: translate(needs_review ? "confirmDeviceHint" : "replacedDeviceKeepHint"),
     action: () => sendChange("POST", `${path}/confirm`, {}),
   };
   return html`
@@ -263,14 +277,16 @@ function renderDevice(
         ${is_primary && html`<span class="tag">${translate("primaryDevice")}</span>`}
         ${state !== "live" && html`<span class="tag unreachable">${translate(`device_${state}`)}</span>`}
       </div>
+      ${!is_local && last_active !== null && renderHint(translate("lastActive", { time: formatTimestamp(last_active) }))}
       ${needs_review && !is_local && renderHint(translate("reviewDeviceHint"))}
+      ${isPrimary && is_replaced && renderHint(translate("replacedDeviceHint"))}
       ${
         isActive &&
         getDeviceState() === "live" &&
         html`
         <div class="row wrap actions">
           ${renderButton(translate("rename"), showRenameDialog)}
-          ${isPrimary && needs_review && renderCommand(confirm)}
+          ${isPrimary && (needs_review || is_replaced) && renderCommand(confirm)}
           ${isPrimary && !is_local && renderButton(translate("revoke"), showRevokeDialog, "danger")}
         </div>`
       }

@@ -19,6 +19,7 @@ import { html, useEffect, useState } from "../ui.js";
 import { addNames, fetchUsers } from "../users.js";
 import { addTitle, describeInactiveChat, formatTitle } from "./chats.js";
 import { createRemovalCommand } from "./conversation.js";
+import { LateMessages } from "./late-messages.js";
 import { formatMirrors, showMirrorDialog } from "./mirrors.js";
 
 const ROLE_ORDER = ["mirror", "admin", "member"];
@@ -47,6 +48,11 @@ export function MembersView({ id }) {
         group && [
           renderGroupCard(group),
           group.can_invite && html`<${Decisions} path=${path} canModerate=${isAdmin(group)} />`,
+          isAdmin(group) &&
+            group.undecided_count > 0 &&
+            !status.is_removed &&
+            !status.is_suspended &&
+            html`<${LateMessages} path=${path} />`,
           // Without the messages, a device cannot tell members from invitees.
           group.state === "member" &&
             renderList(members, {
@@ -206,7 +212,9 @@ function Decisions({ path, canModerate }) {
     const hiddenAuthors = await addNames(authors.map((user_id) => ({ user_id })));
     return {
       requests: requests.items,
-      undecided: undecided.items,
+      undecided: undecided.items.filter(
+        ({ kind }) => kind === "suspended" || kind === "unconfirmed",
+      ),
       hiddenAuthors,
       hiddenIds: entry_ids,
     };

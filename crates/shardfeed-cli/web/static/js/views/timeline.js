@@ -28,6 +28,7 @@ async function fetchReminders() {
     fetchList("/v1/devices", "devices"),
     fetchList("/v1/late-entries", "entries", {}, 1),
   ]);
+  const isPrimary = devices.items.some((device) => device.is_local && device.is_primary);
   const needsReview =
     late.items.length > 0 ||
     devices.items.some((device) => device.needs_review && !device.is_local);
@@ -36,6 +37,11 @@ async function fetchReminders() {
     [status.peers.length === 0, "relayReminder", "#/network"],
     [phrase !== null, "backupReminder", "#/recovery"],
     [needsReview, "reviewReminder", "#/devices"],
+    [
+      isPrimary && devices.items.some((device) => device.is_replaced),
+      "replacedReminder",
+      "#/devices",
+    ],
     [forks.items.length > 0, "forkReminder", "#/network"],
   ];
   return reminders.filter(([isDue]) => isDue);
