@@ -177,3 +177,60 @@ only direct chats show what a mirror adds, and this run has few of their message
 
 `aged-village` with a year of history took 87 s to set up. Its rejoin had a p99 of 4.7 s against a bound of 3.3 s, and its join
 had all announcements after 5.6 s. The new phone still lacked 12 of its 20 newest entries after 140 s. Five years were not run.
+
+## Devices that acted as restored
+
+The loader gave a device of a short outage its own earlier entries as if from a peer. The node took that for a restore, logged a
+warning that nobody read, and announced a new log in every group. `valley-storm` therefore measured a mass restore. The loader now
+commits those entries before the application opens, and a warning while loading fails the run.
+
+The load is worth keeping, so it is the event `mass_restore`. Leaving the fault in for some devices would have limited it to those
+that wrote during the longer outage. The first version only started a new generation in the loader and announced nothing, because a
+node announces only in the run in which it found the restore. A test that counts the new logs in every store showed that.
+
+## A warm-up that ends when the network is quiet
+
+A mirrored warm-up ended after 22 s, whether or not the audits had. Silence alone cannot replace that, because an audit may wait
+90 s on a timer, so each device is also asked whether its mirrors are verified. Sessions and circuits can show silence: 12 idle devices
+received the same 828 bytes in a run of 32 s and in one of 211 s, while their routers kept talking.
+
+One artefact remains. The relays restart between the warm-up and the run, and a mirror draws a new start id at each start, so its members audit it again.
+
+## Overload on one machine
+
+Single runs with stores in memory, on a host that was saturated for a quarter to all of each run:
+
+| Scenario | p99, long; short | Bound | Joint bound | Relays out; in | Violations |
+|---|--:|--:|--:|--:|--:|
+| `valley-storm-800` | 90 s; 79 s | 38 s; 9 s | 46 s; 9 s | 64 MB; 20 MB | 254 |
+| `valley-storm-restore-800` | 230 s; 195 s | 38 s; 9 s | 82 s; 24 s | 197 MB; 126 MB | 386 |
+| `valley-mirror-800` | 83 s | 37 s | 37 s | 75 MB; 21 MB | 0 |
+| The same with a full warm-up, which took 17 s | 62 s | 37 s | 37 s | 69 MB; 11 MB | 0 |
+
+With restored devices, both relays reached the limit on held bytes. They started 11,530 repairs for lack of memory, against 349 without, and
+circuits were 48% of what they sent. The last row used the first version of the slowdown, which kept its debt per thread and counted a
+late wake-up as a wait for the host.
+
+## The joint bound
+
+`bound_s` gives each rejoin the links to itself. One bound over all devices would serve the earliest first, which is what short backlogs must
+not suffer. Strict priority for the short ones would not be a lower bound, since they can yield while they wait for an author. So each event
+with a smaller bound gets that bound as a deadline, and a bisection finds the least time for the next event that keeps all deadlines.
+An entry that both lack crosses once per LAN component.
+
+| Scenario | Bound, long; short | Joint bound |
+|---|--:|--:|
+| `valley-storm` | 40.3 s; 9.9 s | 48.0 s; 9.9 s |
+| `valley-storm-restore` | 40.3 s; 9.9 s | 78.0 s; 19.0 s |
+
+An announcement counts as a key and a signature, which is less than it takes. A catch-up does not include announcements, so a protocol
+that defers them can beat the joint bound.
+
+## Measuring where the time goes
+
+A process's CPU time cannot be divided among its 250 devices, and a step's wall time does not tell the product from a busy host. The driver
+therefore reports the parts of each step, and the lab reads the thread's CPU clock and run-queue time around them. The rest is blocked
+time. It is reported as `disk`, and was about 1% of a device's time with stores in memory. The same hook slows a relay.
+
+Asking the router why a device waits would tie the lab to its design. A wait is instead named after the resource of the device's relay that was full in that
+second. For the same reason, repairs are counted from a field of the router's log event, and the router has no counter for them.
