@@ -10,6 +10,7 @@ use shardfeed_core::{DeviceId, GroupId, Topic};
 
 use super::ledger::{Ledger, get_membership_subscription};
 use super::removed_parties::RefusedPeers;
+use super::revocations::is_device_revoked;
 use super::{GroupState, NameUpdate};
 use crate::Result;
 use crate::app::identity::DeviceState;
@@ -216,7 +217,10 @@ impl App {
                         || is_small && ledger.has_new_void_addition(&previous)
                         || is_handover && ledger.has_new_uncut_operation(&previous)
                         || is_departed_sibling && count_members(ledger) > count_members(&previous)
-                        || count_members(ledger) < count_members(&previous))
+                        // A revoked device can present an earlier certificate. Its handover takes only
+                        // other users' operations.
+                        || count_members(ledger) < count_members(&previous)
+                            && (is_handover || !is_device_revoked(&ledger.roster, peer)))
                         && (*is_member || !is_suspended(ledger))
                         && !ledger.has_backdated_departure(&previous)
                         && !ledger.has_new_addition_by(&previous, &removed_devices)
