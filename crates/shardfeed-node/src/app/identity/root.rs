@@ -230,7 +230,10 @@ impl App {
             }) else {
                 continue;
             };
-            if root.get_device(&record.device_id).is_none() && !record.status.is_removed() {
+            // A retired device keeps its linker, whose revocation ends the trust in it.
+            if root.get_device(&record.device_id).is_none()
+                && DeviceState::from(&record.status) != DeviceState::Revoked
+            {
                 self.adopt_device(&certificate, record.clone(), &links)?;
                 continue;
             }
