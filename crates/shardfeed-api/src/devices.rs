@@ -30,6 +30,7 @@ pub(super) fn create_router() -> ApiRouter {
         .routes(routes!(list_late_entries))
         .routes(routes!(keep_late_entries))
         .routes(routes!(delete_late_entries))
+        .routes(routes!(ignore_late_deletions))
         .routes(routes!(get_recovery_phrase, confirm_recovery_phrase))
 }
 
@@ -299,6 +300,18 @@ async fn delete_late_entries(
     Json(body): Json<LateEntryIds>,
 ) -> ApiResult<Empty> {
     node.delete_late_entries(body.entry_ids).await?;
+    Ok(Json(Empty {}))
+}
+
+/// Leave the targets of late deletions as they are.
+///
+/// Each keeps its id, replies and likes, and stays erased on the peers that applied the deletion.
+#[utoipa::path(post, path = "/v1/late-entries/ignore", tag = "devices", request_body = LateEntryIds, responses((status = OK, body = Empty)))]
+async fn ignore_late_deletions(
+    State(node): State<Node>,
+    Json(body): Json<LateEntryIds>,
+) -> ApiResult<Empty> {
+    node.ignore_late_deletions(body.entry_ids).await?;
     Ok(Json(Empty {}))
 }
 

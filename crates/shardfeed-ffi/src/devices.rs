@@ -103,6 +103,11 @@ impl Node {
         Ok(self.0.delete_late_entries(entry_ids).await?)
     }
 
+    /// Leaves the targets of late deletions as they are, with their replies and likes.
+    async fn ignore_late_deletions(&self, entry_ids: Vec<Hash>) -> Result<()> {
+        Ok(self.0.ignore_late_deletions(entry_ids).await?)
+    }
+
     /// Makes this device the primary.
     async fn claim_primary(&self, phrase: RecoveryPhrase) -> Result<()> {
         Ok(self.0.claim_primary(phrase).await?)

@@ -167,6 +167,8 @@ enum GroupEventKind {
     Appointed,
     Demoted,
     Renamed,
+    RenamingReverted,
+    RestrictionReverted,
 }
 
 #[uniffi::remote(Record)]

@@ -2,8 +2,8 @@
 through one member. The members sync, and the admin correctly keeps the 6. The admin excludes the user before it has
 reviewed the late deletions. With --control the user stays.
 
-Expected: the admin keeps the 6 messages and the file, and the member gets them back, because nobody approved the
-deletions (DUR3, DEV5, GRP3, B1).
+Expected: the admin keeps the 6 messages and the file, because nobody approved the deletions. The member gets none
+back, because nobody undid them (DUR3, DEV5, GRP3, B1).
 Cause of the bug: members applied a revoked device's deletions as soon as its user was off the roster.
 """
 
@@ -11,7 +11,7 @@ import os
 import sys
 import time
 
-from driver import Node, create_group, link_device, poll_until, report_failures, require, wait_until
+from driver import Node, create_group, link_device, report_failures, require, wait_until
 
 relay = Node("relay", flags=["--relay"])
 admin, laptop, member = (Node(name, relay) for name in ("admin", "laptop", "member"))
@@ -59,9 +59,7 @@ print(
     "holders of the file:",
     [node.name for node in (admin, laptop, member) if node.has_bytes_on_disk(content[:64])],
 )
-readers = (admin,) if "--control" in sys.argv else (admin, member)
-poll_until(lambda: all(texts <= node.get_texts() for node in readers))
 report_failures(
-    f"erased messages, of {6 * len(readers)}",
-    sum(len(texts - node.get_texts()) for node in readers),
+    "messages that the admin erased or the member got back, of 12",
+    len(texts - admin.get_texts()) + len(texts & member.get_texts()),
 )

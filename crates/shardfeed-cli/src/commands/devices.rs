@@ -90,6 +90,12 @@ pub(super) enum Command {
         #[arg(required = true)]
         entry_ids: Vec<Hash>,
     },
+    /// Leave the targets of late deletions as they are, with their replies and likes
+    IgnoreLate {
+        /// Ids of deletions from `shardfeed device late`
+        #[arg(required = true)]
+        entry_ids: Vec<Hash>,
+    },
     /// Make this device the primary, which links and removes the others
     ClaimPrimary {
         /// A file with the recovery phrase
@@ -211,6 +217,10 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
         Command::DeleteLate { entry_ids } => context.print_response(
             &client.post("/v1/late-entries/delete", &json!({"entry_ids": entry_ids}))?,
             "Deleted the entries",
+        ),
+        Command::IgnoreLate { entry_ids } => context.print_response(
+            &client.post("/v1/late-entries/ignore", &json!({"entry_ids": entry_ids}))?,
+            "Ignored the deletions",
         ),
         Command::ClaimPrimary { recover_file } => {
             let phrase = read_phrase(&recover_file)?;

@@ -314,7 +314,17 @@ impl Simulation<'_> {
         } else {
             &witnesses
         };
-        self.check_delivery(index, sources, members)?;
+        // Each member keeps what it shows of a revoked device's deletion until the user decides. A user
+        // that is no member gets no entry, so it may never learn of that deletion.
+        let is_undecidable = entry.deleter.is_some_and(|deleter| {
+            deleter.user == entry.author.user
+                && self.model.is_device_named(deleter.device_id)
+                && model.has_removal(deleter.user)
+                && (members.iter()).all(|node| self.model.nodes[node].user != deleter.user)
+        });
+        if !is_undecidable {
+            self.check_delivery(index, sources, members)?;
+        }
         if let Some(void) = &entry.void_message
             && let Some(node) = void.informed_reader
         {

@@ -78,6 +78,12 @@ impl Node {
             .await
     }
 
+    /// See [`App::ignore_late_deletions`](crate::App::ignore_late_deletions).
+    pub async fn ignore_late_deletions(&self, entry_ids: Vec<Hash>) -> Result<()> {
+        self.call(move |app| app.ignore_late_deletions(&entry_ids))
+            .await
+    }
+
     /// Links or recovers a running device that has stored at most a profile, and discards its unused user.
     pub async fn join_user(&self, source: IdentitySource) -> Result<()> {
         self.call_engine(|engine| engine.join_user(source, false))

@@ -234,9 +234,7 @@ impl Exporter<'_> {
                     self.writer.write_tombstone(&proof);
                 }
             }
-            Marker::Restoration(log_id, sequence) => {
-                return self.export_restoration(&log_id, sequence);
-            }
+            Marker::Obsolete(..) => {}
             Marker::Branch(log_id) => {
                 if let Some(log) = self.find_log(&log_id)? {
                     return self.export_run(

@@ -129,7 +129,7 @@ impl Store {
                 Marker::RootHead(_) | Marker::InboxCeiling(_) => Stage::RootHead,
                 Marker::DeviceStatus(_) | Marker::SupersededRemoval(_) => Stage::DeviceStatus,
                 Marker::Fork(_) | Marker::DisplacedHead(_) => Stage::Fork,
-                Marker::Branch(_) | Marker::Orphan(_) | Marker::Restoration(..) => Stage::Branch,
+                Marker::Branch(_) | Marker::Orphan(_) | Marker::Obsolete(..) => Stage::Branch,
                 Marker::ChainDelegation | Marker::BranchCertificate(_) => Stage::WholeRoot,
             },
         })

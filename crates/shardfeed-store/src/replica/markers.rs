@@ -34,8 +34,8 @@ pub(super) enum Marker {
     Orphan(Vec<u8>),
     /// A certificate from a losing branch of the root, kept in the topic's record with this name.
     BranchCertificate(Vec<u8>),
-    /// The stored message with this log id and sequence, which only void deletions name.
-    Restoration(LogId, u64),
+    /// Release 0.4.0 offered a deleted message with it. It stands for nothing, and the upgrade deletes it.
+    Obsolete(LogId, u64),
 }
 
 /// The topic, scope and author of a marker row.
@@ -104,6 +104,18 @@ pub(super) fn compute_branch_id(log_id: &LogId, tip_hash: &Hash) -> LogId {
 impl Store {
     pub(super) fn read_marker(&self, row: &LogRow) -> Result<Marker, StoreError> {
         Ok(decode_value(&self.get_certificate(row.key)?)?)
+    }
+
+    /// Deletes the markers that only a store of version 4 holds. It scans all logs.
+    pub fn delete_obsolete_markers(&mut self) -> Result<(), StoreError> {
+        for row in self.select_logs("kind = ?", [LogKind::Marker as u8])? {
+            if row.get_group_id().is_some()
+                && matches!(self.read_marker(&row)?, Marker::Obsolete(..))
+            {
+                self.delete_log(&row)?;
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn insert_marker(

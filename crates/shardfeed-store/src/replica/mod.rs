@@ -28,7 +28,6 @@ mod orphans;
 mod parse;
 mod refusals;
 mod removal;
-mod restorations;
 mod root_branches;
 mod root_chain;
 mod root_displaced;

@@ -154,10 +154,9 @@ impl Store {
         rows: &[RunRow<'_>],
         origin: Origin,
     ) -> Result<Insertion, StoreError> {
-        let (stored_rows, new_rows) = rows.split_at(self.count_stored_rows(log, rows)?);
-        let restoration = self.restore_void_deletions(log, stored_rows)?;
+        let new_rows = &rows[self.count_stored_rows(log, rows)?..];
         let Some(first_new) = new_rows.first() else {
-            return Ok(restoration);
+            return Ok(Insertion::Duplicate);
         };
         if first_new.sequence <= log.head.sequence {
             let Some(proof) = self.build_fork_proof(log, run, first_new.sequence)? else {

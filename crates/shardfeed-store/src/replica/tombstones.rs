@@ -173,28 +173,6 @@ impl Store {
         self.put_record(RecordOwner::Log(log.key), &name, &tombstone.to_bytes())
     }
 
-    /// Suspends the late `tombstone` at `sequence` of `log`, which may have been applied before its
-    /// cut-off arrived. No valid tombstone may name the same target.
-    pub fn suspend_tombstone(
-        &mut self,
-        log: &LogRow,
-        sequence: u64,
-        tombstone: &Tombstone,
-    ) -> Result<(), StoreError> {
-        let (owner, name) = (
-            RecordOwner::Topic(log.topic),
-            build_name(PENDING_PREFIX, log, tombstone),
-        );
-        if self.get_record(owner, &name)?.is_some() {
-            self.delete_record(owner, &name)?;
-        }
-        let name = [SUSPENDED_PREFIX, &sequence.to_be_bytes()].concat();
-        match self.get_record(RecordOwner::Log(log.key), &name)? {
-            Some(_) => Ok(()),
-            None => self.put_record(RecordOwner::Log(log.key), &name, &tombstone.to_bytes()),
-        }
-    }
-
     /// A member's witness extends the visible limit, but must not let a revoked device erase messages.
     fn is_tombstone_in_force(&self, log: &LogRow, sequence: u64) -> Result<bool, StoreError> {
         Ok(!self.is_salvaging
@@ -254,7 +232,7 @@ impl Store {
     }
 
     /// Erases the target of a `tombstone` of `log`, now or when it arrives.
-    pub fn erase_target(&mut self, log: &LogRow, tombstone: &Tombstone) -> Result<(), StoreError> {
+    fn erase_target(&mut self, log: &LogRow, tombstone: &Tombstone) -> Result<(), StoreError> {
         let name = build_name(PENDING_PREFIX, log, tombstone);
         match self.get_log(&log.topic, &tombstone.log_id)? {
             Some(target) if build_name(PENDING_PREFIX, &target, tombstone) != name => Ok(()),
@@ -281,7 +259,6 @@ impl Store {
                 continue;
             };
             is_stored = true;
-            self.clear_void_deletion(chain, entry.sequence)?;
             let digest = PayloadDigest::from_payload(&entry.payload).to_bytes();
             if parse_tombstone(&entry).is_none()
                 && self.erase_payload(chain, entry.sequence, &digest)?

@@ -237,7 +237,7 @@ impl App {
         }
         self.store.prepare_deletion();
         let spec = match item.log.get_group_id() {
-            Some(group_id) => self.seal_group_content(group_id, &[])?.0,
+            Some(group_id) => self.prepare_group_deletion(group_id)?,
             None => self.get_public_spec(item.log.scope.as_purpose().unwrap_or_default())?,
         };
         // An author who no longer subscribes to this user would keep showing the reply or like.

@@ -88,7 +88,7 @@ impl App {
             .try_for_each(|group_id| self.announce_restore(group_id))
     }
 
-    fn get_message_log_spec(&self, group_id: GroupId) -> Result<LeafSpec> {
+    pub(super) fn get_message_log_spec(&self, group_id: GroupId) -> Result<LeafSpec> {
         let record = self.get_record(group_id)?;
         Ok(
             LeafSpec::for_group(group_id, &record.descriptor.derive_announcement_key())

@@ -29,6 +29,10 @@ pub enum GroupEventKind {
     Demoted,
     /// The user renamed the group.
     Renamed,
+    /// A renaming by a revoked device of the user does not apply, unless the user keeps it.
+    RenamingReverted,
+    /// The same for a change of who may post.
+    RestrictionReverted,
 }
 
 /// One change of a group.
@@ -58,7 +62,7 @@ impl GroupEvent {
 }
 
 impl App {
-    /// Lists the joins, departures, exclusions, changes of role and renamings, newest first. The
+    /// Lists the joins, departures, exclusions, changes of role, renamings and reverted settings, newest first. The
     /// changes of mirrors are omitted.
     pub fn list_group_events(&mut self, group_id: GroupId) -> Result<Vec<GroupEvent>> {
         if self.groups.sent_requests.contains(group_id) {
@@ -99,6 +103,7 @@ impl App {
             }
         }
         events.retain(|event| event.kind != GroupEventKind::Renamed || event.name.is_some());
+        events.extend(self.list_reverted_settings(group_id)?);
         events.sort_by_key(GroupEvent::get_sort_key);
         Ok(events)
     }

@@ -54,6 +54,8 @@ pub(super) enum Setting {
     ChatDeletion(GroupId, Author, Vec<CutOff>),
     /// A device has left a group. These are the ids of its last additions, unless it knows that no member remains.
     DeviceDeparture(GroupId, Author, Vec<Hash>),
+    /// The user chose to leave the target of the late tombstone with this id as it is.
+    IgnoredDeletion(Hash),
 }
 
 /// What another device of the user needs to join or leave a group. It holds no epoch key.
@@ -168,6 +170,7 @@ impl Settings {
                 Setting::Group(group) => group.state != GroupState::Left,
                 Setting::DefaultMirrors(_)
                 | Setting::ChatDeletion(..)
+                | Setting::IgnoredDeletion(_)
                 | Setting::DeviceDeparture(..) => false,
                 _ => true,
             };
@@ -270,6 +273,7 @@ impl Setting {
                 return encode_value(&(MEMBERSHIP_HEAD_TAG, group_id.0, head.log_id.0));
             }
             Self::GroupProperties(group_id, ..) => (9, group_id.0),
+            Self::IgnoredDeletion(entry_id) => (12, entry_id.0),
             Self::LateChange(key_hash, ..) => (LATE_CHANGE_TAG, key_hash.0),
             Self::DeviceDeparture(group_id, author, _) => {
                 return encode_value(&(DEVICE_DEPARTURE_TAG, group_id.0, author.device_id.0));

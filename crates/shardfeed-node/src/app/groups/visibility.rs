@@ -83,7 +83,6 @@ impl App {
         if limit.is_some() && !roster.is_device_barred(&author) {
             self.store.apply_late_tombstones(log)?;
         }
-        self.review_void_deletions(group_id, roster, log.author)?;
         // Settings merge in any order, so those on the branches of a fork apply too.
         if limit.is_none() && log.fork_sequence.is_some() && self.is_own_devices_group(group_id) {
             for change in self.open_branch_entries(group_id, log)? {

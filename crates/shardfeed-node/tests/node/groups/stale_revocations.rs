@@ -2,7 +2,7 @@
 
 use shardfeed_node::App;
 use shardfeed_node::app::feed::{LateEntry, PageRequest};
-use shardfeed_node::app::groups::{GroupState, RefusalReason};
+use shardfeed_node::app::groups::{GroupEventKind, GroupState, RefusalReason};
 use shardfeed_node::app::identity::{IdentitySource, LateKind};
 use shardfeed_node::testing::NodeIndex;
 
@@ -54,15 +54,45 @@ fn revoke_phone_after_settings(is_relayed: bool) -> (Fixture, NodeIndex, String)
     (fixture, member, code)
 }
 
-#[test]
-fn settings_by_a_lost_device_outlast_its_revocation() {
-    assert_settings_outlast_revocation(true);
+/// Lists the kinds of the events about reverted settings, and checks that they name only the founder.
+fn list_reverted_kinds(fixture: &mut Fixture, node: NodeIndex) -> Vec<GroupEventKind> {
+    let founder_id = fixture.call(FOUNDER, |app, _| Ok(app.get_user_id()));
+    let mut events = fixture.call(node, App::list_group_events);
+    events.retain(|event| event.kind >= GroupEventKind::RenamingReverted);
+    assert!((events.iter()).all(|event| event.user_id == founder_id && event.name.is_none()));
+    events.iter().map(|event| event.kind).collect()
 }
 
 #[test]
-#[should_panic(expected = "the revocation reverted the name or the restriction")]
-fn settings_that_reached_no_relay_outlast_the_revocation_of_their_device() {
-    assert_settings_outlast_revocation(false);
+fn settings_by_a_lost_device_outlast_its_revocation() {
+    let (mut fixture, member, _) = revoke_phone_after_settings(true);
+    let view = fixture.get_view(member).unwrap();
+    assert_eq!(
+        (&*view.name, view.only_admins_post),
+        ("Announcements", true)
+    );
+    assert_eq!(list_reverted_kinds(&mut fixture, member), []);
+}
+
+#[test]
+fn settings_that_reached_no_relay_are_reverted_with_a_notice_and_listed() {
+    let (mut fixture, member, _) = revoke_phone_after_settings(false);
+    for node in [FOUNDER, member] {
+        let view = fixture.get_view(node).unwrap();
+        assert!(view.name != "Announcements" && !view.only_admins_post);
+        assert_eq!(
+            list_reverted_kinds(&mut fixture, node),
+            [
+                GroupEventKind::RenamingReverted,
+                GroupEventKind::RestrictionReverted
+            ]
+        );
+    }
+    let late = list_late_entries(&mut fixture, FOUNDER);
+    assert_eq!(
+        Vec::from_iter(late.iter().map(|late| late.kind)),
+        [LateKind::GroupName, LateKind::PostingRestriction]
+    );
 }
 
 #[test]
@@ -107,17 +137,6 @@ fn revocation_keeps_an_announced_name_whose_holder_is_offline() {
     assert_eq!(fixture.get_view(member).unwrap().name, "Earlier");
 }
 
-#[track_caller]
-fn assert_settings_outlast_revocation(is_relayed: bool) {
-    let (mut fixture, member, _) = revoke_phone_after_settings(is_relayed);
-    let view = fixture.get_view(member).unwrap();
-    assert_eq!(
-        (view.name.as_str(), view.only_admins_post),
-        ("Announcements", true),
-        "the revocation reverted the name or the restriction"
-    );
-}
-
 fn list_late_entries(fixture: &mut Fixture, node: NodeIndex) -> Vec<LateEntry> {
     let page = PageRequest::default();
     let mut list = fixture.call(node, |app, _| app.list_late_entries(&page));
@@ -155,6 +174,7 @@ fn settings_by_a_lost_device_await_the_decision_of_its_user() {
                 (expected_name, is_kept)
             );
             assert!(list_late_entries(&mut fixture, node).is_empty());
+            assert_eq!(list_reverted_kinds(&mut fixture, node), []);
         }
     }
 }
@@ -256,7 +276,7 @@ fn revoked_device_overrides_no_group_setting() {
 }
 
 #[test]
-fn restored_message_and_its_file_reach_members_through_a_mirror() {
+fn mirror_neither_restores_nor_erases_a_message_after_the_exclusion_of_its_author() {
     for is_mirror_holder in [false, true] {
         let mut fixture = Fixture::new(2);
         fixture.add_left_mirror();
@@ -285,11 +305,9 @@ fn restored_message_and_its_file_reach_members_through_a_mirror() {
         fixture.disconnect_nodes(&[FOUNDER]);
 
         fixture.reconnect_nodes(&[member]);
-        assert_eq!(fixture.list_texts(member), ["photo".to_owned()].into());
-        // A mirror that erased the message has deleted its file, which a member then supplies.
-        if !is_mirror_holder {
-            fixture.reconnect_nodes(&[FOUNDER]);
-        }
-        fixture.assert_readable(member, &file);
+        fixture.reconnect_nodes(&[FOUNDER]);
+        assert!(fixture.list_texts(member).is_empty());
+        assert_eq!(fixture.list_texts(FOUNDER), ["photo".to_owned()].into());
+        fixture.assert_readable(FOUNDER, &file);
     }
 }

@@ -1,11 +1,11 @@
 //! Deletions of group messages by a revoked device.
 
-use shardfeed_core::log::Tombstone;
 use shardfeed_core::replica::{LogRequest, Origin, Replica};
 use shardfeed_core::{GroupId, Hash, Topic};
 use shardfeed_node::app::feed::{EntryQuery, PageRequest};
 use shardfeed_node::app::identity::LateKind;
 use shardfeed_node::testing::NodeIndex;
+use shardfeed_node::{Error, Reason};
 use shardfeed_store::LogKind;
 
 use super::fixture::{FOLLOWER, Fixture, PRIMARY, RELAY};
@@ -149,130 +149,124 @@ fn list_ordered_messages(fixture: &mut Fixture, node: NodeIndex, group_id: Group
     Vec::from_iter(contents.map(|content| content["text"].as_str().unwrap().to_owned()))
 }
 
-fn count_message_logs(fixture: &mut Fixture, node: NodeIndex, group_id: GroupId) -> usize {
-    let store = fixture.network.get_store(node);
-    let logs = store.list_logs_of_kind(&Topic::Group(group_id), LogKind::Group);
-    logs.unwrap().len()
+/// Ignores every late entry that `node` lists.
+fn ignore_late_deletions(fixture: &mut Fixture, node: NodeIndex) {
+    let entries = fixture.list_late_entries(node);
+    let entry_ids = Vec::from_iter(entries.iter().map(|late| late.entry.entry_id));
+    fixture.call(node, |app| app.ignore_late_deletions(&entry_ids));
+    fixture.run_sync();
 }
 
 #[test]
-fn removal_of_the_user_restores_the_target_of_a_late_deletion_in_place() {
-    for is_exclusion in [false, true] {
+fn user_leaves_only_after_a_decision_on_its_late_deletion() {
+    for is_admin_holder in [false, true] {
+        for is_kept in [None, Some(false), Some(true)] {
+            let mut fixture = Fixture::new(4);
+            let (admin, group_id, _) = delete_on_revoked_phone(&mut fixture, is_admin_holder);
+            let result = fixture
+                .network
+                .call(PRIMARY, |app| app.leave_group(group_id));
+            assert!(
+                matches!(
+                    result,
+                    Err(Error::Refused(Reason::LateDeletionUndecided, _))
+                ),
+                "{result:?}"
+            );
+            assert_eq!(
+                list_ordered_messages(&mut fixture, PRIMARY, group_id),
+                ALL_MESSAGES
+            );
+
+            match is_kept {
+                Some(is_kept) => fixture.decide_late_entries(PRIMARY, is_kept),
+                None => ignore_late_deletions(&mut fixture, PRIMARY),
+            }
+            fixture.call(PRIMARY, |app| app.leave_group(group_id));
+            fixture.run_sync();
+            for node in [admin, FOLLOWER] {
+                let expected: &[&str] = match is_kept {
+                    Some(false) => &["second", "third", "first"],
+                    None if node == admin && is_admin_holder => &ALL_MESSAGES,
+                    _ => &WITHOUT_FIRST,
+                };
+                assert_eq!(
+                    list_ordered_messages(&mut fixture, node, group_id),
+                    expected
+                );
+            }
+            assert!(fixture.list_late_entries(PRIMARY).is_empty());
+        }
+    }
+}
+
+#[test]
+fn exclusion_neither_restores_nor_erases_the_target_of_a_late_deletion() {
+    for is_invited_again in [false, true] {
         let mut fixture = Fixture::new(3);
-        let (admin, group_id, entry_id) = delete_on_revoked_phone(&mut fixture, true);
+        let (admin, group_id, _) = delete_on_revoked_phone(&mut fixture, true);
         let author = fixture.author;
-        match is_exclusion {
-            true => fixture.call(admin, |app| app.exclude_member(group_id, author)),
-            false => fixture.call(PRIMARY, |app| app.leave_group(group_id)),
+        fixture.call(admin, |app| app.exclude_member(group_id, author));
+        fixture.run_sync();
+        for node in [admin, FOLLOWER] {
+            fixture.restart_node(node);
         }
         fixture.run_sync();
-        let newcomer = fixture.network.add_device();
-        fixture.network.connect(newcomer, RELAY);
-        fixture.add_member(group_id, admin, newcomer);
-        for node in [admin, FOLLOWER, newcomer] {
+        for node in [admin, PRIMARY] {
             assert_eq!(
                 list_ordered_messages(&mut fixture, node, group_id),
                 ALL_MESSAGES
             );
-            fixture.call(node, |app| app.get_entry(entry_id));
         }
+        assert_eq!(
+            list_ordered_messages(&mut fixture, FOLLOWER, group_id),
+            WITHOUT_FIRST
+        );
 
-        // The user can decide again after a new admission.
-        fixture.add_member(group_id, admin, PRIMARY);
+        if is_invited_again {
+            fixture.add_member(group_id, admin, PRIMARY);
+        }
         assert_eq!(fixture.list_late_entries(PRIMARY).len(), 1);
         fixture.decide_late_entries(PRIMARY, true);
-        for node in [admin, FOLLOWER, newcomer, PRIMARY] {
-            assert_eq!(
-                list_ordered_messages(&mut fixture, node, group_id),
-                WITHOUT_FIRST
-            );
-        }
-    }
-}
-
-#[test]
-fn upgraded_member_restores_a_message_that_it_erased_at_the_exclusion() {
-    let mut fixture = Fixture::new(5);
-    let (admin, group_id, entry_id) = delete_on_revoked_phone(&mut fixture, true);
-    let author = fixture.author;
-    fixture.call(admin, |app| app.exclude_member(group_id, author));
-    fixture.run_sync();
-    let entry = fixture.call(FOLLOWER, |app| app.get_entry(entry_id)).entry;
-
-    // This leaves the state of release 0.4.0.
-    let mut store = fixture.network.stop_node(FOLLOWER);
-    let log = store.get_log(&Topic::Group(group_id), &entry.log_id);
-    let tombstone = Tombstone {
-        log_id: entry.log_id,
-        sequence: entry.sequence,
-        entry_hash: Some(entry_id),
-    };
-    store
-        .erase_target(&log.unwrap().unwrap(), &tombstone)
-        .unwrap();
-    (store.delete_value("volatile/reviewed void deletions", &[])).unwrap();
-    store.commit().unwrap();
-    fixture.network.start_node(FOLLOWER, store).unwrap();
-    fixture.connect_and_sync(FOLLOWER, RELAY);
-    assert_eq!(
-        list_ordered_messages(&mut fixture, FOLLOWER, group_id),
-        ALL_MESSAGES
-    );
-}
-
-#[test]
-fn leaver_retains_the_last_copy_of_a_late_deletion_until_the_user_decides() {
-    for is_kept in [false, true] {
-        let mut fixture = Fixture::new(4);
-        let (admin, group_id, _) = delete_on_revoked_phone(&mut fixture, false);
-        fixture.call(PRIMARY, |app| app.leave_group(group_id));
-        fixture.run_sync();
-        for node in [admin, FOLLOWER] {
-            assert_eq!(
-                list_ordered_messages(&mut fixture, node, group_id),
-                WITHOUT_FIRST
-            );
-        }
-        let store = fixture.network.stop_node(PRIMARY);
-        fixture.network.start_node(PRIMARY, store).unwrap();
-        fixture.connect_and_sync(PRIMARY, RELAY);
-        let late = fixture.list_late_entries(PRIMARY);
-        assert_eq!(late[0].entry.parse_content()["text"], "first");
-
-        fixture.decide_late_entries(PRIMARY, is_kept);
-        let expected = &ALL_MESSAGES[usize::from(is_kept)..];
-        for node in [admin, FOLLOWER] {
-            assert_eq!(
-                list_ordered_messages(&mut fixture, node, group_id),
-                expected
-            );
-        }
         assert!(fixture.list_late_entries(PRIMARY).is_empty());
-        assert_eq!(count_message_logs(&mut fixture, PRIMARY, group_id), 0);
+        for node in [admin, FOLLOWER, PRIMARY] {
+            assert_eq!(
+                list_ordered_messages(&mut fixture, node, group_id),
+                WITHOUT_FIRST,
+                "{node:?}"
+            );
+        }
     }
 }
 
 #[test]
-fn leaver_that_is_invited_again_hands_over_an_undone_deletion() {
+fn excluded_user_deletes_its_own_message_on_the_members() {
     let mut fixture = Fixture::new(5);
-    let (admin, group_id, _) = delete_on_revoked_phone(&mut fixture, false);
-    let author = fixture.author;
-    fixture.call(PRIMARY, |app| app.leave_group(group_id));
+    let admin = fixture.network.add_device();
+    fixture.network.connect(admin, RELAY);
+    let (group_id, author) = (
+        fixture.create_group(admin, &[FOLLOWER, PRIMARY]),
+        fixture.author,
+    );
+    let [entry_id, _] =
+        ["first", "second"].map(|text| fixture.send_message(PRIMARY, group_id, text));
     fixture.run_sync();
-    fixture.call(admin, |app| app.invite_member(group_id, author));
-    fixture.run_sync();
-    fixture.decide_late_entries(PRIMARY, false);
-    fixture.run_sync();
-    for node in [admin, FOLLOWER] {
+    fixture.call(admin, |app| app.exclude_member(group_id, author));
+    fixture.sync_and_disconnect(&[PRIMARY]);
+    fixture.call(PRIMARY, |app| app.delete_entry(entry_id));
+    fixture.restart_node(PRIMARY);
+    fixture.connect_and_sync(PRIMARY, RELAY);
+    for node in [admin, FOLLOWER, PRIMARY] {
         assert_eq!(
-            list_ordered_messages(&mut fixture, node, group_id),
-            ALL_MESSAGES
+            fixture.list_messages(node, group_id),
+            ["second"],
+            "{node:?}"
         );
     }
 }
 
 #[test]
-fn leaver_retains_the_target_of_a_late_deletion_that_it_has_not_received() {
+fn departure_before_the_late_deletion_arrives_restores_nothing() {
     let mut fixture = Fixture::new(6);
     let (phone, admin) = (fixture.pair_device(), fixture.network.add_device());
     fixture.network.connect(admin, RELAY);
@@ -285,54 +279,11 @@ fn leaver_retains_the_target_of_a_late_deletion_that_it_has_not_received() {
     fixture.call(PRIMARY, |app| app.leave_group(group_id));
     fixture.connect_and_sync(PRIMARY, RELAY);
     fixture.run_sync();
-    assert_eq!(
-        list_ordered_messages(&mut fixture, admin, group_id),
-        [""; 0]
-    );
-    assert_ne!(count_message_logs(&mut fixture, PRIMARY, group_id), 0);
+    assert_eq!(fixture.list_messages(admin, group_id), [""; 0]);
 
     fixture.add_member(group_id, admin, PRIMARY);
     assert_eq!(fixture.list_late_entries(PRIMARY).len(), 1);
-    fixture.decide_late_entries(PRIMARY, false);
-    assert_eq!(
-        list_ordered_messages(&mut fixture, admin, group_id),
-        ["first"]
-    );
-}
-
-#[test]
-fn leaver_decides_on_a_late_deletion_that_it_has_not_received() {
-    for is_kept in [false, true] {
-        let mut fixture = Fixture::new(7);
-        let (phone, admin) = (fixture.pair_device(), fixture.network.add_device());
-        let tablet = fixture.pair_device();
-        fixture.network.connect(admin, RELAY);
-        let group_id = fixture.create_group(admin, &[PRIMARY]);
-        let entry_id = fixture.send_message(PRIMARY, group_id, "first");
-        let phone_id = fixture.call(phone, |app| Ok(app.get_device_id()));
-        fixture.sync_and_disconnect(&[PRIMARY, tablet]);
-        for device in [tablet, phone] {
-            fixture.revoke_device(PRIMARY, device);
-        }
-        fixture.call(phone, |app| app.delete_entry(entry_id));
-        fixture.sync_and_disconnect(&[phone]);
-        fixture.call(PRIMARY, |app| app.leave_group(group_id));
-        fixture.connect_and_sync(PRIMARY, RELAY);
-        fixture.run_sync();
-        let late_entries = fixture.list_late_entries(PRIMARY);
-        let device_ids = Vec::from_iter(late_entries.iter().map(|late| late.device_id));
-        assert_eq!(device_ids, [phone_id]);
-        assert_eq!(late_entries[0].entry.parse_content()["text"], "first");
-
-        fixture.decide_late_entries(PRIMARY, is_kept);
-        fixture.run_sync();
-        assert_eq!(
-            list_ordered_messages(&mut fixture, admin, group_id),
-            ["first"][usize::from(is_kept)..]
-        );
-        assert_eq!(count_message_logs(&mut fixture, PRIMARY, group_id), 0);
-        assert!(fixture.list_late_entries(PRIMARY).is_empty());
-    }
+    assert_eq!(fixture.list_messages(admin, group_id), [""; 0]);
 }
 
 #[test]
@@ -352,9 +303,9 @@ fn departure_does_not_restore_a_message_that_the_revoked_device_wrote_and_delete
     for node in [PRIMARY, admin] {
         fixture.connect_and_sync(node, RELAY);
     }
+    ignore_late_deletions(&mut fixture, PRIMARY);
     fixture.call(PRIMARY, |app| app.leave_group(group_id));
     fixture.run_sync();
-    for node in [admin, FOLLOWER] {
-        assert_eq!(fixture.list_messages(node, group_id), ["message"]);
-    }
+    assert_eq!(fixture.list_messages(FOLLOWER, group_id), [""; 0]);
+    assert_eq!(fixture.list_messages(admin, group_id), ["message"]);
 }

@@ -1,7 +1,8 @@
 //! Deletions and settings beyond a cut-off, in every order of arrival.
 
+use serde_json::json;
 use shardfeed_core::Hash;
-use shardfeed_node::app::feed::{EntryQuery, PageRequest};
+use shardfeed_node::app::feed::{Audience, EntryQuery, NewEntry, PageRequest};
 use shardfeed_node::app::identity::{IdentitySource, LateKind};
 use shardfeed_node::testing::NodeIndex;
 use shardfeed_node::{App, Error, Reason};
@@ -179,4 +180,55 @@ fn unlinked_device_erases_nothing_that_it_must_serve() {
     );
     fixture.connect_and_sync(FOLLOWER, phone);
     fixture.assert_view(&[FOLLOWER], &["post"], &[]);
+}
+
+#[test]
+fn ignored_deletion_leaves_the_post_with_its_like_and_reply() {
+    let mut fixture = Fixture::new(9);
+    let [phone, tablet] = [(); 2].map(|()| fixture.pair_device());
+    let publish = |fixture: &mut Fixture, node, purpose: &str, content| {
+        let entry = NewEntry::new(Audience::Public(purpose.into()), &content);
+        let entry_id = fixture.call(node, |app| app.publish_entry(&entry)).entry_id;
+        fixture.run_sync();
+        entry_id
+    };
+    let post_id = publish(&mut fixture, PRIMARY, "posts", json!({"text": "post"}));
+    publish(
+        &mut fixture,
+        FOLLOWER,
+        "posts",
+        json!({"text": "reply", "reply_to": post_id}),
+    );
+    publish(&mut fixture, FOLLOWER, "likes", json!({"target": post_id}));
+    race_with_revocation(
+        &mut fixture,
+        (phone, FOLLOWER),
+        EarlyReceivers::Nobody,
+        |fixture| {
+            fixture.call(phone, |app| app.delete_entry(post_id));
+            fixture.publish_post(phone, "later");
+        },
+    );
+    for node in [PRIMARY, FOLLOWER] {
+        fixture.connect_and_sync(node, RELAY);
+    }
+    let (kinds, entry_ids) = list_late(&mut fixture, tablet);
+    assert_eq!(kinds, [LateKind::Deletion, LateKind::Entry]);
+    let result = (fixture.network).call(tablet, |app| app.ignore_late_deletions(&entry_ids));
+    assert!(
+        matches!(result, Err(Error::InvalidArgument(_))),
+        "{result:?}"
+    );
+    fixture.call(tablet, |app| app.ignore_late_deletions(&entry_ids[..1]));
+    fixture.run_sync();
+    assert_eq!(list_late(&mut fixture, PRIMARY).0, [LateKind::Entry]);
+
+    // Keeping the post that follows the deletion does not apply it.
+    fixture.decide_late_entries(PRIMARY, true);
+    for node in [PRIMARY, tablet, FOLLOWER] {
+        let post = fixture.call(node, |app| app.get_entry(post_id));
+        assert_eq!((post.like_count, post.reply_count), (1, 1), "{node:?}");
+        assert_eq!(fixture.list_posts(node, |_| true), ["later", "post"]);
+        assert!(fixture.list_late_entries(node).is_empty());
+    }
 }

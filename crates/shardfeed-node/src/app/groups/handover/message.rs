@@ -5,7 +5,6 @@ use shardfeed_core::blob::Block;
 use shardfeed_core::tree::DeviceCertificate;
 use shardfeed_core::{BlobId, LogId};
 
-use super::erasures::Erasure;
 use crate::app::groups::control_message::{BlindedHead, BlindedId};
 use crate::app::groups::mirrors::KeyPackage;
 
@@ -38,11 +37,6 @@ pub(in crate::app::groups) enum HandoverMessage {
     RequestKeys(Vec<DeviceCertificate>),
     /// The sender answers `RequestKeys` with any number of these, and repeats `Finish`.
     KeyPackage(KeyPackage),
-    /// Before `Finish`, from a sender with an undone deletion. A receiver that would not send
-    /// `Erasures` cannot decode it, and so gives no receipt.
-    RequireErasures,
-    /// Before the receipt: the messages of the sender's user that void deletions have erased here.
-    Erasures(Vec<Erasure>),
 }
 
 /// What the receiver's store holds of the offered items. Of several results, the greatest applies.

@@ -6,7 +6,6 @@
 
 mod annotations;
 mod empty_groups;
-mod erasures;
 mod files;
 mod keys;
 mod logs;

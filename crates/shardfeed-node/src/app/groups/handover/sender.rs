@@ -11,7 +11,6 @@ use shardfeed_core::{BlobId, DeviceId, GroupId, Instant, LogId, Topic};
 use shardfeed_store::{LogKind, LogRow, Scope};
 
 use super::Handover;
-use super::erasures::{has_undone_deletion, record_erasures};
 use super::files::{FileUpload, SealedFile};
 use super::message::{Gap, GapStart, HandoverMessage, Item, OfferedFile, OfferedLog, Receipt};
 use super::progress::{FAILED_UPLOADS_RECORD, FailedUploads};
@@ -74,9 +73,6 @@ pub(in crate::app::groups) struct Sender {
     is_receiver_unattested: bool,
     offered_file_bytes: u64,
     has_sealed_keys: bool,
-    has_required_erasures: bool,
-    /// Whether the receiver has erased a message that this device holds, so that its receipt does not count.
-    holds_erased_message: bool,
 }
 
 impl Sender {
@@ -108,10 +104,6 @@ impl Sender {
                 (self.has_sealed_keys, self.stage) = (true, Stage::Uploading);
                 Ok(Handover::Sending(self))
             }
-            HandoverMessage::Erasures(erasures) if self.stage == Stage::AwaitingReceipt => {
-                self.holds_erased_message |= record_erasures(app, session, &erasures)?;
-                Ok(Handover::Sending(self))
-            }
             HandoverMessage::Receipt(receipt)
                 if self.stage == Stage::AwaitingReceipt || receipt == Receipt::Incomplete =>
             {
@@ -121,7 +113,6 @@ impl Sender {
                 deadlines.retain(|_, deadline| *deadline > now);
                 Ok(match receipt {
                     Receipt::Incomplete => Handover::Ended,
-                    _ if self.holds_erased_message => Handover::Ended,
                     _ => Handover::Confirmed(self.topic_position, receipt),
                 })
             }
@@ -232,11 +223,6 @@ impl Sender {
             }
         }
         if self.offered.is_empty() {
-            if !std::mem::replace(&mut self.has_required_erasures, true)
-                && has_undone_deletion(app, session.group_id)?
-            {
-                return Ok(HandoverMessage::RequireErasures);
-            }
             self.stage = Stage::AwaitingReceipt;
             let ledger = app.load_ledger(session.group_id)?;
             let epoch_ids = app

@@ -7,12 +7,13 @@
 use std::collections::BTreeSet;
 
 use serde_json::json;
-use shardfeed_core::group::{AdminAction, Change, VerifiedOperation};
-use shardfeed_core::{DeviceId, GroupId, Hash};
+use shardfeed_core::group::{AdminAction, Change, Role, VerifiedOperation};
+use shardfeed_core::{DeviceId, GroupId, Hash, UserId};
 
 use super::{LateSetting, LateSource};
 use crate::app::groups::ledger::Ledger;
 use crate::app::groups::register::{Register, Setting, Settings};
+use crate::app::groups::{GroupEvent, GroupEventKind};
 use crate::app::identity::LateKind;
 use crate::{App, Result};
 
@@ -47,6 +48,32 @@ fn find_undecided_operation<'a>(
             get_late_kind(operation) == Some(kind) && !settled_ids.contains(&operation.source.id)
         })
         .max_by_key(|operation| (operation.source.header.logical_clock, operation.source.id))
+}
+
+/// Lists the last undecided operation of each kind by the barred devices of `user_id`.
+fn list_undecided_operations(
+    ledger: &Ledger,
+    user_id: UserId,
+) -> Vec<(LateKind, &VerifiedOperation)> {
+    let candidates = Vec::from_iter(ledger.graph.iter().filter(|operation| {
+        let author = &operation.source.author;
+        author.membership.user_id == user_id
+            && get_late_kind(operation).is_some()
+            && ledger.roster.is_device_barred(author)
+    }));
+    let find_operation = |kind| Some((kind, find_undecided_operation(ledger, &candidates, kind)?));
+    LATE_KINDS.into_iter().filter_map(find_operation).collect()
+}
+
+/// Returns the last valid operation that removes a device of the user who wrote `void_operation`.
+fn find_revocation<'a>(
+    ledger: &'a Ledger,
+    void_operation: &VerifiedOperation,
+) -> Option<&'a VerifiedOperation> {
+    let user_id = void_operation.source.author.membership.user_id;
+    (ledger.roster.iter_valid_operations(&ledger.graph).rev()).find(|operation| {
+        matches!(&operation.change, Change::RevokeDevice(revocation) if revocation.user_id == user_id)
+    })
 }
 
 /// Returns the last operation with `kind` in the log of `head`, up to `head`, if it follows every
@@ -137,19 +164,46 @@ impl App {
                 continue;
             }
             let ledger = self.load_ledger(group_id)?;
-            let candidates = Vec::from_iter(ledger.graph.iter().filter(|operation| {
-                let author = &operation.source.author;
-                author.membership.user_id == self.get_user_id()
-                    && get_late_kind(operation).is_some()
-                    && ledger.roster.is_device_barred(author)
-            }));
-            for kind in LATE_KINDS {
-                if let Some(operation) = find_undecided_operation(&ledger, &candidates, kind) {
-                    changes.extend(self.describe_group_setting(group_id, operation, kind)?);
-                }
+            for (kind, operation) in list_undecided_operations(&ledger, self.get_user_id()) {
+                changes.extend(self.describe_group_setting(group_id, operation, kind)?);
             }
         }
         Ok(changes)
+    }
+
+    /// Lists an event for each setting on which an admin has yet to decide, at the position of the
+    /// revocation. It has no value and no clock of the revoked device, which a thief may have chosen.
+    pub(in crate::app::groups) fn list_reverted_settings(
+        &mut self,
+        group_id: GroupId,
+    ) -> Result<Vec<GroupEvent>> {
+        let (ledger, mut events) = (self.load_ledger(group_id)?, Vec::new());
+        for (membership, role) in ledger.roster.iter_members() {
+            let user_id = membership.user_id;
+            if role != Role::Admin || ledger.roster.iter_revocations(&user_id).next().is_none() {
+                continue;
+            }
+            for (kind, operation) in list_undecided_operations(&ledger, user_id) {
+                if self
+                    .describe_group_setting(group_id, operation, kind)?
+                    .is_some()
+                    && let Some(revocation) = find_revocation(&ledger, operation)
+                {
+                    events.push(GroupEvent {
+                        kind: match kind {
+                            LateKind::GroupName => GroupEventKind::RenamingReverted,
+                            _ => GroupEventKind::RestrictionReverted,
+                        },
+                        user_id,
+                        author: user_id,
+                        name: None,
+                        timestamp: revocation.source.header.timestamp_ms,
+                        logical_clock: revocation.source.header.logical_clock,
+                    });
+                }
+            }
+        }
+        Ok(events)
     }
 
     fn describe_group_setting(
