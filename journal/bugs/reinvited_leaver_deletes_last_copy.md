@@ -1,6 +1,6 @@
 # A leaver that was invited again deleted the last copy of a message
 
-**Status:** fixed.
+**Status:** obsolete. No handover restores a payload any more ([late-deletions.md](../late-deletions.md)); the fix and its test are deleted.
 
 **Found by** an independent check of the fixes to groups and devices at d3eb3b1, by a model that wrote none of the code.
 
