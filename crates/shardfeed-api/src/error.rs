@@ -19,6 +19,7 @@ pub struct ApiError {
     status: StatusCode,
     reason: Option<Reason>,
     message: String,
+    resume: Option<String>,
 }
 
 /// The body of every 4xx and 5xx response.
@@ -35,6 +36,9 @@ struct ErrorDetail {
     reason: Option<Reason>,
     /// An explanation in English.
     message: String,
+    /// With the reason `cursor_reordered`, the `after` value to continue with.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    resume: Option<String>,
 }
 
 impl ApiError {
@@ -44,6 +48,7 @@ impl ApiError {
             status,
             reason: None,
             message: message.into(),
+            resume: None,
         }
     }
 
@@ -85,6 +90,7 @@ impl From<Error> for ApiError {
         }
         Self {
             reason: error.reason(),
+            resume: error.get_resume().map(str::to_owned),
             ..Self::new(status, error.to_string())
         }
     }
@@ -96,6 +102,7 @@ impl IntoResponse for ApiError {
             code: self.code(),
             reason: self.reason,
             message: self.message,
+            resume: self.resume,
         };
         // The request body may be unread, in which case the connection cannot be reused.
         (

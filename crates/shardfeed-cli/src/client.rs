@@ -147,18 +147,23 @@ impl Client {
         path: &str,
         key: &str,
     ) -> Result<BTreeMap<String, Box<RawValue>>, ClientError> {
-        let mut items = Vec::new();
+        let mut lists = BTreeMap::<_, Vec<Box<RawValue>>>::from([(key, Vec::new())]);
         let mut after = None;
         loop {
             let limit = Some(MAX_PAGE_SIZE.to_string());
             let page = self.get_raw(&append_query(path, [("limit", limit), ("after", after)]))?;
             let mut members: BTreeMap<String, Box<RawValue>> = serde_json::from_str(page.get())?;
             let get_member = |name| members.get(name).map_or("null", |member| member.get());
-            let page_items: Option<Vec<Box<RawValue>>> = serde_json::from_str(get_member(key))?;
-            items.extend(page_items.into_iter().flatten());
+            for name in [key, "deletions"] {
+                if let Some(items) = serde_json::from_str::<Option<Vec<_>>>(get_member(name))? {
+                    lists.entry(name).or_default().extend(items);
+                }
+            }
             after = serde_json::from_str(get_member("next"))?;
             if after.is_none() {
-                members.insert(key.into(), to_raw_value(&items)?);
+                for (name, items) in lists {
+                    members.insert(name.into(), to_raw_value(&items)?);
+                }
                 members.insert("next".into(), RawValue::NULL.to_owned());
                 return Ok(members);
             }

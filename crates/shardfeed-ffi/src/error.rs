@@ -12,11 +12,18 @@ pub(crate) struct ErrorDetail {
     text: String,
     /// A precise and stable cause to translate, such as `phrase_checksum`, if there is one.
     reason: Option<String>,
+    /// With the reason `cursor_reordered`, the `after` value to continue with.
+    #[uniffi(default = None)]
+    resume: Option<String>,
 }
 
 impl From<String> for ErrorDetail {
     fn from(text: String) -> Self {
-        Self { text, reason: None }
+        Self {
+            text,
+            reason: None,
+            resume: None,
+        }
     }
 }
 
@@ -64,6 +71,7 @@ impl From<Error> for ShardfeedError {
         variant(ErrorDetail {
             text: error.to_string(),
             reason: reason.as_str().map(str::to_owned),
+            resume: error.get_resume().map(str::to_owned),
         })
     }
 }

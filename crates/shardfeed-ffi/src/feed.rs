@@ -2,8 +2,8 @@
 
 use shardfeed_core::{GroupId, Hash, LogId, UserId};
 use shardfeed_node::app::feed::{
-    BlockList, Entry, EntryList, EntryOrder, EntryQuery, Follow, FollowList, Fork, ForkList,
-    ListedUser, NewEntry, PageRequest, Profile, ProfileUpdate, PublishedEntry, Timeline,
+    BlockList, Deletion, Entry, EntryList, EntryOrder, EntryQuery, Follow, FollowList, Fork,
+    ForkList, ListedUser, NewEntry, PageRequest, Profile, ProfileUpdate, PublishedEntry, Timeline,
     TimelineEntry, TimelineQuery, UnreadCount, UnreadList,
 };
 
@@ -71,11 +71,23 @@ struct Entry {
     content: JsonObject,
     late: bool,
     is_excerpt: bool,
+    resume: Option<String>,
+}
+
+#[uniffi::remote(Record)]
+struct Deletion {
+    entry_id: Hash,
+    author: UserId,
+    log_id: LogId,
+    sequence: u64,
+    purpose: Option<String>,
+    group_id: Option<GroupId>,
 }
 
 #[uniffi::remote(Record)]
 struct EntryList {
     entries: Vec<Entry>,
+    deletions: Vec<Deletion>,
     next: Option<String>,
     resume: Option<String>,
 }
@@ -104,6 +116,7 @@ struct TimelineEntry {
     like_count: Count,
     own_like_id: Option<Hash>,
     stored_elsewhere: bool,
+    is_receipt_withdrawn: bool,
     lacks_file: bool,
     forked: bool,
     logical_clock: u64,

@@ -97,6 +97,8 @@ struct GroupView {
     awaits_confirmation: bool,
     only_admins_post: bool,
     can_post: bool,
+    is_hidden: bool,
+    is_partner_blocked: bool,
     partner_state: Option<PartnerState>,
     refusal: Option<RefusalReason>,
     refused_members: Vec<RefusedMember>,
@@ -169,6 +171,7 @@ enum GroupEventKind {
     Renamed,
     RenamingReverted,
     RestrictionReverted,
+    MessageHidden,
 }
 
 #[uniffi::remote(Record)]

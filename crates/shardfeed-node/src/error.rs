@@ -1,5 +1,6 @@
 //! The error type of the application API.
 
+use shardfeed_core::Hash;
 use shardfeed_core::replica::ReplicaError;
 use shardfeed_core::tree::PhraseError;
 use shardfeed_store::StoreError;
@@ -32,6 +33,16 @@ pub enum Error {
     /// The operation is not possible in the current state; it may succeed after a sync.
     #[error("{0}")]
     Conflict(String),
+    /// An entry id is no arrival cursor, because a restore, a rebuild or a refetch reordered its list.
+    #[error(
+        "the arrival order may have changed since entry {entry_id} was read; continue with the resume value {resume}, and use resume values from now on"
+    )]
+    CursorReordered {
+        /// The refused cursor.
+        entry_id: Hash,
+        /// A cursor that skips nothing. Entries may repeat after it.
+        resume: String,
+    },
     /// The store failed, for example because the disk is full.
     #[error(transparent)]
     Store(#[from] StoreError),
@@ -77,7 +88,7 @@ impl Error {
             Self::LimitExceeded(_) => ErrorKind::LimitExceeded,
             Self::NotFound(_) => ErrorKind::NotFound,
             Self::Forbidden(_) => ErrorKind::Forbidden,
-            Self::Conflict(_) => ErrorKind::Conflict,
+            Self::Conflict(_) | Self::CursorReordered { .. } => ErrorKind::Conflict,
             Self::Stopped => ErrorKind::Stopped,
             _ if self.is_disk_full() => ErrorKind::DiskFull,
             _ => ErrorKind::Internal,
@@ -88,6 +99,15 @@ impl Error {
     pub fn reason(&self) -> Option<Reason> {
         match self {
             Self::Refused(reason, _) => Some(*reason),
+            Self::CursorReordered { .. } => Some(Reason::CursorReordered),
+            _ => None,
+        }
+    }
+
+    /// Returns the cursor that replaces a refused one.
+    pub fn get_resume(&self) -> Option<&str> {
+        match self {
+            Self::CursorReordered { resume, .. } => Some(resume),
             _ => None,
         }
     }

@@ -92,6 +92,8 @@ define_reasons! {
     ChatNotEnded: Conflict,
     /// Only admins may post in the group.
     OnlyAdminsPost: Forbidden,
+    /// An admin hides this user's messages in the group.
+    AuthorHidden: Forbidden,
     /// The invitation to the group was not accepted.
     InvitationNotAccepted: Conflict,
     /// This device has not yet reached a member of the group.
@@ -104,6 +106,8 @@ define_reasons! {
     UnknownFile: Conflict,
     /// The other user is blocked.
     UserBlocked: Conflict,
+    /// The arrival order may have changed since the entry id in `after` was read. The error has a `resume` value.
+    CursorReordered: Conflict,
 }
 
 impl Reason {

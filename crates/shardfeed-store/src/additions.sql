@@ -9,6 +9,14 @@ CREATE TABLE IF NOT EXISTS delayed_entries (
     PRIMARY KEY (log, sequence)
 ) WITHOUT ROWID;
 
+-- The erased application entries, each with the arrival position of its deletion.
+CREATE TABLE IF NOT EXISTS deleted_entries (
+    log INTEGER NOT NULL,
+    sequence INTEGER NOT NULL,
+    position INTEGER NOT NULL UNIQUE,
+    PRIMARY KEY (log, sequence)
+) WITHOUT ROWID;
+
 -- Each time that the store was opened, with the last arrival position before it.
 CREATE TABLE IF NOT EXISTS starts (
     key INTEGER PRIMARY KEY,

@@ -111,6 +111,10 @@ impl Store {
                 if order_ms.is_none() {
                     self.index_deleted_reply(log, entry)?;
                 }
+                // A client may have read the entry before a restore or a purge.
+                if entry.is_erased {
+                    self.record_deletion(log, entry.sequence, position)?;
+                }
                 row_count += 1;
                 content_count += i64::from(is_counted && order_ms.is_some());
                 stored_bytes += ROW_OVERHEAD_BYTES + payload.len() as i64;
@@ -244,6 +248,8 @@ impl Store {
             return Ok(false);
         };
         self.record_erased_entry(log, &entry);
+        let position = self.allocate_position();
+        self.record_deletion(log, sequence, position)?;
         self.schedule_redaction();
         self.release_entries(&log.into(), &(sequence..=sequence))?;
         let stored_bytes = ROW_OVERHEAD_BYTES + remainder.len() as i64;
@@ -283,10 +289,13 @@ impl Store {
         sequences: RangeInclusive<u64>,
     ) -> Result<usize, StoreError> {
         self.release_entries(log, &sequences)?;
-        self.database.execute(
+        for sql in [
             "DELETE FROM delayed_entries WHERE log = ? AND sequence BETWEEN ? AND ?",
-            encode_range(log.key, &sequences),
-        )?;
+            "DELETE FROM deleted_entries WHERE log = ? AND sequence BETWEEN ? AND ?",
+        ] {
+            self.database
+                .execute(sql, encode_range(log.key, &sequences))?;
+        }
         self.database.execute(
             "DELETE FROM entries WHERE log = ? AND sequence BETWEEN ? AND ?",
             encode_range(log.key, &sequences),

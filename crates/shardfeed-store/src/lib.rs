@@ -56,8 +56,9 @@ pub use log_row::{LogKey, LogKind, LogRow, Scope};
 pub use mirrored_groups::{GroupCapacity, GroupSize};
 pub use policy::{MAX_AUTHOR_COUNT, Refusal, StoragePolicy, UserList};
 pub use query::{
-    ContentEntry, EntryCursor, EntryFilter, EntryPage, EntryRange, EntryTerms, LogCache, LogFilter,
-    Order, Page, ReadState, RelatedEntry, Relation, UNINDEXED_POSITION_COUNT_MAX, UnreadEntries,
+    ContentEntry, DeletedEntry, EntryCursor, EntryFilter, EntryPage, EntryRange, EntryTerms,
+    LogCache, LogFilter, Order, Page, ReadState, RelatedEntry, Relation,
+    UNINDEXED_POSITION_COUNT_MAX, UnreadEntries,
 };
 pub use records::{KeyValue, RecordOwner};
 pub use recovery::{

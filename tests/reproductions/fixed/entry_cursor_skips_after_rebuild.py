@@ -2,12 +2,13 @@
 docs/api.md offers as `after`. Its node is then rebuilt after one damaged byte in an unrelated post, or restored from a backup.
 Once the node lists all 20 messages, the bot continues with order=arrival&after=ENTRY_ID. --control only restarts the node.
 
-Expected (API8): the bot gets all remaining messages, or an error that tells it to start again.
+Expected (API8): the bot gets all remaining messages, also after a 409 with a `resume` value, and by that entry's `resume`.
 Got: status 200, and about half of the remaining messages are never returned, after either fault. 3 of 3 runs. fc745e9 fails too.
 Cause: resolve_arrival_position in crates/shardfeed-node/src/app/feed/arrivals.rs applies find_shared_position only to `resume`.
 For an entry id it returns the entry's new position, and a rebuild or refill assigns positions log by log.
 """
 
+import itertools
 import json
 import shutil
 import sys
@@ -31,7 +32,8 @@ def count_skipped_messages(fault: str) -> int:
             lambda index=index: f"message {index}" in bot.get_texts(group_id=group_id),
             "the message arrives",
         )
-    entry_ids = [entry["entry_id"] for entry in bot.call("GET", path)["entries"]]
+    entries = bot.call("GET", path)["entries"]
+    entry_ids = [entry["entry_id"] for entry in entries]
 
     bot.stop()
     if fault == "restore" and not IS_CONTROL:
@@ -46,9 +48,11 @@ def count_skipped_messages(fault: str) -> int:
     wait_until(lambda: len(bot.get_texts(group_id=group_id)) == 20, "the node lists all messages")
 
     skipped_count = 0
-    for read_count in (9, 10):
-        status, body = bot.send_bytes("GET", f"{path}&after={entry_ids[read_count - 1]}")
-        page = json.loads(body) if status == 200 else bot.call("GET", path)
+    for read_count, field in itertools.product((9, 10), ("entry_id", "resume")):
+        status, body = bot.send_bytes("GET", f"{path}&after={entries[read_count - 1][field]}")
+        page = json.loads(body)
+        if status == 409 and field == "entry_id":
+            page = bot.call("GET", f"{path}&after={page['error']['resume']}")
         skipped_ids = set(entry_ids[read_count:]) - {entry["entry_id"] for entry in page["entries"]}
         print(
             f"{fault=}, {read_count=}: {status=}, {len(skipped_ids)} of {20 - read_count} messages skipped"

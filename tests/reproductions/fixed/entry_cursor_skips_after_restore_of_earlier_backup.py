@@ -2,7 +2,8 @@
 of 4 groups. The bot has processed 11 of each in arrival order, and saved the id of the last. Its node is restored from the
 backup and refills. The only client then sends order=arrival&after=ID once. With --control the backup is taken after the upgrade.
 
-Expected (API8, OPS11; docs/api.md: after a restore "messages can repeat but none is skipped"): all 9 other messages.
+Expected (API8, OPS11; docs/api.md: after a restore "messages can repeat but none is skipped"): all 9 other messages, also
+after a 409 with a `resume` value.
 Got: about half of them are skipped for good.
 Cause: App::record_arrival_reset in crates/shardfeed-node/src/app/feed/arrival_resets.rs records no reset if the store has no
 ArrivalOrder, as every store of an earlier release, although IdentityRecord::open has just detected the restore. The same holds
@@ -10,6 +11,7 @@ for a rollback to upgrade-backup-N that is followed by another upgrade.
 Needs SHARDFEED_BINARY_0_3_0.
 """
 
+import json
 import os
 import shutil
 import sys
@@ -29,7 +31,10 @@ def create_backup() -> None:
 
 
 def list_entry_ids(group_id: str, cursor: str = "") -> list[str]:
-    page = bot.call("GET", f"/v1/entries?group_id={group_id}&order=arrival{cursor}")
+    status, body = bot.send_bytes("GET", f"/v1/entries?group_id={group_id}&order=arrival{cursor}")
+    page = json.loads(body)
+    if status == 409:
+        return list_entry_ids(group_id, f"&after={page['error']['resume']}")
     return [entry["entry_id"] for entry in page["entries"]]
 
 

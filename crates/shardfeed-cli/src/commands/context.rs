@@ -106,8 +106,13 @@ impl Context {
             Some(items) if !items.is_empty() => format_items(items),
             _ => format!("No {key}."),
         };
+        for deletion in response["deletions"].as_array().into_iter().flatten() {
+            text += &format!("\nDeleted: entry {}", format_cell(&deletion["entry_id"]));
+        }
         if let Some(next) = response["next"].as_str() {
             text += &format!("\nNext page: --after {next}");
+        } else if let Some(resume) = response["resume"].as_str() {
+            text += &format!("\nLater arrivals: --after {resume}");
         }
         self.print_response(&normalize_json(&raw_response), &text)
     }

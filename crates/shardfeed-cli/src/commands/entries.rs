@@ -39,7 +39,7 @@ pub(super) enum Command {
         /// Only entries of this log
         #[arg(long = "log")]
         log_id: Option<LogId>,
-        /// With "arrival", --after takes the last entry id seen and lists all that came since
+        /// With "arrival", --after takes a resume value and lists the entries and deletions since
         #[arg(long, value_parser = ["oldest", "newest", "arrival"])]
         order: Option<String>,
         /// Also list the newest entries of logs whose older ones have not arrived

@@ -328,8 +328,12 @@ fn entry_id_cursor_on_a_relay_skips_nothing_after_an_eviction() {
                 order: EntryOrder::Arrival,
                 ..EntryQuery::default()
             };
-            let page = PageRequest { limit: None, after };
-            let list = network.call(relay, |app| app.list_entries(&query, &page));
+            let mut list_entries = |after| {
+                let page = PageRequest { limit: None, after };
+                network.call(relay, |app| app.list_entries(&query, &page))
+            };
+            let error = list_entries(after).unwrap_err();
+            let list = list_entries(Some(error.get_resume().unwrap().into()));
             Vec::from_iter(list.unwrap().entries.iter().map(|entry| entry.entry_id))
         };
         let purposes = ["first", "second"];

@@ -8,7 +8,6 @@ use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use shardfeed_core::codec::{decode_value, encode_value};
-use shardfeed_core::log::PayloadHeader;
 use shardfeed_core::{Hash, UserId};
 
 use super::{
@@ -173,21 +172,6 @@ impl Store {
         (self.find_stored_entry(entry_id)?)
             .map(|item| self.read_visible_position(&item))
             .transpose()
-    }
-
-    /// Returns the signed timestamp of the entry with `entry_id`. A deleted entry has that of the
-    /// previous application entry of its log, if there is one.
-    pub fn find_entry_timestamp(&self, entry_id: &Hash) -> Result<Option<u64>, StoreError> {
-        let sql = "SELECT (SELECT payload FROM entries AS previous WHERE previous.log = entries.log
-                       AND previous.sequence < entries.sequence AND previous.order_ms IS NOT NULL
-                       ORDER BY previous.sequence DESC)
-                   FROM entries WHERE is_erased AND substr(hash, 1, 8) = substr(?1, 1, 8) AND +hash = ?1";
-        let payload = match self.find_stored_entry(entry_id)? {
-            Some(item) => Some(item.entry.payload),
-            None => self.database.query_value(sql, [entry_id.0])?,
-        };
-        Ok(payload
-            .and_then(|payload| Some(PayloadHeader::split_payload(&payload).ok()?.0.timestamp_ms)))
     }
 
     /// Records that an admin hid the entry with `entry_id`, which may not be stored yet, or that this no longer holds.

@@ -5,6 +5,7 @@
 
 mod arrivals;
 mod delayed;
+mod deletions;
 mod gaps;
 mod log_list;
 mod postings;
@@ -22,6 +23,7 @@ use std::ops::ControlFlow;
 use rusqlite::Row;
 use shardfeed_core::{GroupId, LogId, Topic, UserId};
 
+pub use self::deletions::DeletedEntry;
 pub use self::log_list::LogFilter;
 pub use self::relations::{RelatedEntry, Relation};
 pub use self::terms::EntryTerms;

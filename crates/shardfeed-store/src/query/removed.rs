@@ -23,7 +23,7 @@ struct RemovedEntries {
 /// The length of a key on a device.
 const KEY_BYTES: usize = 8;
 /// Strangers can make a relay evict any number of logs, so its logs share 65,536 keys. A collision
-/// can only repeat entries.
+/// can only refuse an entry id as a cursor, and repeat entries.
 const RELAY_KEY_BYTES: usize = 2;
 
 impl Store {

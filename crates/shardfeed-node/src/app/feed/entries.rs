@@ -7,7 +7,7 @@ use shardfeed_store::{ContentEntry, EntryFilter};
 
 use super::content::parse_content;
 use super::paging::encode_cursor;
-use super::{EntryOrder, PageRequest};
+use super::{Deletion, EntryOrder, PageRequest};
 use crate::{App, Result};
 
 /// Conditions on entries. An entry must satisfy all that are set.
@@ -64,6 +64,8 @@ pub struct Entry {
     pub late: bool,
     /// Whether this device lacks earlier entries of the log. The signature is verified.
     pub is_excerpt: bool,
+    /// With `order=arrival`, the `after` value that lists what arrived after this entry.
+    pub resume: Option<String>,
 }
 
 impl Entry {
@@ -78,6 +80,9 @@ impl Entry {
 pub struct EntryList {
     /// The entries. A page of very large entries may have fewer than `limit`.
     pub entries: Vec<Entry>,
+    /// With `order=arrival` and `after`, the entries that were deleted during this part of the order.
+    /// They do not count toward `limit`.
+    pub deletions: Vec<Deletion>,
     /// The `after` value of the next page, or null on the last.
     pub next: Option<String>,
     /// With `order=arrival`, the `after` value that lists what arrives after this page.
@@ -96,7 +101,7 @@ impl App {
         Ok(EntryList {
             entries: self.decode_entries(&page.items)?,
             next: page.next.map(encode_cursor),
-            resume: None,
+            ..EntryList::default()
         })
     }
 
@@ -168,6 +173,7 @@ impl App {
                 .or_else(|_| parse_content(b"{}"))?
                 .to_owned(),
             is_excerpt: item.is_excerpt(),
+            resume: None,
             late: self.store.is_late(&item.log, item.entry.sequence)?,
         }))
     }

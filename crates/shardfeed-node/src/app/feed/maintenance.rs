@@ -8,7 +8,6 @@ impl App {
     /// Does the storage work that must precede a commit, and schedules the rest.
     pub(crate) fn prepare_storage_commit(&mut self) -> Result<()> {
         self.review_new_excerpts();
-        self.review_refill()?;
         let is_evicting = self.enforce_budget()?;
         if (is_evicting || self.store.needs_maintenance()) && !self.has_timer(Timer::Storage) {
             self.set_timer(Timer::Storage, SLICE_INTERVAL);

@@ -39,7 +39,8 @@ use shardfeed_core::replica::TopicChange;
 use shardfeed_core::{Instant, Topic};
 
 pub use self::append::PublishedEntry;
-pub(super) use self::arrival_resets::record_previous_incarnation;
+pub(super) use self::arrival_resets::{record_arrival_reset, record_previous_incarnation};
+pub use self::arrivals::Deletion;
 pub use self::branches::{BranchEntry, BranchEntryList};
 pub use self::content::{MAX_CONTENT_BYTES, MAX_CONTENT_DEPTH, Plaintext};
 pub use self::entries::{Entry, EntryList, EntryQuery};
@@ -90,8 +91,6 @@ pub(crate) struct Feed {
     has_served_stale_counts: bool,
     /// What the term index lacks while the disk is full.
     unindexed: Option<std::sync::Arc<unindexed::UnindexedEntries>>,
-    /// The entry ids that [`App::record_page_boundaries`] had no disk space for.
-    unsaved_page_boundaries: std::collections::BTreeSet<shardfeed_core::Hash>,
 }
 
 impl App {

@@ -18,7 +18,8 @@ pub const DEFAULT_PAGE_LIMIT: usize = 100;
 pub struct PageRequest {
     /// The maximum number of items, from 1 to 1,000. The default is 100.
     pub limit: Option<usize>,
-    /// The `next` value of the previous page. A list of entries also takes an entry id.
+    /// The `next` value of the previous page. A list of entries also takes an entry id, and with
+    /// `order=arrival` a `resume` value.
     pub after: Option<String>,
 }
 

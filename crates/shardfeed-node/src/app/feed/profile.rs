@@ -195,6 +195,7 @@ impl App {
         name: Option<String>,
         changed_ms: u64,
     ) -> Result<()> {
+        self.listed_names.mark_outdated(user_id);
         let item = list_profile_entries(&mut self.store, user_id, 1)?.pop();
         let is_newer = (item.as_ref()).is_some_and(|item| read_timestamp(item) < changed_ms)
             && !self.follows_all_purposes(&user_id)
@@ -308,6 +309,7 @@ impl App {
     /// Remembers the name in the public profile of `user_id`, or else a `name` that they signed, for when
     /// that profile is not stored.
     pub(crate) fn save_known_name(&mut self, user_id: UserId, name: Option<String>) -> Result<()> {
+        self.listed_names.mark_outdated(user_id);
         if self.is_profile_outdated(user_id)? {
             return Ok(());
         }

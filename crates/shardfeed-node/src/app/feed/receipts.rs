@@ -19,6 +19,8 @@ const NAMESPACE: &str = "volatile/unconfirmed";
 const REMOVALS_NAMESPACE: &str = "volatile/receipt removals";
 /// Maps the key of a relay to the id of the store that its receipts refer to.
 const RELAY_STORES_NAMESPACE: &str = "volatile/receipt relay stores";
+/// Maps a topic to the arrival position before which a peer had confirmed every write at the last reset.
+const WITHDRAWN_NAMESPACE: &str = "volatile/withdrawn receipts";
 /// The first unconfirmed position after a reset. No entry has it.
 const RESET_POSITION: u64 = 0;
 
@@ -127,6 +129,10 @@ impl App {
             return Ok(());
         };
         let previous = self.feed.unconfirmed.positions.get(&topic);
+        let confirmed_end = previous.map_or(last_position + 1, |range| *range.start());
+        if confirmed_end > self.read_withdrawn_end(topic)? {
+            (self.store).put_value(WITHDRAWN_NAMESPACE, &encode_value(&topic), &confirmed_end)?;
+        }
         let last_position = previous.map_or(last_position, |range| last_position.max(*range.end()));
         if previous != Some(&(RESET_POSITION..=last_position)) {
             self.set_unconfirmed(topic, RESET_POSITION..=last_position)?;
@@ -202,6 +208,16 @@ impl App {
             || positions.is_none_or(|positions| !positions.contains(&item.cursor.position))
     }
 
+    /// Whether a peer had confirmed `item` before [`Self::reset_receipts`] discarded the receipt.
+    pub(super) fn was_confirmed(&self, item: &ContentEntry) -> Result<bool> {
+        Ok(item.cursor.position < self.read_withdrawn_end(item.log.topic)?)
+    }
+
+    fn read_withdrawn_end(&self, topic: Topic) -> Result<u64> {
+        let position = (self.store).get_value(WITHDRAWN_NAMESPACE, &encode_value(&topic))?;
+        Ok(position.unwrap_or(RESET_POSITION))
+    }
+
     /// Whether no peer has confirmed some entry of `topic` that was written here.
     pub(crate) fn has_unconfirmed_writes(&self, topic: &Topic) -> bool {
         self.feed.unconfirmed.positions.contains_key(topic)
@@ -225,8 +241,16 @@ impl App {
     pub(crate) fn clear_unconfirmed(&mut self, topic: Topic) -> Result<()> {
         if self.feed.unconfirmed.positions.remove(&topic).is_some() {
             self.store.delete_value(NAMESPACE, &encode_value(&topic))?;
+            self.emit_delivery_change(topic);
         }
         Ok(())
+    }
+
+    /// Reports that the `waiting_for` of a group may have changed to or from `delivery`.
+    fn emit_delivery_change(&mut self, topic: Topic) {
+        if let Topic::Group(group_id) = topic {
+            self.emit_group_event(group_id);
+        }
     }
 
     fn set_unconfirmed(&mut self, topic: Topic, positions: RangeInclusive<u64>) -> Result<()> {
@@ -236,7 +260,9 @@ impl App {
         }
         self.store
             .put_value(NAMESPACE, &encode_value(&topic), &(topic, &positions))?;
-        self.feed.unconfirmed.positions.insert(topic, positions);
+        if (self.feed.unconfirmed.positions.insert(topic, positions)).is_none() {
+            self.emit_delivery_change(topic);
+        }
         Ok(())
     }
 }

@@ -58,8 +58,11 @@ pub struct TimelineEntry {
     /// This user's like. Deleting that entry withdraws it, also if several devices published one.
     #[schema(value_type = Option<String>)]
     pub own_like_id: Option<Hash>,
-    /// False while an entry written here is saved only on this device.
+    /// False while no other device is known to hold an entry that was written here.
     pub stored_elsewhere: bool,
+    /// Whether `stored_elsewhere` is false although the entry has reached a peer, because a holder was
+    /// removed or lost its copy. Others may have read the entry. It awaits a new receipt.
+    pub is_receipt_withdrawn: bool,
     /// Whether an attachment of this user's entry is neither on this device nor confirmed by another node.
     pub lacks_file: bool,
     /// Whether the entry's log is forked after it.
@@ -299,13 +302,15 @@ impl App {
         });
         let (like_count, own_like_id) = reactions.count_likes(self, entry.entry_id, likes)?;
         let reply_count = reactions.count_replies(self, entry.entry_id, &posts)?;
+        let stored_elsewhere =
+            self.is_stored_elsewhere(item) && self.are_attachments_stored_elsewhere(item)?;
         Ok(TimelineEntry {
             author_name,
             reply_count,
             like_count,
             own_like_id,
-            stored_elsewhere: self.is_stored_elsewhere(item)
-                && self.are_attachments_stored_elsewhere(item)?,
+            stored_elsewhere,
+            is_receipt_withdrawn: !stored_elsewhere && self.was_confirmed(item)?,
             lacks_file: self.lacks_unconfirmed_file(item)?,
             logical_clock: item.cursor.order_ms.min(shardfeed_core::log::MAX_CLOCK),
             forked: item.log.fork_sequence.is_some(),

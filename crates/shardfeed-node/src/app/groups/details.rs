@@ -81,11 +81,12 @@ impl App {
             return Ok(InvitationPreview::default());
         }
         let inviter_name = self.get_profile(self.get_user_id())?.name;
+        let mirror_ids = self.list_serving_mirrors(group_id)?;
         let details = self.get_details(group_id)?;
         Ok(InvitationPreview {
             group_name: details.name.clone(),
             inviter_name: inviter_name.filter(|name| name.len() <= MAX_GROUP_NAME_BYTES),
-            mirror_ids: details.mirror_ids.clone(),
+            mirror_ids,
         })
     }
 

@@ -3,13 +3,15 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use shardfeed_core::group::{AdminAction, Change, Membership, Role, VerifiedOperation};
+use shardfeed_core::group::{
+    AdminAction, Change, HiddenContent, Membership, Role, VerifiedOperation,
+};
 use shardfeed_core::{GroupId, Topic, UserId};
 use shardfeed_store::LogKind;
 use utoipa::ToSchema;
 
 use super::GroupState;
-use crate::{App, Result};
+use crate::{App, Error, Result};
 
 /// What happened in a group.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
@@ -33,6 +35,8 @@ pub enum GroupEventKind {
     RenamingReverted,
     /// The same for a change of who may post.
     RestrictionReverted,
+    /// The author hid a message of the user, which is still hidden. Only that user's devices list it.
+    MessageHidden,
 }
 
 /// One change of a group.
@@ -62,8 +66,8 @@ impl GroupEvent {
 }
 
 impl App {
-    /// Lists the joins, departures, exclusions, changes of role, renamings and reverted settings, newest first. The
-    /// changes of mirrors are omitted.
+    /// Lists the joins, departures, exclusions, changes of role, renamings, reverted settings and this
+    /// user's hidden messages, newest first. The changes of mirrors are omitted.
     pub fn list_group_events(&mut self, group_id: GroupId) -> Result<Vec<GroupEvent>> {
         if self.groups.sent_requests.contains(group_id) {
             return Ok(Vec::new());
@@ -137,6 +141,15 @@ impl App {
             }
             Change::Administer(AdminAction::Rename(_)) => {
                 Some((GroupEventKind::Renamed, operation.source.author.membership))
+            }
+            Change::Administer(AdminAction::SetHidden(HiddenContent::Entry(entry_id), true))
+                if self.is_entry_hidden(group_id, &entry_id) =>
+            {
+                match self.find_entry(entry_id) {
+                    Err(Error::NotFound(_)) => None,
+                    item => (item?.log.author == record.membership.user_id)
+                        .then_some((GroupEventKind::MessageHidden, record.membership)),
+                }
             }
             _ => None,
         });

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use shardfeed_core::batch::MAX_ENVELOPE_BYTES;
+use shardfeed_core::crypto::EncryptionKey;
 use shardfeed_core::group::{
     Change, Claim, Envelope, Invitation, MAX_ENVELOPE_RECIPIENTS, Membership, Role, Standing,
 };
@@ -171,7 +172,7 @@ impl App {
 
     /// Seals each offer for `user_id` to those of the user's known live devices that lack it.
     pub(super) fn seal_offers(&mut self, user_id: UserId) -> Result<()> {
-        for (group_id, mut offer) in self.list_offers(user_id) {
+        for (group_id, offer) in self.list_offers(user_id) {
             let mut devices = self.store.list_recipient_devices(&user_id)?;
             devices.retain(|device| !offer.sealed_devices.contains(&device.device_id));
             devices.truncate(MAX_ENVELOPE_RECIPIENTS - offer.sealed_devices.len());
@@ -179,49 +180,86 @@ impl App {
                 continue;
             }
             self.review_changed_roster(group_id)?;
-            if !self.groups.offers.contains_key(&(user_id, group_id)) {
-                continue;
+            if let Some(mut offer) = self.groups.offers.get(&(user_id, group_id)).cloned() {
+                (offer.sealed_devices).extend(devices.iter().map(|device| device.device_id));
+                let keys = devices.iter().map(|device| device.encryption_key);
+                self.seal_offer(group_id, offer, keys.collect())?;
             }
-            let role = self
-                .load_ledger(group_id)?
-                .roster
-                .get_role(&offer.membership);
-            let role = role.unwrap_or(Role::Mirror);
-            offer.invitation.preview = self.build_preview(group_id, role)?;
-            offer.invitation.removed_parties = self.collect_removed_parties(group_id)?;
-            // Only with a mirror can the invitee join without meeting a holder of the secrets.
-            let record = self.get_record(group_id)?;
-            let key_count = if record.mirror_count > 0 && role >= Role::Member {
-                MAX_ENVELOPE_KEYS
-            } else {
-                0
-            };
-            let keys = record
-                .get_current_key()
-                .into_iter()
-                .chain(record.keys.iter().map(|(_, key)| key));
-            let envelope = Envelope {
-                invitation: offer.invitation.clone(),
-                keys: keys.take(key_count).cloned().collect(),
-            };
-            let sealed = envelope.seal(
-                &user_id,
-                devices.iter().map(|device| device.encryption_key),
-                &mut self.rng,
-            );
-            if sealed.len() <= MAX_ENVELOPE_BYTES {
-                offer
-                    .envelopes
-                    .push((self.store.insert_envelope(&user_id, &sealed)?, sealed));
-            } else {
-                tracing::warn!(%user_id, "the invitation is too large for an inbox");
-            }
-            offer
-                .sealed_devices
-                .extend(devices.iter().map(|device| device.device_id));
-            self.save_offer(group_id, offer)?;
         }
         Ok(())
+    }
+
+    /// Replaces the envelopes of the group's offers that name other mirrors than those that serve it.
+    pub(super) fn review_offered_mirrors(&mut self, group_id: GroupId) -> Result<()> {
+        let invitee_ids = self.list_invitee_ids(group_id);
+        if invitee_ids.is_empty() || self.get_record(group_id)?.state != GroupState::Member {
+            return Ok(());
+        }
+        let (mirror_ids, ledger) = (
+            self.list_serving_mirrors(group_id)?,
+            self.load_ledger(group_id)?,
+        );
+        for user_id in invitee_ids {
+            let offer = &self.groups.offers[&(user_id, group_id)];
+            if offer.invitation.preview.mirror_ids == mirror_ids
+                || ledger.roster.get_role(&offer.membership) < Some(Role::Member)
+                || ledger.roster.is_removed(&offer.membership)
+            {
+                continue;
+            }
+            let mut devices = self.store.list_recipient_devices(&user_id)?;
+            devices.retain(|device| offer.sealed_devices.contains(&device.device_id));
+            if !devices.is_empty() {
+                let offer = Offer {
+                    envelopes: Vec::new(),
+                    ..offer.clone()
+                };
+                let keys = devices.iter().map(|device| device.encryption_key);
+                self.seal_offer(group_id, offer, keys.collect())?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds an envelope for `recipient_keys` to `offer` and to its invitee's inbox.
+    fn seal_offer(
+        &mut self,
+        group_id: GroupId,
+        mut offer: Offer,
+        recipient_keys: Vec<EncryptionKey>,
+    ) -> Result<()> {
+        let user_id = offer.membership.user_id;
+        let role = self
+            .load_ledger(group_id)?
+            .roster
+            .get_role(&offer.membership);
+        let role = role.unwrap_or(Role::Mirror);
+        offer.invitation.preview = self.build_preview(group_id, role)?;
+        offer.invitation.removed_parties = self.collect_removed_parties(group_id)?;
+        // Only with a mirror can the invitee join without meeting a holder of the secrets.
+        let record = self.get_record(group_id)?;
+        let key_count = if record.mirror_count > 0 && role >= Role::Member {
+            MAX_ENVELOPE_KEYS
+        } else {
+            0
+        };
+        let keys = record
+            .get_current_key()
+            .into_iter()
+            .chain(record.keys.iter().map(|(_, key)| key));
+        let envelope = Envelope {
+            invitation: offer.invitation.clone(),
+            keys: keys.take(key_count).cloned().collect(),
+        };
+        let sealed = envelope.seal(&user_id, recipient_keys.into_iter(), &mut self.rng);
+        if sealed.len() <= MAX_ENVELOPE_BYTES {
+            offer
+                .envelopes
+                .push((self.store.insert_envelope(&user_id, &sealed)?, sealed));
+        } else {
+            tracing::warn!(%user_id, "the invitation is too large for an inbox");
+        }
+        self.save_offer(group_id, offer)
     }
 
     pub(super) fn repeat_evicted_offers(&mut self, user_id: UserId) -> Result<()> {
@@ -273,9 +311,10 @@ impl App {
                         || ledger.roster.get_role(&offer.membership).is_none())
             });
         let user_ids: Vec<_> = offers.map(|((user_id, _), _)| *user_id).collect();
-        user_ids
-            .into_iter()
-            .try_for_each(|user_id| self.withdraw_offer(user_id, group_id))
+        for user_id in user_ids {
+            self.withdraw_offer(user_id, group_id)?;
+        }
+        self.review_offered_mirrors(group_id)
     }
 
     /// Invites the refusing mirror `mirror_id` once per void addition of its membership. It has deleted

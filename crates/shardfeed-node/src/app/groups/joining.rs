@@ -151,6 +151,9 @@ impl App {
     ) -> Result<()> {
         let is_own = user_id == self.get_user_id();
         if is_own || self.groups.link_watches.list_issuers().contains(&user_id) {
+            // A later envelope has a greater priority, and replaces the preview of an earlier one.
+            let mut heads = Vec::from_iter(heads);
+            heads.sort_by_key(|change| change.head.sequence);
             for change in heads {
                 match self.store.get_envelope(&user_id, &change.head.log_id)? {
                     Some(sealed) if is_own => self.open_envelope(&sealed)?,

@@ -3,6 +3,8 @@
 //! Fetching a member's public profile would tell the relay who is in the group. Each device instead
 //! writes its user's name to its message log, sealed like a message.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use shardfeed_core::group::{Membership, Role};
 use shardfeed_core::log::{EntryKind, PayloadHeader};
@@ -101,6 +103,19 @@ impl App {
             // A hidden or late part of the log is not applied, so each sync would write the name again.
             let author = Membership { user_id, admission };
             self.apply_annotation(group_id, author, header, &annotation)?;
+        }
+        Ok(())
+    }
+
+    /// Emits an event for each group whose members were listed with a name that has changed.
+    pub(in crate::app) fn review_listed_names(&mut self) -> Result<()> {
+        let mut group_ids = BTreeSet::new();
+        for user_id in self.listed_names.take_outdated_ids() {
+            let name = self.get_profile(user_id)?.name;
+            group_ids.extend(self.listed_names.update_name(user_id, name));
+        }
+        for group_id in group_ids {
+            self.emit_group_event(group_id);
         }
         Ok(())
     }

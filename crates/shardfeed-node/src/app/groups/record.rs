@@ -189,7 +189,7 @@ impl App {
     }
 
     /// Emits one event for a run of changes, such as the logs and names that a join brings.
-    pub(super) fn emit_group_event(&mut self, group_id: GroupId) {
+    pub(crate) fn emit_group_event(&mut self, group_id: GroupId) {
         let event = Event::Group { group_id };
         let is_repeated = matches!(self.actions.last(), Some(Action::Emit(last)) if *last == event);
         if !is_repeated && !self.is_own_devices_group(group_id) {

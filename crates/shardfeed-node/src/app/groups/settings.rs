@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use shardfeed_core::group::{
-    AdminAction, Change, Claim, GroupKind, MAX_GROUP_NAME_BYTES, Role, Roster, Standing,
-    VerifiedOperation,
+    AdminAction, Change, Claim, GroupKind, HiddenContent, MAX_GROUP_NAME_BYTES, Role, Roster,
+    Standing, VerifiedOperation,
 };
 use shardfeed_core::{GroupId, UserId};
 
@@ -13,6 +13,8 @@ use crate::{App, Error, Reason, Result};
 
 /// Has the groups in which this user may write although only admins may.
 const POSTER_NAMESPACE: &str = "group posting rights/v1";
+/// Has the groups in which an admin hides this user's messages.
+const HIDDEN_NAMESPACE: &str = "group hidden users/v1";
 
 /// The parameters of [`App::update_group`]. A field that is not set keeps its value.
 #[derive(Debug, Clone, Default, Serialize, Deserialize, utoipa::ToSchema)]
@@ -119,33 +121,41 @@ impl App {
         self.administer_group(group_id, AdminAction::AllowPosting(membership, is_poster))
     }
 
-    /// Returns the role that this user needs to write a message.
-    pub(super) fn get_posting_role(&self, group_id: GroupId) -> Result<Role> {
-        let is_restricted =
-            self.get_details(group_id)?.only_admins_post && !self.is_poster(group_id)?;
-        Ok(if is_restricted {
-            Role::Admin
-        } else {
-            Role::Member
-        })
+    fn has_flag(&self, namespace: &str, group_id: GroupId) -> Result<bool> {
+        Ok((self.store.get_value::<()>(namespace, &group_id.0)?).is_some())
     }
 
-    fn is_poster(&self, group_id: GroupId) -> Result<bool> {
-        Ok(self
-            .store
-            .get_value::<()>(POSTER_NAMESPACE, &group_id.0)?
-            .is_some())
+    /// Whether an admin of the group hides this user's messages.
+    pub(super) fn is_user_hidden(&self, group_id: GroupId) -> Result<bool> {
+        self.has_flag(HIDDEN_NAMESPACE, group_id)
     }
 
+    /// Whether the group is a direct conversation with a blocked user.
+    pub(crate) fn is_partner_blocked(&self, group_id: GroupId) -> Result<bool> {
+        let partner = self.get_record(group_id)?.get_partner();
+        partner.map_or(Ok(false), |user_id| Ok(self.store.is_blocked(&user_id)?))
+    }
+
+    /// Stores what `roster` says of this user's right to write, for queries that do not load it.
     pub(super) fn save_posting_right(&mut self, group_id: GroupId, roster: &Roster) -> Result<()> {
-        let membership = self.get_record(group_id)?.membership;
-        match (
-            self.is_poster(group_id)?,
-            roster.get_moderation().is_poster(&membership),
-        ) {
-            (false, true) => self.store.put_value(POSTER_NAMESPACE, &group_id.0, &())?,
-            (true, false) => _ = self.store.delete_value(POSTER_NAMESPACE, &group_id.0)?,
-            _ => {}
+        let (membership, moderation) = (
+            self.get_record(group_id)?.membership,
+            roster.get_moderation(),
+        );
+        let author = HiddenContent::Author(membership.user_id);
+        for (namespace, is_set) in [
+            (POSTER_NAMESPACE, moderation.is_poster(&membership)),
+            (
+                HIDDEN_NAMESPACE,
+                moderation.get_hidden_content().contains(&author),
+            ),
+        ] {
+            match (self.has_flag(namespace, group_id)?, is_set) {
+                (false, true) => self.store.put_value(namespace, &group_id.0, &())?,
+                (true, false) => _ = self.store.delete_value(namespace, &group_id.0)?,
+                _ => continue,
+            }
+            self.emit_group_event(group_id);
         }
         Ok(())
     }
@@ -162,16 +172,29 @@ impl App {
         record.require_role(Role::Admin)
     }
 
-    /// Fails if only admins may post in the group and this user has no exception.
+    /// Like [`Self::check_posting_right`], after a review of the roster.
     pub(crate) fn require_posting_right(&mut self, group_id: GroupId) -> Result<()> {
         self.review_changed_roster(group_id)?;
+        self.check_posting_right(group_id)
+    }
+
+    /// Fails unless this user may write a message in the group.
+    pub(super) fn check_posting_right(&self, group_id: GroupId) -> Result<()> {
         let record = self.get_record(group_id)?;
         record.require_role(Role::Member)?;
-        if record.role < self.get_posting_role(group_id)? {
+        if self.is_user_hidden(group_id)? {
+            return Err(Reason::AuthorHidden.to_error(format!(
+                "an admin of group {group_id} hides this user's messages"
+            )));
+        }
+        if record.role < Role::Admin
+            && self.get_details(group_id)?.only_admins_post
+            && !self.has_flag(POSTER_NAMESPACE, group_id)?
+        {
             return Err(Reason::OnlyAdminsPost
                 .to_error(format!("only admins may post in group {group_id}")));
         }
-        Ok(())
+        (record.get_partner()).map_or(Ok(()), |user_id| self.require_unblocked(user_id))
     }
 
     /// Returns the name in the last valid renaming that this device can decrypt.

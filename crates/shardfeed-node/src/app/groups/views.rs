@@ -9,6 +9,7 @@ use utoipa::ToSchema;
 
 use super::record::GroupRecord;
 use super::registry::create_not_found_error;
+use super::visibility::UnreadableLogs;
 use super::{GroupState, MirrorState};
 use crate::Result;
 use crate::app::App;
@@ -115,6 +116,11 @@ pub struct GroupView {
     pub only_admins_post: bool,
     /// Whether this user may write a message now.
     pub can_post: bool,
+    /// Whether an admin hides this user's messages from every member. `can_post` is then false.
+    pub is_hidden: bool,
+    /// Whether this user has blocked the other user of a direct conversation, whose messages are then
+    /// hidden. `can_post` is then false.
+    pub is_partner_blocked: bool,
     /// The other user's relation to a direct conversation.
     pub partner_state: Option<super::PartnerState>,
     /// Why this device's request to join was not granted. The state is then `excluded`.
@@ -192,15 +198,15 @@ impl App {
             refused_members: self.list_refused_members(group_id)?,
             epoch_id: record.current_epoch,
             only_admins_post: details.only_admins_post,
-            can_post: record
-                .require_role(self.get_posting_role(group_id)?)
-                .is_ok(),
+            can_post: self.check_posting_right(group_id).is_ok(),
+            is_hidden: record.state == GroupState::Member && self.is_user_hidden(group_id)?,
+            is_partner_blocked: self.is_partner_blocked(group_id)?,
             undecided_count: details.undecided_count,
             awaits_confirmation: record.state == GroupState::Excluded && details.is_invitation_void,
         })
     }
 
-    /// A conversation awaits delivery if any of its groups does. One that is in use does not wait for the
+    /// A conversation awaits delivery or a key if any of its groups does. One that is in use does not wait for the
     /// handover of a group that has ended.
     fn find_merged_waiting_reason(
         &self,
@@ -212,7 +218,8 @@ impl App {
             twin_ids.find_map(|twin_id| {
                 let twin = self.get_record(twin_id).ok()?;
                 (self.find_waiting_reason(twin_id, twin)).filter(|reason| {
-                    *reason == WaitingFor::Delivery && twin.is_active() == record.is_active()
+                    (*reason == WaitingFor::Delivery || self.has_unreadable_message(twin_id, twin))
+                        && twin.is_active() == record.is_active()
                 })
             })
         })
@@ -236,8 +243,17 @@ impl App {
                 Some(WaitingFor::History)
             }
             GroupState::Member if is_unsent => Some(WaitingFor::Delivery),
+            // This key may never arrive, so it must not mask an undelivered write.
+            _ if self.has_unreadable_message(group_id, record) => Some(WaitingFor::Key),
             _ => None,
         }
+    }
+
+    fn has_unreadable_message(&self, group_id: GroupId, record: &GroupRecord) -> bool {
+        record.state == GroupState::Member
+            && UnreadableLogs::load(&self.store, group_id)
+                .and_then(|logs| logs.has_stored_entry(&self.store))
+                .unwrap_or(false)
     }
 
     /// Lists the roster, ordered by `user_id`. A former member sees it as of its last sync.
@@ -252,6 +268,9 @@ impl App {
         }
         members.sort_by_key(|member| member.user_id);
         members.dedup_by_key(|member| member.user_id);
+        for member in &members {
+            (self.listed_names).insert(group_id, member.user_id, &member.name);
+        }
         Ok(members)
     }
 

@@ -1,5 +1,7 @@
 //! Decides how much of each message log is shown.
 
+mod unreadable_logs;
+
 use std::ops::{ControlFlow, RangeInclusive};
 
 use shardfeed_core::group::{CutOff, HiddenContent, Role, Visibility};
@@ -8,11 +10,31 @@ use shardfeed_core::replica::Head;
 use shardfeed_core::{GroupId, Topic};
 use shardfeed_store::{LogKind, LogRow};
 
+pub(super) use self::unreadable_logs::UnreadableLogs;
 use super::revocations::is_device_revoked;
 use crate::app::{Action, App};
 use crate::{Event, Result};
 
 impl App {
+    /// Records which logs lack a key and where this user is hidden. Releases up to 0.4.0 stored only
+    /// the visible limits.
+    pub(in crate::app) fn migrate_visibility_causes(&mut self) -> Result<()> {
+        if !crate::app::upgrade::is_upgrade_pending(&self.store)? {
+            return Ok(());
+        }
+        for group_id in self.list_active_group_ids() {
+            if (self.get_record(group_id)?.require_role(Role::Member)).is_ok()
+                && (self.store.list_topic_logs(&Topic::Group(group_id))?.iter())
+                    .any(|log| log.visible_limit.is_some())
+            {
+                let ledger = self.load_ledger(group_id)?;
+                self.save_posting_right(group_id, &ledger.roster)?;
+                self.update_group_visibility(group_id)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Updates every message log of the group after its roster or keys changed.
     pub(crate) fn update_group_visibility(&mut self, group_id: GroupId) -> Result<()> {
         let mut has_changed = false;
@@ -68,6 +90,15 @@ impl App {
         let first_sequence = reviewed_sequence.min(log.get_visible_length()) + 1;
         let sequences = first_sequence..=limit.unwrap_or(u64::MAX).min(log.head.sequence);
         let unreadable_sequence = self.apply_entries(group_id, log, sequences)?;
+        if (unreadable_sequence.is_some() || log.visible_limit.is_some())
+            && UnreadableLogs::load(&self.store, group_id)?.set_unreadable(
+                &mut self.store,
+                log.head.log_id,
+                unreadable_sequence.is_some(),
+            )?
+        {
+            self.emit_group_event(group_id);
+        }
         let limit = unreadable_sequence.map(|sequence| sequence - 1).or(limit);
         if log.visible_limit == Some(0) && limit != Some(0) {
             self.migrate_hidden_log(log)?;

@@ -1,5 +1,7 @@
 //! Names, events, direct conversations and the list of chats.
 
+mod conditions;
+
 use serde_json::json;
 use shardfeed_core::GroupId;
 use shardfeed_node::App;

@@ -1,7 +1,8 @@
 //! The arrival cursor, page snapshots and unread counts when entries become visible late.
 
+mod resets;
+
 use serde_json::json;
-use shardfeed_core::Hash;
 use shardfeed_node::App;
 use shardfeed_node::app::feed::{
     Audience, EntryOrder, EntryQuery, NewEntry, PageRequest, TimelineQuery,
@@ -71,11 +72,13 @@ fn message_arrives_and_is_unread_when_it_first_becomes_visible() {
         };
         fixture.send_message(author, "before");
         assert_eq!(reader.read_new_texts(&mut fixture), ["before"]);
+        fixture.disconnect_nodes(&[author]);
         set_hidden(&mut fixture, true);
         let delayed_texts = ["delayed 1", "delayed 2", "delayed 3"];
         delayed_texts
             .iter()
             .for_each(|text| fixture.send_message(author, text));
+        fixture.reconnect_nodes(&[author]);
         fixture.network.run_for(DELIVERY_TIMEOUT);
         fixture.send_message(FOUNDER, "during");
         assert_eq!(reader.read_new_texts(&mut fixture), ["during"]);
@@ -230,196 +233,4 @@ fn later_pages_of_replies_omit_a_new_reply() {
         Vec::from_iter(timeline.entries.iter().map(|item| item.entry.entry_id)),
         reply_ids[1..]
     );
-}
-
-#[test]
-fn entry_id_cursor_skips_nothing_and_advances_after_a_restore() {
-    for (read_count, page_limit) in [(3, 1), (4, 3), (5, 100)] {
-        let (mut fixture, Reader { node, .. }) = create_fixture();
-        let authors = [FOUNDER, fixture.add_member(LEFT_RELAY)];
-        fixture.network.run_for(DELIVERY_TIMEOUT);
-        let mut backup = fixture.network.get_store(node).copy_to_memory().unwrap();
-        backup
-            .renew_incarnation(&mut rand::SeedableRng::seed_from_u64(2))
-            .unwrap();
-        let expected_texts = Vec::from_iter((0..8).map(|index| format!("message {index}")));
-        for (text, author) in expected_texts.iter().zip(authors.iter().cycle()) {
-            fixture.send_message(*author, text);
-            fixture.network.run_for(DELIVERY_TIMEOUT);
-        }
-        let mut entry_id = fixture.list_entries(node)[read_count - 1].entry_id;
-        fixture.network.stop_node(node);
-        fixture.network.start_node(node, backup).unwrap();
-        fixture.network.run_for(DELIVERY_TIMEOUT);
-
-        let query = EntryQuery {
-            order: EntryOrder::Arrival,
-            group_id: Some(fixture.group_id),
-            ..EntryQuery::default()
-        };
-        let mut texts = Vec::new();
-        for _ in 0..=expected_texts.len() {
-            let page = PageRequest {
-                limit: Some(page_limit),
-                after: Some(entry_id.to_string()),
-            };
-            let entries = fixture
-                .call(node, |app, _| app.list_entries(&query, &page))
-                .entries;
-            texts.extend(entries.iter().map(read_text));
-            entry_id = entries.last().map_or(entry_id, |entry| entry.entry_id);
-            let store = fixture.network.stop_node(node);
-            fixture.network.start_node(node, store).unwrap();
-        }
-        // The client has the entry of its first cursor, which a rewound page omits.
-        let cursor_text = &expected_texts[read_count - 1];
-        texts.extend((!texts.contains(cursor_text)).then(|| cursor_text.clone()));
-        texts.sort();
-        assert_eq!(texts, expected_texts);
-    }
-}
-
-#[test]
-fn client_that_processes_parts_of_pages_reaches_the_end_after_a_restore() {
-    for (processed_count, page_limit) in [(1, 100), (2, 100), (5, 100), (3, 4), (7, 10)] {
-        let (mut fixture, Reader { node, .. }) = create_fixture();
-        let authors = [FOUNDER, fixture.add_member(LEFT_RELAY)];
-        fixture.network.run_for(DELIVERY_TIMEOUT);
-        let mut backup = fixture.network.get_store(node).copy_to_memory().unwrap();
-        backup
-            .renew_incarnation(&mut rand::SeedableRng::seed_from_u64(2))
-            .unwrap();
-        for (index, author) in (0..24).zip(authors.iter().cycle()) {
-            fixture.send_message(*author, &index.to_string());
-        }
-        fixture.network.run_for(DELIVERY_TIMEOUT);
-        let query = EntryQuery {
-            order: EntryOrder::Arrival,
-            group_id: Some(fixture.group_id),
-            ..EntryQuery::default()
-        };
-        let list_ids = |fixture: &mut Fixture, limit, after: Option<&Hash>| {
-            let page = PageRequest {
-                limit: Some(limit),
-                after: after.map(Hash::to_string),
-            };
-            let list = fixture.call(node, |app, _| app.list_entries(&query, &page));
-            Vec::from_iter(list.entries.iter().map(|entry| entry.entry_id))
-        };
-        let mut processed_ids = list_ids(&mut fixture, 9, None);
-        fixture.network.stop_node(node);
-        fixture.network.start_node(node, backup).unwrap();
-        fixture.network.run_for(DELIVERY_TIMEOUT);
-
-        for poll_count in 0.. {
-            let entry_ids = list_ids(&mut fixture, page_limit, processed_ids.last());
-            assert_eq!(
-                list_ids(&mut fixture, page_limit, processed_ids.last()),
-                entry_ids,
-                "retry"
-            );
-            if entry_ids.is_empty() {
-                break;
-            }
-            processed_ids.extend(entry_ids.into_iter().take(processed_count));
-            assert!(poll_count < 30, "{processed_count} of {page_limit}");
-        }
-        processed_ids.sort();
-        processed_ids.dedup();
-        assert_eq!(processed_ids.len(), 24);
-    }
-}
-
-#[test]
-fn client_that_follows_next_and_keeps_an_entry_id_reaches_the_end_after_a_restore() {
-    for (read_count, page_limit) in [(1, 2), (9, 1), (9, 5), (23, 5), (24, 5), (24, 23)] {
-        let (mut fixture, Reader { node, .. }) = create_fixture();
-        let authors = [FOUNDER, fixture.add_member(LEFT_RELAY)];
-        fixture.network.run_for(DELIVERY_TIMEOUT);
-        let mut backup = fixture.network.get_store(node).copy_to_memory().unwrap();
-        backup
-            .renew_incarnation(&mut rand::SeedableRng::seed_from_u64(2))
-            .unwrap();
-        for (index, author) in (0..24).zip(authors.iter().cycle()) {
-            fixture.send_message(*author, &index.to_string());
-        }
-        fixture.network.run_for(DELIVERY_TIMEOUT);
-        let query = EntryQuery {
-            order: EntryOrder::Arrival,
-            group_id: Some(fixture.group_id),
-            ..EntryQuery::default()
-        };
-        let list_all_ids = |fixture: &mut Fixture, after: Option<&Hash>| {
-            let (mut after, mut entry_ids) = (after.map(Hash::to_string), Vec::new());
-            loop {
-                let limit = Some(page_limit);
-                let page = PageRequest { limit, after };
-                let list = fixture.call(node, |app, _| app.list_entries(&query, &page));
-                entry_ids.extend(list.entries.iter().map(|entry| entry.entry_id));
-                after = list.next;
-                if after.is_none() {
-                    return entry_ids;
-                }
-            }
-        };
-        let mut read_ids = list_all_ids(&mut fixture, None);
-        read_ids.truncate(read_count);
-        fixture.network.stop_node(node);
-        fixture.network.start_node(node, backup).unwrap();
-        fixture.network.run_for(DELIVERY_TIMEOUT);
-
-        for _ in 0..2 {
-            let entry_ids = list_all_ids(&mut fixture, read_ids.last());
-            let retried_ids = list_all_ids(&mut fixture, read_ids.last());
-            assert_eq!(retried_ids, entry_ids, "retry");
-            read_ids.extend(entry_ids);
-        }
-        assert_eq!(list_all_ids(&mut fixture, read_ids.last()), []);
-        read_ids.sort();
-        read_ids.dedup();
-        assert_eq!(read_ids.len(), 24);
-    }
-}
-
-/// A client holds the id of the last message before a restore, and misses a new message that the refill
-/// stores before that one. Another client reads all pages first, and continues by `resume` or by entry id.
-fn assert_second_client_skips_nothing(uses_resume: bool) {
-    for author_index in 0..2 {
-        let (mut fixture, mut other_client) = create_fixture();
-        let (node, authors) = (other_client.node, [FOUNDER, fixture.add_member(LEFT_RELAY)]);
-        fixture.send_message(FOUNDER, "in the backup");
-        other_client.read_new_texts(&mut fixture);
-        let mut backup = fixture.network.get_store(node).copy_to_memory().unwrap();
-        backup
-            .renew_incarnation(&mut rand::SeedableRng::seed_from_u64(2))
-            .unwrap();
-        fixture.send_message(authors[author_index], "read");
-        other_client.read_new_texts(&mut fixture);
-        let entries = fixture.list_entries(node);
-        let mut client = Reader {
-            node,
-            after: Some(entries[1].entry_id.to_string()),
-        };
-        if !uses_resume {
-            other_client.after = Some(entries[0].entry_id.to_string());
-        }
-        fixture.network.stop_node(node);
-        fixture.send_message(authors[1 - author_index], "unread");
-        fixture.network.run_for(DELIVERY_TIMEOUT);
-        fixture.network.start_node(node, backup).unwrap();
-        other_client.read_new_texts(&mut fixture);
-        let texts = client.read_new_texts(&mut fixture);
-        assert!(texts.contains(&"unread".into()), "a message is skipped");
-    }
-}
-
-#[test]
-fn client_that_uses_resume_does_not_move_the_entry_id_cursor_of_another() {
-    assert_second_client_skips_nothing(true);
-}
-
-#[test]
-#[should_panic(expected = "a message is skipped")]
-fn two_clients_with_entry_id_cursors_skip_nothing_after_a_restore() {
-    assert_second_client_skips_nothing(false);
 }

@@ -105,17 +105,14 @@ impl App {
         Ok(collect_user_ids(&self.list_open_join_requests(group_id)?).len())
     }
 
-    /// Returns whether the group is listed, and whether it lists a request of `user_id`.
-    pub(crate) fn read_listing(
-        &mut self,
-        group_id: GroupId,
-        user_id: UserId,
-    ) -> Result<(bool, bool)> {
+    /// Returns whether the group is listed, whether it lists a request of `user_id`, and whether it is
+    /// a direct conversation with a blocked user.
+    pub(crate) fn read_listing(&mut self, group_id: GroupId, user_id: UserId) -> Result<[bool; 3]> {
         let is_listed = self.is_listed(group_id)?;
         let has_request = is_listed
             && !ReceivedRequest::list(&self.store, group_id, Some(user_id))?.is_empty()
             && collect_user_ids(&self.list_open_join_requests(group_id)?).contains(&user_id);
-        Ok((is_listed, has_request))
+        Ok([is_listed, has_request, self.is_partner_blocked(group_id)?])
     }
 
     /// Tells the other admins that the requests of `user_id` are answered.

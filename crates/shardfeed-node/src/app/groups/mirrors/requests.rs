@@ -434,7 +434,8 @@ impl App {
             }
         }
         self.emit_group_event(group_id);
-        Ok(())
+        self.review_changed_roster(group_id)?;
+        self.review_offered_mirrors(group_id)
     }
 
     fn handle_start_id(&mut self, mirror_id: UserId, start_id: StartId) {
