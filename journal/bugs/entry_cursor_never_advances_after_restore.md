@@ -11,11 +11,6 @@ restarts the node. Result: every poll returns the same page, so the bot repeats 
 
 **Cause:** The id of a reordered entry rewound on every request, unless it had been the first or last of a page.
 
-**Fix:** An id that has rewound and is then returned after another id shows a client that continues from inside its pages. From
-then on every id in that client's pages applies at its new position. Cost: that client gets about two more repetitions of its
-first entries, and each of its pages is a commit. An id still cannot name its reader, so several clients of one node should use
-`resume`.
+**Fix:** The id is refused with a `resume` value; see [arrival-cursors.md](../arrival-cursors.md).
 
-**Test:** `client_that_processes_parts_of_pages_reaches_the_end_after_a_restore` in
-`crates/shardfeed-node/tests/node/groups/cursors.rs`, and
-`tests/reproductions/fixed/entry_cursor_never_advances_after_restore.py`.
+**Test:** `client_advances_through_messages_that_follow_a_restore` in `crates/shardfeed-node/tests/node/groups/cursors/resets.rs`.

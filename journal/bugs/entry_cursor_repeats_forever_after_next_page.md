@@ -9,8 +9,6 @@
 **Cause:** App::list_arrived_entries in crates/shardfeed-node/src/app/feed/arrivals.rs (c6b77ae) records no page boundary for a page
 after `next`, which is a `resume` value. The last entry of such a page therefore never stops rewinding.
 
-**Fix:** The `next` of a page after an entry id carries what that id meant, so all pages of the request count as one: they record
-boundaries and omit the rewound id. A retry of the whole sequence returns the same entries.
+**Fix:** The id is refused with a `resume` value; see [arrival-cursors.md](../arrival-cursors.md).
 
-**Test:** `client_that_follows_next_and_keeps_an_entry_id_reaches_the_end_after_a_restore` in
-`crates/shardfeed-node/tests/node/groups/cursors.rs`, and `tests/reproductions/fixed/entry_cursor_repeats_forever_after_next_page.py`.
+**Test:** `every_client_skips_nothing_and_reaches_the_end_after_a_restore` in `crates/shardfeed-node/tests/node/groups/cursors/resets.rs`.

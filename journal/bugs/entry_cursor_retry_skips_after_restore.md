@@ -13,9 +13,6 @@ too, so the fix of entry_cursor_skips_after_rebuild is incomplete.
 **Cause:** (1) A rewound page could begin or end with its own cursor, which changed that cursor's meaning. (2) Only the author's
 timestamp told whether an entry could be older than the restore.
 
-**Fix:** (1) A rewound page omits the entry of its cursor. (2) Every entry that arrives in the first 10 minutes of sync after the
-reset counts as reordered. The timestamp decides only for later ones, so a skip now needs both a clock that is ahead and a holder
-that stays away that long.
+**Fix:** The id is refused with a `resume` value; see [arrival-cursors.md](../arrival-cursors.md).
 
-**Test:** `client_that_processes_parts_of_pages_reaches_the_end_after_a_restore` in
-`crates/shardfeed-node/tests/node/groups/cursors.rs`, and `tests/reproductions/fixed/entry_cursor_retry_skips_after_restore.py`.
+**Test:** `every_client_skips_nothing_and_reaches_the_end_after_a_restore` in `crates/shardfeed-node/tests/node/groups/cursors/resets.rs`.

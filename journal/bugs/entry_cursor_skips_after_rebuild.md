@@ -6,6 +6,6 @@
 
 **Cause.** The id resolved to the entry's new position, and a rebuild or refill assigns positions log by log.
 
-**Fix.** The node records the position and time of each restore or rebuild. The id of a later entry that was written before that time, plus 10 minutes for clock skew, returns to that position, as `resume` does. A client must still advance, so the node records such an id when it is the first or last of a page, and then takes it at its new position. This costs a commit per page of such entries. An id cannot name its reader: a client can still skip messages if another client's page began or ended with its id, or after a rollback that the store does not detect. `resume` has neither limit.
+**Fix.** The node records the position of each restore or rebuild, and refuses the id of a later entry with a `resume` value; see [arrival-cursors.md](../arrival-cursors.md).
 
-**Test.** `tests/reproductions/fixed/entry_cursor_skips_after_rebuild.py` and `entry_id_cursor_skips_nothing_and_advances_after_a_restore`.
+**Test.** `tests/reproductions/fixed/entry_cursor_skips_after_rebuild.py`.

@@ -1,6 +1,6 @@
-# An entry id as cursor can skip messages if several clients read one node
+# An entry id as cursor could skip messages if several clients read one node
 
-**Status:** open; fixed where the other clients continue by `resume`.
+**Status:** fixed.
 
 **Found by:** a review of 276adf2, by a model that worked on the fixes.
 
@@ -9,11 +9,6 @@ client then skips the entries that moved before that id.
 
 **Cause:** An id stops rewinding once any client has read it in the new order.
 
-**Fix:** Pages after a `resume` value no longer count. For two clients that both use ids, no fix is possible: one that has read
-the new order to its end and one that got the same id in the old order send the same request, with the node's one token. The first
-must get an empty page and the second must not. A first page, without `after`, also counts, because it does not show how its
-client continues.
+**Fix:** The id is refused with a `resume` value; see [arrival-cursors.md](../arrival-cursors.md).
 
-**Test:** `client_that_uses_resume_does_not_move_the_entry_id_cursor_of_another` in
-`crates/shardfeed-node/tests/node/groups/cursors.rs`. `two_clients_with_entry_id_cursors_skip_nothing_after_a_restore` there is
-expected to fail.
+**Test:** `two_clients_skip_nothing_after_a_restore` in `crates/shardfeed-node/tests/node/groups/cursors/resets.rs`.

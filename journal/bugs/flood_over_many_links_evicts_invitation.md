@@ -13,5 +13,8 @@ an offline user.
 Envelopes are anonymous, so an invitation that arrives within 14 days after one flood has taken those records is still evicted by
 a second one. Cost: up to 64 small records for each inbox, and 64 envelopes while it is full at the greatest priority.
 
+[Repetitions](../evicted-envelopes.md) do not close this: they need the sender online. They remove the bound of 8 on an online
+sender's attempts (`invitation_that_many_floods_evicted_arrives_after_its_sender_reconnects`).
+
 **Test:** `flood_over_many_links_evicts_no_earlier_invitation` in `crates/shardfeed-node/tests/node/social/lost_notices.rs`.
 `second_flood_evicts_no_invitation_that_followed_the_first` beside it is expected to fail.

@@ -8,8 +8,7 @@
 
 **Cause:** A relay recorded no removed logs, because strangers can make it evict any number.
 
-**Fix:** It records them under 65,536 shared keys. Cost: up to about 4 MB, and a collision can repeat entries for a client whose
-id did not begin or end a page.
+**Fix:** It records them under 65,536 shared keys. Cost: up to about 4 MB, and a collision can refuse an id without need.
 
 **Test:** `entry_id_cursor_on_a_relay_skips_nothing_after_an_eviction` in `crates/shardfeed-node/tests/node/budget.rs`, and
-`tests/reproductions/fixed/relay_entry_cursor_skips_after_unblock.py`.
+`client_of_a_relay_skips_nothing_after_an_unblock` in `crates/shardfeed-node/tests/node/groups/cursors/resets.rs`.
