@@ -240,7 +240,7 @@ test("a chat opens at the first unread message and is read only as far as it was
   // Of the 46 unread messages, between 4 and 16 fit on the screen.
   await expect(badge).toHaveText(/^(3\d|4[0-2])$/);
   await expect(lan.getByRole("separator")).toBeInViewport();
-  await clickButton(lan, "↓ Newest");
+  await lan.getByRole("button", { name: "↓ Newest" }).click();
   await expect(lan.getByText("Arriving")).toBeInViewport();
   await expect(badge).toBeHidden();
 
@@ -272,7 +272,7 @@ test("a delayed message stays unread until the reader has found it", async ({ cl
   await expect(mei.getByText("Later 89.")).toBeInViewport();
   await clickButton(mei, "Unread: 1");
   await expect(mei.getByText("Delayed")).toBeInViewport();
-  await clickButton(mei, "↓ Newest");
+  await mei.getByRole("button", { name: "↓ Newest" }).click();
   await expect(mei.locator("nav .badge")).toBeHidden();
 });
 

@@ -43,11 +43,11 @@ function waitForGroup(node, groupId, expected) {
   ).toPass();
 }
 
-/** @param {TestNode} relay */
-async function reinstallRelay(relay) {
-  await relay.stop();
-  await rm(relay.dataDirectory, { recursive: true });
-  await relay.start();
+/** @param {TestNode} node */
+async function reinstallNode(node) {
+  await node.stop();
+  await rm(node.dataDirectory, { recursive: true });
+  await node.start();
 }
 
 test("a new link code replaces a used one and keeps the post", async ({ cluster }) => {
@@ -112,12 +112,38 @@ test("messages that event lines push off the screen stay unread", async ({ clust
   await mark;
   const hiddenCount = await page.locator("main").evaluate((main) => {
     const { bottom } = main.getBoundingClientRect();
-    return [...main.querySelectorAll("article")].filter(
-      (item) => item.getBoundingClientRect().top >= bottom,
+    return [...main.querySelectorAll("article .text")].filter(
+      (text) => text.getBoundingClientRect().bottom > bottom,
     ).length;
   });
   expect(hiddenCount).toBeGreaterThan(7);
   expect((await member.callApi("GET", `/v1/chats/${group_id}`)).unread_count).toBe(hiddenCount);
+});
+
+test("a page whose node was reinstalled says how to sign in", async ({ cluster }) => {
+  const node = await cluster.startMember("Mei", await cluster.startNode("--relay"));
+  const page = await cluster.openApp(node);
+  await expect(page.locator("header .tag")).toHaveText("Up to date");
+  await reinstallNode(node);
+  await expect(page.getByText("This browser is not signed in")).toBeVisible();
+  await page.goto(`/#token=${node.endpoint.token}`);
+  await expect(page.getByLabel("Your name")).toBeVisible();
+});
+
+test("the count of members omits invitees and mirrors", async ({ cluster }) => {
+  const relay = await cluster.startNode("--relay");
+  const admin = await cluster.startMember("Mei", relay);
+  await admin.callApi("PUT", "/v1/default-mirrors", { mirror_ids: [relay.userId] });
+  const groupId = await admin.createGroup("Tea");
+  const invitee = await cluster.startMember("Lan", relay);
+  const invitation = await admin.callApi("POST", `/v1/groups/${groupId}/members`, {
+    user_id: invitee.userId,
+  });
+  const page = await cluster.openApp(admin);
+  await page.goto(`/#/members/${groupId}`);
+  await expect(page.getByText("Members: 1 · Invited: 1")).toBeVisible();
+  await invitee.callApi("POST", "/v1/groups/join", invitation);
+  await expect(page.getByText("Members: 2", { exact: true })).toBeVisible();
 });
 
 test("ending a request to join says that admins may still see it", async ({ cluster }) => {
@@ -164,7 +190,7 @@ test("accepting a reinstalled relay's key leads to a prompt for its chats", asyn
   await admin.callApi("PUT", "/v1/default-mirrors", { mirror_ids: [relay.userId] });
   const page = await cluster.openApp(admin);
   await followLinks(page, "Up to date");
-  await reinstallRelay(relay);
+  await reinstallNode(relay);
   await clickButton(page, "Accept the new key");
   await followLinks(page, "Chats");
   await submitDialog(page, "New group", { "Group name": "Tea" });
@@ -179,7 +205,7 @@ test("a default mirror that this device has never reached leads to a prompt", as
 }) => {
   const relay = await cluster.startNode("--relay");
   const formerId = relay.userId;
-  await reinstallRelay(relay);
+  await reinstallNode(relay);
   const admin = await cluster.startMember("Mei", relay);
   await admin.callApi("PUT", "/v1/default-mirrors", { mirror_ids: [formerId] });
   await submitDialog(await cluster.openApp(admin), "Move my chats");

@@ -12,7 +12,27 @@ const PICTURE_TYPES = [
   "image/png",
   "image/webp",
 ];
-const AUDIO_TYPES = ["audio/mp4", "audio/mpeg", "audio/ogg", "audio/wav", "audio/webm"];
+const AUDIO_TYPES = [
+  "audio/3gpp",
+  "audio/aac",
+  "audio/amr",
+  "audio/flac",
+  "audio/mp4",
+  "audio/mpeg",
+  "audio/ogg",
+  "audio/wav",
+  "audio/webm",
+];
+/** The types that browsers and operating systems report in place of the registered ones. */
+const TYPE_ALIASES = new Map([
+  ["audio/aac-adts", "audio/aac"],
+  ["audio/m4a", "audio/mp4"],
+  ["audio/mp3", "audio/mpeg"],
+  ["audio/opus", "audio/ogg"],
+  ["audio/vnd.dlna.adts", "audio/aac"],
+  ["audio/vnd.wave", "audio/wav"],
+  ["audio/wave", "audio/wav"],
+]);
 /** Larger files are fetched only when the user asks. */
 export const MAX_AUTOMATIC_BYTES = 1_000_000;
 
@@ -41,7 +61,7 @@ export function readAttachments({ content: { attachments } }) {
     .map((attachment) => ({
       blob_id: attachment.blob_id,
       name: readString(attachment.name) || attachment.blob_id.slice(0, 8),
-      media_type: readString(attachment.media_type).split(";")[0],
+      media_type: readMediaType(attachment.media_type),
       size: readCount(attachment.size),
       width: readCount(attachment.width),
       height: readCount(attachment.height),
@@ -49,6 +69,16 @@ export function readAttachments({ content: { attachments } }) {
       preview: readString(attachment.preview),
       is_original: attachment.is_original === true,
     }));
+}
+
+/** @param {unknown} value */
+function readMediaType(value) {
+  const type = readString(value)
+    .split(";")[0]
+    .trim()
+    .toLowerCase()
+    .replace(/^audio\/x-/, "audio/");
+  return TYPE_ALIASES.get(type) ?? type;
 }
 
 /** @param {unknown} value */

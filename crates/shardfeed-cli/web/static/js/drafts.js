@@ -16,7 +16,7 @@ import { discardUnusedUploads, recordUpload, runWithUploads } from "./draft-uplo
 import { InputError, reportError } from "./errors.js";
 import { translate } from "./i18n.js";
 import { createLinkedController } from "./locks.js";
-import { preparePicture } from "./media.js";
+import { getPublishedName, preparePicture } from "./media.js";
 
 const MAX_FILE_BYTES = 1024 ** 3;
 const MAX_FILE_COUNT = 20;
@@ -245,7 +245,12 @@ class Draft extends EventTarget {
       for (const { file, details } of parts) {
         const stored = await uploadWithConsent(file, groupId, signal);
         await recordUpload(stored.blob_id);
-        attachments.push({ ...stored, name: file.name, media_type: file.type, ...details });
+        attachments.push({
+          ...stored,
+          name: getPublishedName(file),
+          media_type: file.type,
+          ...details,
+        });
       }
     } catch (error) {
       if (removal.signal.aborted) return attachments;

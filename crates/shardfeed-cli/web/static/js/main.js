@@ -34,6 +34,8 @@ import { ThreadView, TimelineView } from "./views/timeline.js";
 import { renderStandaloneScreen, runFirstStart } from "./views/welcome.js";
 
 const MAX_BADGE_COUNT = 99;
+/** The `keyCode` of a key that an input method has processed. */
+const IME_KEY_CODE = 229;
 
 /** The view of each `#/NAME` or `#/NAME/ID`, and the tab that it belongs to. */
 const ROUTES = new Map(
@@ -131,7 +133,19 @@ async function startApp() {
   });
 }
 
+/**
+ * Keeps the Enter that confirms a word of an input method from submitting any field. Safari ends
+ * the composition before this event, which then differs from a plain Enter only in `keyCode`.
+ * @param {KeyboardEvent} event
+ */
+function ignoreCompositionEnter(event) {
+  if (event.key !== "Enter" || !(event.isComposing || event.keyCode === IME_KEY_CODE)) return;
+  event.stopPropagation();
+  if (!event.isComposing) event.preventDefault();
+}
+
 document.documentElement.lang = language;
+document.addEventListener("keydown", ignoreCompositionEnter, { capture: true });
 window.addEventListener(
   "hashchange",
   () => location.hash.startsWith("#token=") && location.reload(),

@@ -19,6 +19,15 @@ const JPEG_QUALITY = 0.75;
 const MAX_PNG_BYTES = 300_000;
 /** The side of the square of colours that travels inside the entry. */
 const PREVIEW_PIXELS = 5;
+/** The extensions of media files for which a browser may report no type. */
+const MEDIA_EXTENSIONS = {
+  image: /\.(heic|heif|avif|jxl|dng|cr[23]|nef|arw|orf|raf|rw2|tiff?)$/i,
+  video: /\.(mov|mp4|m4v|3gp|mkv|mts|m2ts|avi)$/i,
+  audio: /\.(m4a|aac|amr|awb|3ga|caf|flac|opus|ogg|wma)$/i,
+};
+const NEUTRAL_STEMS = { image: "photo", video: "video", audio: "audio" };
+/** A date, a time or a camera's counter: three digits in a row, or two numbers close together. */
+const GENERATED_STEM_PATTERN = /\p{Nd}{3}|\p{Nd}\P{Nd}{1,6}\p{Nd}/u;
 const VOICE_BITS_PER_SECOND = 16_000;
 
 /**
@@ -117,6 +126,22 @@ async function encodePicture(image, source) {
     width: canvas.width,
     height: canvas.height,
   };
+}
+
+/**
+ * Returns the name under which `file` is sent. Cameras, recorders and screenshots put the time and
+ * their make into the name, so such a name is replaced like the metadata inside the file.
+ * @param {File} file
+ */
+export function getPublishedName({ name, type }) {
+  const kind = /** @type {const} */ (["image", "video", "audio"]).find(
+    (kind) =>
+      type.startsWith(`${kind}/`) ||
+      (!/^(image|video|audio)\//.test(type) && MEDIA_EXTENSIONS[kind].test(name)),
+  );
+  const extension = /\.(?!\d+$)[a-z\d]{1,5}$/i.exec(name)?.[0] ?? "";
+  const stem = name.slice(0, name.length - extension.length);
+  return kind && GENERATED_STEM_PATTERN.test(stem) ? NEUTRAL_STEMS[kind] + extension : name;
 }
 
 /** @param {ImageBitmap} image */

@@ -6,14 +6,20 @@ import { readId } from "./content.js";
 const EDGE_PIXELS = 24;
 const MAX_SAVED_VIEWS = 50;
 
-/** @typedef {"top" | "bottom" | {key: string, offset: number}} ScrollPosition */
+/**
+ * `offset` is that of the item with `key`, or of its part that matches `selector`.
+ * @typedef {"top" | "bottom" | {key: string, offset: number, selector?: string}} ScrollPosition
+ */
 
 /** What each recent view restores when the user returns. @type {Map<string, Map<string, any>>} */
 const savedViews = new Map();
 
-/** Parses `#/NAME/ID/SECOND_ID`. */
+/** Parses `#/NAME/ID/SECOND_ID`. Another app may have included the text after a link, such as `。`. */
 export function getRoute() {
-  const [, name = "", id, secondId] = location.hash.toLowerCase().split("/");
+  const [, name = "", id, secondId] = location.hash
+    .toLowerCase()
+    .split(/[^#/\w]/)[0]
+    .split("/");
   return { name, id: readId(id), secondId: readId(secondId) };
 }
 
@@ -107,7 +113,7 @@ export class ScrollKeeper {
 
   /**
    * Returns the keys of the items that are on the screen.
-   * @param {string} [selector] Omits an item of which only the part above this element is visible.
+   * @param {string} [selector] Omits an item in which this element ends below the screen.
    */
   listVisibleKeys(selector) {
     const element = this.#element;
@@ -122,8 +128,11 @@ export class ScrollKeeper {
     }
     const keys = new Set();
     for (let index = start; index < items.length; index++) {
-      const part = (selector && items[index].querySelector(selector)) || items[index];
-      if (measureOffset(part, element) >= element.clientHeight) break;
+      const part = selector && items[index].querySelector(selector);
+      const offset = part
+        ? measureOffset(part, element) + part.clientHeight - EDGE_PIXELS
+        : measureOffset(items[index], element);
+      if (offset >= element.clientHeight) break;
       keys.add(items[index].getAttribute("data-key"));
     }
     return keys;
@@ -137,7 +146,8 @@ export class ScrollKeeper {
     else if (position === "bottom") element.scrollTop = element.scrollHeight;
     else {
       const item = this.#findItem(position.key);
-      if (item) element.scrollTop += measureOffset(item, element) - position.offset;
+      const part = (position.selector && item?.querySelector(position.selector)) || item;
+      if (part) element.scrollTop += measureOffset(part, element) - position.offset;
     }
     this.#appliedTop = element.scrollTop;
   }

@@ -74,7 +74,11 @@ export function startRefreshing(renderPage) {
 export async function refreshQueries() {
   isNodeReachable = await refreshStatus().then(
     () => true,
-    (error) => !(error instanceof ApiError && error.code === "unreachable"),
+    (error) => {
+      // A reinstalled node has another token. The start of the page says how to get access.
+      if (error instanceof ApiError && error.code === "unauthorized") location.reload();
+      return false;
+    },
   );
   await Promise.all([...queries].map((reload) => reload()));
 }

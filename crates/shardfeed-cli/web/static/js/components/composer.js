@@ -64,7 +64,7 @@ export function Composer({
     // In a chat on a computer, Enter sends and Shift+Enter starts a line.
     const isPlainSend = groupId && !event.shiftKey && matchMedia("(pointer: fine)").matches;
     const isSendKey = event.key === "Enter" && (event.ctrlKey || event.metaKey || isPlainSend);
-    if (isSendKey && !event.isComposing) sendDraft(event);
+    if (isSendKey) sendDraft(event);
   }
 
   const addFiles = async (/** @type {File[]} */ files) =>

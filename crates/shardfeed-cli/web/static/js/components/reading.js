@@ -10,8 +10,9 @@ import { useLayoutEffect, useMemo, useState } from "../ui.js";
 const MARK_INTERVAL_MS = 1500;
 
 /**
- * Marks the chat as read up to the last visible message, but never past an unread message that was
- * not on the user's way: one that was delayed, or that a burst pushed above the screen.
+ * Marks the chat as read up to the last message whose end is visible, but never past an unread
+ * message that was not on the user's way: one that was delayed, or that a burst pushed above the
+ * screen. Nothing is read while the page is hidden or a dialog covers the chat.
  * @param {Chat} chat
  * @param {import("./list.js").ListWindow<Entry>} messages Newest first.
  */
@@ -63,15 +64,15 @@ export function useReadTracking(chat, { items = [], loadPrevious }) {
   }
 
   function reviewPosition() {
-    const visibleKeys = keeper.listVisibleKeys("article");
-    const isVisible = (/** @type {Entry} */ entry) => visibleKeys.has(entry.entry_id);
-    const newestIndex = items.findIndex(isVisible);
-    const isAtEnd = newestIndex === 0 && !loadPrevious && keeper.isAtEnd();
+    const readableKeys = keeper.listVisibleKeys("article");
+    const newestIndex = items.findIndex((entry) => readableKeys.has(entry.entry_id));
+    const isAtEnd = !loadPrevious && keeper.isAtEnd();
     setAtNewest(isAtEnd || items.length === 0);
-    if (newestIndex < 0 || document.hidden) return;
-    if (isAtEnd) keeper.position = "bottom";
-    for (const entry of items.slice(0, items.findLastIndex(isVisible) + 1))
-      state.passedIds.add(entry.entry_id);
+    if (items.length === 0 || document.hidden || document.querySelector("dialog[open]")) return;
+    if (isAtEnd && newestIndex === 0) keeper.position = "bottom";
+    const shownKeys = keeper.listVisibleKeys();
+    const oldestIndex = items.findLastIndex((entry) => shownKeys.has(entry.entry_id));
+    for (const entry of items.slice(0, oldestIndex + 1)) state.passedIds.add(entry.entry_id);
     if (loadPrevious) state.unloadedId = chat.last_message?.entry_id ?? "";
     const unreadIndex = items.findIndex((entry) => entry.entry_id === firstUnreadId);
     const isPassed = state.passedIds.has(firstUnreadId);
@@ -80,7 +81,7 @@ export function useReadTracking(chat, { items = [], loadPrevious }) {
       Boolean(loadPrevious) ||
       items.some((entry) => entry.entry_id === chat.last_message?.entry_id);
     setMissedUnread(Boolean(firstUnreadId) && !isPassed && isListCurrent);
-    if (!isPassed || (unreadIndex >= 0 && unreadIndex < newestIndex)) return;
+    if (!isPassed || newestIndex < 0 || (unreadIndex >= 0 && unreadIndex < newestIndex)) return;
     // The first unread message may only await its mark, with a burst that nobody saw after it.
     const candidates = items.slice(0, unreadIndex < 0 ? items.length : unreadIndex + 1);
     const unloadedIndex = items.findIndex((entry) => entry.entry_id === state.unloadedId);
@@ -92,6 +93,11 @@ export function useReadTracking(chat, { items = [], loadPrevious }) {
       markReadThrough(Math.max(newestIndex, missedIndex + 1));
     else setMissedUnread(true);
   }
-  useLayoutEffect(reviewPosition);
+  useLayoutEffect(() => {
+    reviewPosition();
+    // The `close` event of a dialog does not bubble.
+    document.addEventListener("close", reviewPosition, true);
+    return () => document.removeEventListener("close", reviewPosition, true);
+  });
   return { isAtNewest, hasMissedUnread, reviewPosition };
 }

@@ -1,10 +1,9 @@
 /** Text written by users: links are clickable, and long text is collapsed. */
 
 import { translate } from "../i18n.js";
+import { splitAtUrls } from "../links.js";
 import { html, useState } from "../ui.js";
 
-/** A link ends at white space, at a character outside ASCII, and before closing punctuation. */
-const LINK_PATTERN = /(https?:\/\/[!#-;=?-~]*[\w/#=&%~+-])/i;
 /** A link to a screen of this app at any origin, where the reader would have no account. */
 const APP_LINK_PATTERN = /^https?:\/\/[^/]+\/(#\/(?:users|posts|groups|members)\/[0-9a-f]{64})$/i;
 const MAX_COLLAPSED_CHARACTERS = 400;
@@ -24,9 +23,7 @@ export function UserText({ text, isExpanded = false }) {
   const isLong =
     text.length > MAX_COLLAPSED_CHARACTERS ||
     text.split("\n", MAX_COLLAPSED_LINES + 1).length > MAX_COLLAPSED_LINES;
-  const parts = text
-    .split(LINK_PATTERN)
-    .map((part, index) => (index % 2 === 1 ? renderUrl(part) : part));
+  const parts = splitAtUrls(text).map((part, index) => (index % 2 === 1 ? renderUrl(part) : part));
   return html`
     <p class="text ${isLong && !isOpen ? "collapsed" : ""}" dir="auto">${parts}</p>
     ${isLong && html`<button type="button" class="link" onClick=${() => setOpen(!isOpen)}>${translate(isOpen ? "collapse" : "expand")}</button>`}`;

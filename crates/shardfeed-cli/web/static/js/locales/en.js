@@ -240,6 +240,7 @@ export default {
     "Held for absent members by the relay {relays}, which sees who is in the chat but cannot read it.",
   invite: "Invite",
   inviteCode: "Invite code",
+  inviteeCount: "Invited: {count}",
   inviteHint:
     "The invitation is delivered automatically. You can also hand over this code; it works only for the person invited.",
   invitedDirect: "wants to chat with you",
@@ -305,6 +306,7 @@ export default {
   loadingHistory:
     "Older entries have not arrived yet. They are fetched while a device that has them is in reach.",
   manageGroup: "Manage",
+  memberAndInviteeCount: "Members and invitees: {count}",
   memberCount: "Members: {count}",
   members: "Members",
   message: "Message",

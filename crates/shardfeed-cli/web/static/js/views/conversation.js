@@ -93,6 +93,17 @@ function useEvents(groupId) {
   return state.events;
 }
 
+/**
+ * Returns the position that shows a message, below the event lines that share its list item.
+ * @param {string | null} entryId `null` for the end of the chat.
+ * @returns {import("../navigation.js").ScrollPosition}
+ */
+function getMessagePosition(entryId) {
+  return entryId
+    ? { key: entryId, offset: TARGET_OFFSET_PIXELS, selector: ":scope > :not(.event)" }
+    : "bottom";
+}
+
 /** @param {{chat: TitledChat, targetId: string | null}} props */
 function Conversation({ chat, targetId }) {
   const { group_id, first_unread_entry_id: firstUnreadId, unread_count } = chat;
@@ -111,11 +122,10 @@ function Conversation({ chat, targetId }) {
       ? items.some((entry) => entry.entry_id === entryId)
       : !messages.loadPrevious;
     if (!isLoaded) messages.moveTo(entryId);
-    keeper.scrollTo(entryId ? { key: entryId, offset: TARGET_OFFSET_PIXELS } : "bottom");
+    keeper.scrollTo(getMessagePosition(entryId));
   }
   if (!visit.isStarted) {
-    const entryId = targetId ?? firstUnreadId;
-    keeper.scrollTo(entryId ? { key: entryId, offset: TARGET_OFFSET_PIXELS } : "bottom");
+    keeper.scrollTo(getMessagePosition(targetId ?? firstUnreadId));
     visit.isStarted = true;
   }
 
@@ -123,9 +133,10 @@ function Conversation({ chat, targetId }) {
     visit.dividerId = firstUnreadId;
     showMessage(firstUnreadId);
   };
+  const newestLabel = html`${translate("showNewest")}${unread_count > 0 && html`<span class="badge">${unread_count}</span>`}`;
   const jumpButton = hasMissedUnread
     ? renderButton(translate("showUnread", { count: unread_count }), showFirstUnread, "jump")
-    : !isAtNewest && renderButton(translate("showNewest"), () => showMessage(null), "jump");
+    : !isAtNewest && renderButton(newestLabel, () => showMessage(null), "jump");
 
   /**
    * Shows the events that are after `older` and not after `newer`.

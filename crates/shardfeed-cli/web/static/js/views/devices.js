@@ -17,6 +17,7 @@ import { formatUser } from "../components/user.js";
 import { readId, readString, summarizeEntry } from "../content.js";
 import { clearDrafts } from "../draft-states.js";
 import { formatTimestamp, translate } from "../i18n.js";
+import { getRoute } from "../navigation.js";
 import { sendChange, status, useQuery } from "../session.js";
 import { html } from "../ui.js";
 import { fetchProfile } from "../users.js";
@@ -56,7 +57,8 @@ async function joinAndReload(body) {
   await sendJson("POST", "/v1/devices/join", body);
   // The drafts of the former account must not outlive it.
   if ((await fetchJson("/v1/status")).device_id !== status.device_id) await clearDrafts();
-  history.replaceState(null, "", "#/");
+  // A route with an id is the link with which the user opened the app.
+  if (!getRoute().id) history.replaceState(null, "", "#/");
   location.reload();
 }
 

@@ -41,7 +41,7 @@ function renderGroup(group) {
   const hasEnded = state === "left" || state === "excluded";
   const detail =
     state === "member"
-      ? translate("memberCount", { count: member_count })
+      ? translate("memberAndInviteeCount", { count: member_count })
       : translate(hasEnded ? "mirroringEnded" : "requestedMirror");
   const sizes = { size: formatBytes(group.size_bytes), total: formatBytes(group.requester_bytes) };
   return html`

@@ -36,17 +36,19 @@ export function MembersView({ id }) {
   const path = `/v1/groups/${id}`;
   /** @type {Group & {title: string} | undefined} */
   const group = useQuery(() => fetchJson(path).then(addTitle));
+  const [inviteeCount, setInviteeCount] = useState(/** @type {number | null} */ (null));
   const members = useList("members", async (count) => {
     /** @type {Page<Member>} */
     const { items } = await fetchList(`${path}/members`, "members");
     items.sort((left, right) => ROLE_ORDER.indexOf(left.role) - ROLE_ORDER.indexOf(right.role));
+    setInviteeCount(items.filter((member) => member.is_invited && member.role !== "mirror").length);
     return { items: await addNames(items.slice(0, count)), hasMore: items.length > count };
   });
   return html`
     <${Screen} title=${translate("members")} parentHash="#/groups/${id}">
       ${
         group && [
-          renderGroupCard(group),
+          renderGroupCard(group, inviteeCount),
           group.can_invite && html`<${Decisions} path=${path} canModerate=${isAdmin(group)} />`,
           isAdmin(group) &&
             group.undecided_count > 0 &&
@@ -66,8 +68,11 @@ export function MembersView({ id }) {
     <//>`;
 }
 
-/** @param {Group & {title: string}} group */
-function renderGroupCard(group) {
+/**
+ * @param {Group & {title: string}} group
+ * @param {number | null} inviteeCount How many of `member_count` have not joined; `null` until loaded.
+ */
+function renderGroupCard(group, inviteeCount) {
   const { group_id, title, can_invite, only_admins_post, direct_user_id, member_count } = group;
   const path = `/v1/groups/${group_id}`;
   /** @param {string} user_id */
@@ -113,9 +118,11 @@ function renderGroupCard(group) {
     ),
     renderButton(translate("groupLink"), showLink),
   ];
-  const size = translate(direct_user_id ? "directConversation" : "memberCount", {
-    count: member_count,
-  });
+  const counts = inviteeCount !== null && [
+    translate("memberCount", { count: member_count - inviteeCount }),
+    inviteeCount > 0 && ` · ${translate("inviteeCount", { count: inviteeCount })}`,
+  ];
+  const size = direct_user_id ? translate("directConversation") : counts;
   return html`
     <section class="card stack">
       <h2 dir="auto">${formatTitle(group)}</h2>
