@@ -207,7 +207,12 @@ fn commands_rename_retire_and_move_the_primary() {
         "--recover-file",
         save_phrase(&first).path().to_str().unwrap(),
     ]);
-    second.run_json_command(&["device", "retire", &first_id]);
+    let devices = second.list_all("/v1/devices", "devices");
+    for device in devices {
+        assert_eq!(device["is_replaced"], device["device_id"] == first_id);
+    }
+    let retirement = second.run_json_command(&["device", "retire", &first_id]);
+    assert_eq!(retirement["state"], "retired");
     wait_for_field(&first, "state", "retired");
 }
 

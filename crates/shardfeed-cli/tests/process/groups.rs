@@ -451,3 +451,28 @@ fn admin_runs_a_group_from_the_command_line() {
     run_command(&member, "delete", &[]);
     assert_eq!(member.get("/v1/chats")["chats"], json!([]));
 }
+
+#[test]
+fn admin_decides_on_late_messages_from_the_command_line() {
+    let relay = TestNode::start_relay(&[]);
+    let [admin, mut member] = start_devices(&relay);
+    let (group, member_id) = (Group::create(&admin, &[]), member.get_user_id());
+    let run_command = |name: &str, arguments: &[&str]| {
+        admin.run_text_command(&[&["group", name, &group.id], arguments].concat())
+    };
+    admin.add_member(&group.id, &member);
+    member.set_arguments(&[]);
+    member.restart();
+    run_command("exclude", &[&member_id]);
+    let entry_id = get_string(&member.send_message(&group.id, "honest"), "entry_id");
+    member.send_message(&group.id, "spam");
+    member.post("/v1/peers", json!({"address": relay.address()}));
+    wait_until("the late messages arrive", || {
+        run_command("late", &[]).contains("spam")
+    });
+    assert!(run_command("undecided", &[]).contains("late_messages"));
+    run_command("keep-late", &[&entry_id]);
+    run_command("dismiss-late", &[&member_id]);
+    group.wait_for_texts(&admin, &["honest"]);
+    assert_eq!(group.get_view(&admin)["undecided_count"], 0);
+}

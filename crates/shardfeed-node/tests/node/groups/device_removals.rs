@@ -2,7 +2,7 @@
 
 use shardfeed_node::App;
 use shardfeed_node::app::groups::{GroupState, NewGroup};
-use shardfeed_node::app::identity::IdentitySource;
+use shardfeed_node::app::identity::{DeviceState, IdentitySource};
 use shardfeed_node::testing::NodeIndex;
 
 use super::devices::revoke_device;
@@ -213,4 +213,34 @@ fn former_primary_is_listed_as_replaced_until_the_user_decides() {
     }
     revoke_device(&mut fixture, phone, tablet);
     assert_eq!(list_replaced_ids(&mut fixture, phone), []);
+}
+
+#[test]
+fn retirement_that_is_copied_from_a_group_does_not_outlast_the_revocation_of_its_signer() {
+    let mut fixture = Fixture::new(8);
+    let member = fixture.add_member(LEFT_RELAY);
+    let phrase = fixture.call(FOUNDER, |app, _| app.get_recovery_phrase());
+    let tablet = fixture.link_device(FOUNDER, LEFT_RELAY);
+    let [founder_id, tablet_id] =
+        [FOUNDER, tablet].map(|node| fixture.call(node, |app, _| Ok(app.get_device_id())));
+    // The retirement reaches the member, and not the relay's copy of the root.
+    fixture.disconnect_nodes(&[FOUNDER, tablet, member]);
+    fixture.network.connect(FOUNDER, member);
+    fixture.call(FOUNDER, |app, _| app.retire_device(tablet_id));
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.network.stop_node(FOUNDER);
+    let phone = fixture.add_device(LEFT_RELAY, IdentitySource::Recover(phrase));
+    let read_tablet_state = |fixture: &mut Fixture| {
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        let mut devices = fixture.call(phone, |app, _| app.list_devices()).into_iter();
+        devices
+            .find(|device| device.device_id == tablet_id)
+            .unwrap()
+            .state
+    };
+    assert_eq!(read_tablet_state(&mut fixture), DeviceState::Live);
+    fixture.reconnect_nodes(&[member]);
+    assert_eq!(read_tablet_state(&mut fixture), DeviceState::Retired);
+    fixture.call(phone, |app, _| app.revoke_device(founder_id));
+    assert_eq!(read_tablet_state(&mut fixture), DeviceState::Revoked);
 }
