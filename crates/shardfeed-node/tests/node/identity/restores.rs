@@ -5,6 +5,8 @@ use shardfeed_core::SeededRng;
 use shardfeed_core::replica::{ExcerptMode, LogRequest, Origin, Replica};
 use shardfeed_core::tree::ShardIndex;
 use shardfeed_node::app::feed::LogKind;
+use shardfeed_node::engine::{Engine, PeerSource};
+use shardfeed_node::testing::format_address;
 use shardfeed_node::{Error, Event};
 use shardfeed_store::{EntryFilter, EntryRange, Order};
 
@@ -184,6 +186,14 @@ fn wiped_or_rolled_back_node_refills_whichever_side_dials() {
             fixture.run_sync();
             fixture.replace_store(node, store);
             fixture.run_sync();
+            // A wiped relay has a new key, which a device that dials it must accept.
+            if is_wiped && !relay_dials {
+                fixture.assert_view(&[node], &[], &[]);
+                let address = format_address(RELAY).parse().unwrap();
+                let accept_key = |engine: &mut Engine| engine.add_peer(address, PeerSource::Saved);
+                fixture.network.call_engine(PRIMARY, accept_key).unwrap();
+                fixture.run_sync();
+            }
             fixture.assert_view(&[node], &["a", "b"], &[]);
         }
     }
