@@ -8,10 +8,7 @@
 
 **Cause.** A handover compared heads, and the receiver held the entry only in erased form.
 
-**Fix:** the receiver lists the user's messages that void deletions have erased, with the device and time of each deletion. A leaver that holds one keeps its
-copy and lists the deletion as late, so the user decides without joining again. It does not get the tombstone, because a removed party
-gets no entry, and does not restore the message unasked, which was [departure_republishes_deleted_message](departure_republishes_deleted_message.md).
+**Fix:** leaving deletes nothing, so the leaver keeps its copy, and can undo the deletion after a new admission. Release 0.4.0 instead had the receiver list
+what it had erased; see [late-deletions.md](../late-deletions.md).
 
-**Cost and limits:** a sender that runs 5727263 cannot finish a handover to a receiver with such a message. A receiver that runs 7a91121 names no device, so the leaver lists one of its removed devices.
-
-**Test:** `leaver_retains_the_target_of_a_late_deletion_that_it_has_not_received`, `leaver_decides_on_a_late_deletion_that_it_has_not_received`, and the script of this name in `tests/reproductions/fixed`.
+**Test:** the script of this name in `tests/reproductions/fixed`.

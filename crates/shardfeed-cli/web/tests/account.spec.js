@@ -107,7 +107,44 @@ test("a revoked device's deletion and unfollow are reviewed", async ({ cluster }
   await expect(cards).toHaveCount(0);
   expect(await countFollows()).toBe(0);
   const { entries } = await laptop.callApi("GET", "/v1/entries?purpose=posts");
-  expect(entries).toMatchObject([{ content: { text: "Tea is ready" } }]);
+  expect(entries).toMatchObject([{ entry_id, content: { text: "Tea is ready" } }]);
+});
+
+test("leaving leads to the review of a revoked device's deletion", async ({ cluster }) => {
+  const laptop = await cluster.startMember("Mei");
+  const admin = await cluster.startMember("Lan", laptop);
+  const group_id = await admin.createGroup("Harvest", laptop);
+  const content = { text: "Tea is ready" };
+  const { entry_id } = await laptop.callApi("POST", "/v1/entries", { group_id, content });
+  const { code } = await laptop.callApi("POST", "/v1/devices/link-codes", {});
+  const phone = await cluster.startNode("--link", code, "--peer", laptop.endpoint.listen);
+  await phone.callApi("POST", "/v1/peers", { address: admin.endpoint.listen });
+  await phone.waitUntilLinked();
+  await expect
+    .poll(() => phone.callApi("GET", `/v1/entries/${entry_id}`).catch(() => null))
+    .toBeTruthy();
+  const { device_id } = await phone.callApi("GET", "/v1/status");
+  await laptop.stop();
+  await phone.callApi("DELETE", `/v1/entries/${entry_id}`);
+  await admin.waitForEntries(`group_id=${group_id}`, 0);
+  await phone.stop();
+  await admin.stop();
+  await laptop.start();
+  await laptop.callApi("DELETE", `/v1/devices/${device_id}`);
+  await admin.start();
+  await expect
+    .poll(async () => (await laptop.callApi("GET", "/v1/late-entries")).entries)
+    .toHaveLength(1);
+
+  const page = await cluster.openApp(laptop);
+  await followLinks(page, "Chats", "Harvest", "Members");
+  await clickButton(page, "Leave");
+  await clickButton(page.locator("dialog"), "Leave");
+  await clickButton(page.locator("dialog"), "Review deletions");
+  await expect(page.getByRole("article")).toContainText("Deleted: Tea is ready");
+  await submitDialog(page, "Publish again");
+  await admin.waitForEntries(`group_id=${group_id}`, 1);
+  await laptop.callApi("POST", `/v1/groups/${group_id}/leave`, {});
 });
 
 test("the page works without peers and keeps a draft while the node restarts", async ({

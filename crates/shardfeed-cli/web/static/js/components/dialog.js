@@ -1,5 +1,6 @@
 /** Modal dialogs. */
 
+import { ApiError } from "../api.js";
 import { translate } from "../i18n.js";
 import { html, render } from "../ui.js";
 import { Form, isRepeatedClick, renderButton } from "./controls.js";
@@ -83,7 +84,28 @@ export function requestConfirmation(label, consequence) {
 
 /** @param {Command} command */
 export function runCommand({ label, action, consequence }) {
-  return consequence ? showFormDialog(label, label, html`<p>${consequence}</p>`, action) : action();
+  if (!consequence) return action();
+  return showFormDialog(label, label, html`<p>${consequence}</p>`, async () => {
+    try {
+      await action();
+    } catch (error) {
+      offerDeletionReview(error);
+    }
+  });
+}
+
+/**
+ * Leads to the deletions on which the user must decide before leaving a chat. It throws any other `error`.
+ * @param {unknown} error
+ */
+function offerDeletionReview(error) {
+  const reviewHash = "#/devices";
+  const isUndecided = error instanceof ApiError && error.reason === "late_deletion_undecided";
+  if (!isUndecided || location.hash === reviewHash) throw error;
+  const label = translate("reviewDeletions");
+  showFormDialog(label, label, html`<p>${translate("reviewDeletionsHint")}</p>`, () =>
+    location.assign(reviewHash),
+  );
 }
 
 /** @param {Command | false | null | undefined} command */

@@ -204,7 +204,7 @@ function describeLateEntry({ kind, subject }) {
  */
 function renderLateEntry(entry, isPrimary) {
   const [isEntry, isDeletion] = [entry.kind === "entry", entry.kind === "deletion"];
-  /** @param {"keep" | "delete"} decision */
+  /** @param {"keep" | "delete" | "ignore"} decision */
   const sendDecision = (decision) =>
     sendChange("POST", `/v1/late-entries/${decision}`, { entry_ids: [entry.entry_id] });
   const keepEntryHint = entry.group_id ? "keepMessageHint" : "keepHint";
@@ -213,20 +213,35 @@ function renderLateEntry(entry, isPrimary) {
     consequence: translate(isEntry ? keepEntryHint : "keepChangeHint"),
     action: () => sendDecision("keep"),
   };
-  const undoHint = isDeletion ? "undoDeletionHint" : "undoChangeHint";
   const undo = {
     label: translate(isEntry ? "delete" : "undo"),
-    consequence: translate(isEntry ? "deleteHint" : undoHint),
+    consequence: translate(isEntry ? "deleteHint" : "undoChangeHint"),
     action: () => sendDecision("delete"),
   };
+  const commands = isDeletion
+    ? [
+        renderCommand({
+          ...undo,
+          consequence: translate("ignoreDeletionHint"),
+          action: () => sendDecision("ignore"),
+        }),
+        hasContent(entry) &&
+          renderCommand({
+            ...undo,
+            label: translate("publishAgain"),
+            consequence: translate("undoDeletionHint"),
+          }),
+        renderCommand({ ...keep, consequence: translate("keepDeletionHint") }, "danger"),
+      ]
+    : [
+        renderCommand(undo, "danger"),
+        (isPrimary || !isEntry || entry.group_id) && renderCommand(keep),
+      ];
   return html`
     <article class="card stack">
       ${renderHint([entry.groupTitle, formatTimestamp(entry.timestamp)].filter(Boolean).join(" · "))}
       <p class="text" dir="auto">${describeLateEntry(entry)}</p>
-      <div class="row actions">
-        ${(!isDeletion || hasContent(entry)) && renderCommand(undo, "danger")}
-        ${(isPrimary || !isEntry || entry.group_id) && renderCommand(keep)}
-      </div>
+      <div class="row wrap actions">${commands}</div>
     </article>`;
 }
 

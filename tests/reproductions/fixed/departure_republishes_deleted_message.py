@@ -3,10 +3,7 @@ lost. The laptop revokes it before it has synced. A newcomer joins, and later th
 With --control the user stays.
 
 Expected (STO5, DEV5): the message stays deleted. Nobody asked to undo the deletion.
-Got: in some runs the newcomer gets the message from the laptop, and lists it before the departure. The admin then lists it
-again too. In the other runs the script passes.
-Cause: review_void_deletions in crates/shardfeed-node/src/app/feed/late_entries/void_deletions.rs restores the target of an
-undecided late deletion from any remaining member that holds it.
+Cause of the bug: any remaining member that held the target of an undecided late deletion restored it on the others.
 """
 
 import sys
@@ -44,6 +41,11 @@ require(
     "precondition failed: the message is listed",
 )
 if "--control" not in sys.argv:
+    wait_until(lambda: laptop.call("GET", "/v1/late-entries")["entries"], "the deletion is listed")
+    result = laptop.run_command("group", "leave", group_id)
+    require(result.returncode != 0, "the user left without a decision")
+    entry_ids = [entry["entry_id"] for entry in laptop.call("GET", "/v1/late-entries")["entries"]]
+    require(laptop.run_command("device", "ignore-late", *entry_ids).returncode == 0, "no decision")
     laptop.call("POST", f"/v1/groups/{group_id}/leave", {})
 poll_until(lambda: all(TEXT in node.get_texts() for node in readers), 15)
 report_failures(
