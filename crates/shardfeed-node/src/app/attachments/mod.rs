@@ -92,8 +92,8 @@ impl App {
         Ok(())
     }
 
-    /// Discards the confirmations of the device of `author`, which starts a new log after a restore.
-    pub(crate) fn handle_new_member_log(
+    /// Discards the confirmations of the device of `author`, which starts a new log or joins again after a restore.
+    pub(crate) fn discard_member_confirmations(
         &mut self,
         group_id: GroupId,
         author: Author,

@@ -625,6 +625,9 @@ impl App {
                 self.admit_invitee(session.group_id, &peer, invitation)?;
             }
         }
+        if hello.epochs.is_empty() {
+            self.discard_member_confirmations(session.group_id, peer)?;
+        }
         self.identify_newer_party(session, &peer, &hello)?;
         let standing = self.get_session_standing(session, &peer)?;
         let shares_epoch = session.shares_epoch == Some(true);

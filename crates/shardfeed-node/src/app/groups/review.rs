@@ -68,7 +68,7 @@ impl App {
                     if change.previous_sequence.is_none() {
                         self.emit_group_event(group_id);
                         self.review_direct_group(group_id)?;
-                        self.handle_new_member_log(group_id, author)?;
+                        self.discard_member_confirmations(group_id, author)?;
                         self.check_revocations(group_id, log.author, &[author.device_id])?;
                     }
                 }

@@ -285,10 +285,11 @@ fn keeper_that_joins_again_after_a_restore_gets_the_file_again() {
                 .unwrap();
         }
         replace_store(fixture, keeper, backup);
-        set_budget(fixture, keeper, 1);
         join_group(fixture);
+        // The keeper leaves before it has synced the messages or announced a new log.
+        fixture.network.set_paused(keeper, true);
         assert_eq!(count_marked_files(fixture, keeper, &files), 0);
-        set_budget(fixture, keeper, 1 << 30);
+        fixture.network.set_paused(keeper, false);
         fixture.network.run_for(10 * DELIVERY_TIMEOUT);
         assert_eq!(count_marked_files(fixture, keeper, &files), 1);
     }
