@@ -214,12 +214,25 @@ impl Wal {
         let last_index = frames
             .iter()
             .rposition(|frame| frame.page_count > 0 && is_valid(frame));
-        let (kept_count, page_count) = match last_index {
+        // The checksum of a commit frame also fails if the header of the previous frame is damaged.
+        let unrecorded_index = (frames.iter())
+            .rposition(|frame| frame.page_count > 0 && frame.salts == salts)
+            .filter(|index| record.is_none() && last_index < Some(*index));
+        let (kept_count, page_count) = match (last_index, unrecorded_index) {
             _ if has_damaged_synced_frame && last_index < Some(synced_count - 1) => {
                 (synced_count, record.map(|record| record.page_count))
             }
-            Some(index) => (index + 1, Some(frames[index].page_count)),
-            None => (0, None),
+            (_, Some(index)) => {
+                // `page_count` is unverified, and each frame adds at most one page.
+                let page_count = last_index.map(|valid_index| {
+                    let added_count = (index - valid_index) as u32;
+                    let count_max = frames[valid_index].page_count.saturating_add(added_count);
+                    frames[index].page_count.min(count_max)
+                });
+                (index + 1, page_count)
+            }
+            (Some(index), None) => (index + 1, Some(frames[index].page_count)),
+            (None, None) => (0, None),
         };
         frames.truncate(kept_count);
         dropped_indexes.retain(|index| *index >= frames.len() as u64);
