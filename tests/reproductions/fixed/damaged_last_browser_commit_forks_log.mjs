@@ -1,9 +1,9 @@
 /**
  * Steps: a browser device writes two posts, which its relay stores. While Chromium is closed, the WAL of its store loses
- * the commit of the second post and all later ones, but for one invalid commit. The app is opened offline twice, the user
- * writes a post each time, and the relay returns. With --control the WAL stays intact.
+ * the commit of the second post and all later ones, but for one invalid commit. The app is opened offline, the user writes
+ * two posts, and the relay returns. After another start and its sync the user writes one more. With --control the WAL stays intact.
  *
- * Expected: B1 and DUR3. The relay lists all four posts, and the two new ones share one new log.
+ * Expected: B1 and DUR3. The relay lists all five posts, and the three new ones share one new log.
  */
 
 import { lstatSync, readdirSync, readFileSync, writeFileSync } from "node:fs";
@@ -26,7 +26,7 @@ function damageCommit(bytes, text) {
 
 const relay = await driver.Node.createRelay("relay");
 const phone = await driver.Browser.create("phone", relay.appUrl);
-const texts = ["first post.", "second post.", "third post.", "fourth post."];
+const texts = ["first post.", "second post.", "third post.", "fourth post.", "fifth post."];
 for (const text of texts.slice(0, 2)) await phone.publish(text);
 await driver.waitUntil(async () => (await relay.listTexts()).length === 2, "the relay has 2 posts");
 await phone.stop();
@@ -44,14 +44,21 @@ if (!isDamaged) throw new Error("the WAL does not hold the second post");
 
 await phone.start();
 const third = await phone.publish(texts[2]);
-await phone.stop();
-await phone.start();
 const fourth = await phone.publish(texts[3]);
+await phone.stop();
 await relay.start();
+await phone.start();
+await driver.pollUntil(async () => (await relay.listTexts()).length === 4, 60);
+const isSynced = async () =>
+  (await phone.call("GET", "/v1/peers")).peers.some((peer) => peer.synced);
+await driver.waitUntil(isSynced, "the device syncs");
+const fifth = await phone.publish(texts[4]);
 
 const countMissing = async () =>
   2 * texts.length - (await phone.listTexts()).length - (await relay.listTexts()).length;
 await driver.pollUntil(async () => (await countMissing()) === 0, 60);
 console.log(`forks on the relay: ${(await relay.call("GET", "/v1/forks")).forks.length}`);
-const extraLogCount = Number(!third.log_id || third.log_id !== fourth.log_id);
+const extraLogCount = Number(
+  !third.log_id || [fourth, fifth].some((post) => post.log_id !== third.log_id),
+);
 await driver.reportFailures("missing posts and extra logs", (await countMissing()) + extraLogCount);

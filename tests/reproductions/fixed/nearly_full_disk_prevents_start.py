@@ -37,14 +37,16 @@ subprocess.run(["mount", "-t", "tmpfs", "-o", "size=60m", "tmpfs", disk_path], c
 atexit.register(subprocess.run, ["umount", "--lazy", disk_path])
 
 author = Node("author")
-contents = [
-    {"text": "photo", "attachments": [{"blob_id": os.urandom(32).hex()}]} for _ in range(1_000)
-]
+blob_ids = [author.upload_file(f"file {index}".encode()) for index in range(1_000)]
+contents = [{"text": "photo", "attachments": [{"blob_id": blob_id}]} for blob_id in blob_ids]
 author.call(
     "POST",
     "/v1/entries/batch",
     {"entries": [{"purpose": "posts", "content": item} for item in contents]},
 )
+# The device must not become a keeper of these files.
+for blob_id in blob_ids:
+    author.call("DELETE", f"/v1/blobs/{blob_id}")
 device = Node("device", author)
 device.upload_file(os.urandom(1_000))
 device.follow(author)

@@ -100,13 +100,19 @@ async function startWriters(page, acknowledged) {
  * @param {BrowserDevice} device
  * @param {ApiCaller} relay
  * @param {Set<string>} acknowledged
+ * @param {number} startCount The number of starts that wrote, each of which may begin one log.
  */
-async function checkHistory(device, relay, acknowledged) {
+async function checkHistory(device, relay, acknowledged, startCount) {
   const query = `purpose=posts&author=${device.userId}`;
   const entries = await listEntries(device, query);
   const storedIds = new Set(entries.map((entry) => entry.entry_id));
   expect([...acknowledged].filter((id) => !storedIds.has(id))).toEqual([]);
-  expect(entries.map((entry) => entry.sequence)).toEqual(entries.map((_, index) => index + 1));
+  const logIds = new Set(entries.map((entry) => entry.log_id));
+  expect(logIds.size).toBeLessThanOrEqual(startCount);
+  for (const logId of logIds) {
+    const log = entries.filter((entry) => entry.log_id === logId);
+    expect(log.map((entry) => entry.sequence)).toEqual(log.map((_, index) => index + 1));
+  }
   await expect
     .poll(async () => new Set((await listEntries(relay, query)).map((entry) => entry.entry_id)))
     .toEqual(storedIds);
@@ -154,7 +160,7 @@ test("acknowledged entries survive killing the browser under load", async ({
     expect([...acknowledged].filter((id) => !storedIds.has(id))).toEqual([]);
     if (isOffline) await relay.start();
   }
-  await checkHistory(device, relay, acknowledged);
+  await checkHistory(device, relay, acknowledged, KILL_COUNT);
   await expect
     .poll(async () => (await listEntries(device, "purpose=likes")).length)
     .toBe(KILL_COUNT * 300);
@@ -177,7 +183,7 @@ test("tabs share one node and hand it over without a fork", async ({ relay, devi
   const lastTab = await device.openTab();
   await device.page.close();
   device.page = lastTab;
-  await checkHistory(device, relay, acknowledged);
+  await checkHistory(device, relay, acknowledged, 6);
 });
 
 test("a send survives the closing of the tab that runs the node", async ({ relay, device }) => {

@@ -95,10 +95,15 @@ test("a link carries a large entry in small messages in both directions", async 
   expect(Math.max(...sizes)).toBe(1024);
 });
 
-test("the file of a deleted post leaves the prefetch queue", async ({ author, device }) => {
+test("the file of a deleted post leaves the prefetch queue", async ({ relay, author, device }) => {
   await device.callApi("PUT", `/v1/follows/${author.userId}`, {});
-  const attachments = [{ blob_id: randomBytes(32).toString("hex"), media_type: "audio/ogg" }];
+  const { blob_id } = await author.callApi("POST", "/v1/blobs", { samples: "voice" });
+  const attachments = [{ blob_id, media_type: "audio/ogg" }];
+  // No node keeps the file, so its download stays queued.
+  await relay.stop();
   const { entry_id } = await author.publishEntry("posts", { attachments });
+  await author.callApi("DELETE", `/v1/blobs/${blob_id}`);
+  await relay.start();
   const isQueued = () =>
     device.page.evaluate(
       (id) => Object.values(localStorage).join().includes(id),

@@ -7,12 +7,8 @@ const MARKUP = "<img src=x onerror=alert(1)>";
 
 test("markup and malformed content are shown as text", async ({ cluster }) => {
   const node = await cluster.startMember(MARKUP);
-  const attachments = [
-    null,
-    7,
-    { blob_id: "../status" },
-    { blob_id: "0".repeat(64), name: MARKUP, size: "large" },
-  ];
+  const { blob_id } = await node.callApi("POST", "/v1/blobs", {});
+  const attachments = [null, 7, { blob_id: "../status" }, { blob_id, name: MARKUP, size: "large" }];
   await node.publishEntry("posts", { text: { nested: true }, reply_to: [], attachments });
   await node.publishEntry("posts", { text: `${MARKUP}${"w".repeat(300)}` });
   await node.callApi("POST", "/v1/groups", { name: MARKUP });

@@ -241,8 +241,9 @@ test("a like fetches only the posts around it, however far the reader has scroll
 
 test("a direct reply opens on the screen below a long post", async ({ cluster }) => {
   const node = await cluster.startMember("Mei");
-  const attachments = ["1", "2", "3"].map((digit) => ({
-    blob_id: digit.repeat(64),
+  const uploads = [1, 2, 3].map((index) => node.callApi("POST", "/v1/blobs", { index }));
+  const attachments = (await Promise.all(uploads)).map(({ blob_id }) => ({
+    blob_id,
     media_type: "image/png",
     size: 2e6,
   }));
