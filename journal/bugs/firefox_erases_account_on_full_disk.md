@@ -1,6 +1,6 @@
 # Firefox erases the account on a small full disk
 
-**Status:** fixed for persistent storage that was online near its quota. Open for an origin that still has its offline copy.
+**Status:** fixed. An origin near its quota needs its relay to open.
 
 **Found by:** the model that fixed [the start on a full disk](firefox_does_not_start_on_full_disk.md).
 
@@ -8,16 +8,12 @@
 
 **Cause:** When a service worker fails to answer a navigation, Firefox clears an origin that has less than 400 MiB of quota left. With `dom.serviceWorkers.mitigations.group_usage_headroom_kb` at 0 the account survives. By that rule an origin near its quota on a larger full disk is also at risk; that was not run.
 
-**Fix:** In Firefox, an origin with persistent storage and less than 500 MiB of quota left installs a service worker without a fetch handler, so no request can fail in it. The page checks
-this every 5 s. The cost is that such a device needs its relay to open. The change of worker needs the relay too, so a device that nears its quota while offline stays at risk until it is online.
+**Fix:** In Firefox, an origin with less than 500 MiB of quota left unregisters its service worker and installs none. The page checks this at its start and every 5 s.
+That needs no network, and also covers storage that is not persistent.
 
-At first the rule also covered storage that is not persistent. Such an origin has a fifth of the quota, and `full_browser_quota_refuses_deletions` then failed because the app did not start offline.
-It keeps its offline copy and the risk; the app tells its user that the browser may delete the data.
-
-Such an origin was erased in 1 of 3 runs that opened the app three times online. A page that Firefox has loaded from the network despite an active worker now unregisters that worker if the
-origin is near its quota, which should end the count of failures at one. That is not enough: the account was erased again in 1 of 7 runs, for a reason that was not traced. Offline, no script of the app runs between the failures, and only giving up the offline copy prevents them.
+Release 0.4.0 installed a worker without a fetch handler instead, which had to come from the relay, and only for persistent storage. Other origins unregistered after the first failure, and were still erased in 1 of 7 runs.
 
 A service worker that answers from the network when its cache fails was built first, and did not help: its own script is in that cache.
 
-**Test:** `tests/reproductions/fixed/firefox_erases_account_on_full_disk.mjs`. In `tests/reproductions/open`, `firefox_erases_unpersisted_account_on_full_disk.mjs`, which depends on timing, and
-`firefox_erases_offline_account_on_full_disk.mjs` show the remaining loss, and `firefox_near_quota_needs_relay.mjs` the cost. They are expected to fail.
+**Test:** `firefox_erases_*_on_full_disk.mjs` and `firefox_nears_quota_offline.mjs` in `tests/reproductions/fixed`.
+`tests/reproductions/open/firefox_near_quota_needs_relay.mjs` shows the cost, and is expected to fail.

@@ -11,6 +11,6 @@
 **Fix:** A replaced version is skipped if the last version of its page is an intact leaf and the commit did not write its parent, without which no row can move.
 Otherwise it supplies only rows outside the key ranges of newer intact leaves. The newest row of an author decides its flags.
 A deleted row can still return if its own page is damaged, or if it was the first or last of a page in a commit that lost a frame header or wrote the parent.
-It cannot be told from a lost row then, so the data is kept. `store.commit` still prevents that for the values of the key copy.
+It cannot be told from a lost row then, so the data is kept. The [commit record](../commit-record.md#deleted-values) prevents that for every value and list flag.
 
 **Test:** `tests/reproductions/fixed/rebuild_restores_rows_that_commit_deleted.py`, also with `--unfollow`.

@@ -1,6 +1,6 @@
 # A rebuilt mirror keeps a file whose reference it lost
 
-**Status:** open; an attempt failed.
+**Status:** fixed.
 
 **Found by:** an independent check of the operator's tools at 0fe6f77, by a model that wrote none of the code.
 
@@ -8,7 +8,9 @@
 
 **Cause:** A mirror cannot read which files a message names, and `store.keys` omits the references.
 
-**Fix:** The attempt deleted a mirrored group's files without a reference at the end of the check after a start. The script passed. But with the message not deleted and its author offline,
-a member then got 404 for the confirmed photo, which it downloads without the change. The mirror cannot tell the two cases apart, so the data is kept. Untried: a second copy of each reference in another table.
+**Fix:** A mirror has a second copy of each reference in the table `records`, from which a rebuild restores it. The copy counts against the group's quota.
 
-**Test:** `tests/reproductions/open/rebuilt_mirror_keeps_deleted_file.py`, which is expected to fail.
+An earlier attempt deleted a mirrored group's files without a reference at the end of the check after a start. The script passed. But with the message not deleted and its author offline,
+a member then got 404 for the confirmed photo, which it downloads without the change. The mirror cannot tell the two cases apart.
+
+**Test:** `tests/reproductions/fixed/rebuilt_mirror_keeps_deleted_file.py`.
