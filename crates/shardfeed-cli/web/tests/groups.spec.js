@@ -160,8 +160,14 @@ test("an admin renames, restricts, hides, appoints and admits through a link", a
   await expect(mei.locator("article strong")).toHaveText(["Lan", "Lan"]);
   await runMenuCommand(mei.getByRole("article").first(), "Hide for everyone");
   await expect(lan.locator("article .text")).toHaveText(["Spam"]);
+  await expect(lan.getByText("hid one of your messages")).toBeVisible();
   await runMenuCommand(mei.getByRole("article"), "Hide all their messages");
   await expect(mei.getByRole("article")).toHaveCount(0);
+  await expect(lan.getByText("An admin has hidden your messages")).toBeVisible();
+  await expect(lan.getByRole("textbox")).toBeHidden();
+  const { authors } = await meiNode.callApi("GET", `/v1/groups/${group_id}/hidden`);
+  await meiNode.callApi("DELETE", `/v1/groups/${group_id}/hidden/authors/${authors[0]}`);
+  await expect(lan.getByRole("textbox")).toBeVisible();
 
   await followLinks(mei, "Members");
   await clickButton(mei, "Manage");

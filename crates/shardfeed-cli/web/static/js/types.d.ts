@@ -73,6 +73,7 @@ interface Entry {
   like_count: number;
   own_like_id: string | null;
   stored_elsewhere: boolean;
+  is_receipt_withdrawn: boolean;
   lacks_file: boolean;
   forked: boolean;
   late: boolean;
@@ -141,6 +142,8 @@ interface Group {
   member_count: number;
   can_invite: boolean;
   can_post: boolean;
+  is_hidden: boolean;
+  is_partner_blocked: boolean;
   only_admins_post: boolean;
   awaits_confirmation: boolean;
   undecided_count: number;

@@ -100,11 +100,12 @@ export function renderBody(entry, isExpanded = false) {
 }
 
 /** @param {Entry} entry */
-function renderDelivery({ author, stored_elsewhere, lacks_file }) {
+function renderDelivery({ author, stored_elsewhere, lacks_file, is_receipt_withdrawn }) {
   const state = stored_elsewhere ? "stored" : "saved";
+  const label = lacks_file ? "savedWithoutFile" : is_receipt_withdrawn ? "receiptWithdrawn" : state;
   return (
     author === status.user_id &&
-    html`<div class="row muted delivery">${renderIcon(state)}${translate(lacks_file ? "savedWithoutFile" : state)}</div>`
+    html`<div class="row muted delivery">${renderIcon(state)}${translate(label)}</div>`
   );
 }
 

@@ -128,7 +128,10 @@ export default {
   error_chat_not_ended: "This chat is still in use. Leave it first, under Members.",
   error_conflict:
     "This is not possible at the moment. Wait until this device is up to date, then try again.",
+  error_author_hidden:
+    "An admin has hidden your messages in this group. Nobody sees them, and you cannot write until an admin shows them again.",
   error_content_too_large: "The text is too long. Split it into several parts.",
+  error_cursor_reordered: "The order of this list has changed. Open it again.",
   error_device_in_use: "This device already holds an account with data.",
   error_device_removed:
     "This device was revoked and cannot write. Link it again under Settings, “Devices”.",
@@ -185,6 +188,7 @@ export default {
   event_demoted: "{user} is no longer an admin",
   event_joined: "{user} joined",
   event_left: "{user} left",
+  event_message_hidden: "{author} hid one of your messages from everyone",
   event_removed: "{author} removed {user}",
   event_renamed: "{author} renamed the group to “{name}”",
   event_renaming_reverted:
@@ -228,7 +232,7 @@ export default {
   hiddenAuthor: "Messages hidden for everyone",
   hideAuthor: "Hide all their messages",
   hideAuthorHint:
-    "This person’s messages in this group are hidden for every member. An admin can show them again under Members.",
+    "This person’s messages in this group are hidden for every member. They are told, and cannot write. An admin can show the messages again under Members.",
   hideMessage: "Hide for everyone",
   hideMessageHint:
     "This message is hidden for every member. An admin can show it again under Members.",
@@ -366,6 +370,8 @@ export default {
   notifications: "Activity",
   openConversation: "Open chat",
   otherLanguage: "简体中文",
+  partnerBlocked:
+    "You blocked this person. Their messages are hidden, and you cannot write to them.",
   partnerInvited: "The other person has not accepted yet.",
   partnerLeft: "The other person declined or left this chat.",
   peerAddress: "Address",
@@ -403,6 +409,7 @@ export default {
   recordVoice: "Record a voice note",
   recoveringHint:
     "Your account is restored from a relay or another of your devices. Add the relay that you used before under Settings, “Network”. If it is connected and nothing arrives, check the phrase and enter it again with “Use another account”.",
+  receiptWithdrawn: "Sent, copy unconfirmed",
   recoveryPhrase: "Recovery phrase",
   refusal_author_quota:
     "Your relay refuses some of what this device sends, because a quota is used up. If your posts say “Only on this device”, ask its operator to raise it.",
@@ -597,7 +604,7 @@ export default {
   waiting_history:
     "Earlier messages have not arrived yet. They come when a member or a mirror is in reach.",
   waiting_key:
-    "Some messages have arrived but cannot be opened yet. Their key comes when another member is online.",
+    "Some messages have arrived but cannot be opened yet. Their key comes when someone who has it is online, which may be a former member.",
   waiting_mirror:
     "Your message is only on this device. It is sent when the mirror or a member is in reach.",
   welcome: "Posts and private chats that pass from device to device, with or without the internet.",

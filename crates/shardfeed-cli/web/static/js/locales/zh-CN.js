@@ -117,7 +117,10 @@ const messages = {
   errorWrongWord: "这不是第 {number} 个词，请核对你抄写的内容。",
   error_chat_not_ended: "这个聊天还在使用中。请先在“成员”里退出。",
   error_conflict: "暂时无法完成。请等本设备同步完成后再试。",
+  error_author_hidden:
+    "管理员已隐藏你在本群的消息。所有人都看不到这些消息；管理员恢复显示之前，你不能发言。",
   error_content_too_large: "文字太长，请分成几条发送。",
+  error_cursor_reordered: "列表的顺序已改变，请重新打开。",
   error_device_in_use: "本设备已有一个存有数据的账号。",
   error_device_removed: "本设备已被吊销，不能发布内容。请在“设置”的“设备”里重新关联。",
   error_device_suspended: "本设备已暂停使用。请在主设备“设置”的“设备”里确认。",
@@ -159,6 +162,7 @@ const messages = {
   event_demoted: "{user} 不再是管理员",
   event_joined: "{user} 加入了群聊",
   event_left: "{user} 退出了聊天",
+  event_message_hidden: "{author} 对所有人隐藏了你的一条消息",
   event_removed: "{author} 移除了 {user}",
   event_renamed: "{author} 将群名称改为“{name}”",
   event_renaming_reverted: "{user}吊销了一台设备，该设备修改的群名不生效",
@@ -197,7 +201,8 @@ const messages = {
   handoverPending: "本设备会隐藏并保留这些消息，等其他成员或代存中继站全部收到后再清除。",
   hiddenAuthor: "消息已对所有人隐藏",
   hideAuthor: "隐藏此人的全部消息",
-  hideAuthorHint: "此人在本群的消息将对所有成员隐藏。管理员可以在“成员”里恢复显示。",
+  hideAuthorHint:
+    "此人在本群的消息将对所有成员隐藏。对方会看到提示，并且不能发言。管理员可以在“成员”里恢复显示。",
   hideMessage: "对所有人隐藏",
   hideMessageHint: "这条消息将对所有成员隐藏。管理员可以在“成员”里恢复显示。",
   hostedSize: "占用 {size}。此人请求代存的群共占用 {total}。",
@@ -322,6 +327,7 @@ const messages = {
   notifications: "通知",
   openConversation: "打开聊天",
   otherLanguage: "English",
+  partnerBlocked: "你已屏蔽对方。对方的消息不会显示，你也不能给对方发消息。",
   partnerInvited: "对方还没有接受。",
   partnerLeft: "对方已拒绝或退出了这个聊天。",
   peerAddress: "地址",
@@ -354,6 +360,7 @@ const messages = {
   recordVoice: "录语音",
   recoveringHint:
     "账号要从中继站或你的其他设备恢复。请在“设置”的“网络”里添加你以前用的中继站。如果已经连上却收不到内容，请核对助记词，再点“改用其他账号”重新输入。",
+  receiptWithdrawn: "已发出，副本待确认",
   recoveryPhrase: "助记词",
   refusal_author_quota:
     "中继站的额度已用完，拒收了本设备的部分内容。如果你的动态显示“仅保存在本机”，请联系管理者提高额度。",
@@ -530,7 +537,7 @@ const messages = {
   waiting_change: "你的一项更改还只在本设备上。连上代存中继站或任一成员后就会发出。",
   waiting_delivery: "你的消息正在等待其他成员上线。有了代存中继站，即使你不在线也能送达。",
   waiting_history: "之前的消息还没有传到。连上任一成员或代存中继站后就会收到。",
-  waiting_key: "有些消息已收到，但还打不开。其他成员上线后就会取得密钥。",
+  waiting_key: "有些消息已收到，但还打不开。持有密钥的人（可能已退群）上线后就会取得密钥。",
   waiting_mirror: "你的消息还只在本设备上。连上代存中继站或任一成员后就会发出。",
   welcome: "动态和私密聊天在设备之间直接传递，没有互联网也能用。",
   welcomeBrowser:

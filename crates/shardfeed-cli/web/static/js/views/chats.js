@@ -59,6 +59,8 @@ export function describeInactiveChat(group) {
   if (group.awaits_confirmation) return translate("awaitsConfirmation");
   if (state === "left" && direct_user_id) return translate("directChatLeft");
   if (state !== "member") return translate(`group_${state}`);
+  if (group.is_partner_blocked) return translate("partnerBlocked");
+  if (group.is_hidden) return translate("error_author_hidden");
   return direct_user_id && partner_state === "left" ? translate("partnerLeft") : null;
 }
 

@@ -30,6 +30,7 @@ import {
 import { UndeliveredExclusions } from "./late-messages.js";
 import { ChatMirrorNotices } from "./mirror-repair.js";
 import { DepartedMirrorNotice, showMirrorDialog } from "./mirrors.js";
+import { createUnblockCommand } from "./profile.js";
 
 /** How far below the top of the screen a message is when the chat opens at it. */
 const TARGET_OFFSET_PIXELS = 60;
@@ -159,7 +160,11 @@ function Conversation({ chat, targetId }) {
     ${entry.entry_id === visit.dividerId && html`<p class="divider muted" role="separator">${translate("unreadDivider")}</p>`}
     <div class=${entry.entry_id === targetId ? "target" : ""}>${renderMessage(entry, chat)}</div>`;
   const isPending =
-    chat.state !== "member" || chat.waiting_for === "key" || chat.waiting_for === "history";
+    chat.state !== "member" ||
+    chat.is_hidden ||
+    chat.is_partner_blocked ||
+    chat.waiting_for === "key" ||
+    chat.waiting_for === "history";
   const footer = html`${jumpButton}${renderFooter(chat, () => showMessage(null))}`;
   return html`
     <${Screen} title=${chat.title} userId=${chat.direct_user_id} parentHash="#/chats" footer=${footer} handleScroll=${reviewPosition}
@@ -184,16 +189,18 @@ function WaitingNotice({ chat, items }) {
   const mirrorButton =
     role === "admin" && renderButton(translate("addMirror"), () => showMirrorDialog(chat));
   // `waiting_for` also covers a new name, a deletion and a change of the members.
-  const isMessage = items.some(
+  const unconfirmed = items.filter(
     (item) => item.author === status.user_id && !item.stored_elsewhere && !item.lacks_file,
   );
+  const isMessage = unconfirmed.some((item) => !item.is_receipt_withdrawn);
   return [
-    role === "admin" && mirror_ids.length === 0 && html`<${DepartedMirrorNotice} chat=${chat} />`,
+    html`<${DepartedMirrorNotice} chat=${chat} />`,
     (waiting_for === "key" || waiting_for === "history") &&
       renderNotice(translate(`waiting_${waiting_for}`)),
     waiting_for === "delivery" &&
       chat.state === "member" &&
       isOverdue &&
+      (isMessage || unconfirmed.length === 0) &&
       (mirror_ids.length > 0
         ? renderNotice(translate(isMessage ? "waiting_mirror" : "waiting_change"))
         : renderNotice(translate(isMessage ? "waiting_delivery" : "waiting_change"), mirrorButton)),
@@ -262,6 +269,13 @@ function renderFooter(chat, handleSent) {
       return chat.refused_members.map(
         (member) =>
           html`<${RefusedMemberNotice} key=${member.user_id} groupId=${chat.group_id} member=${member} />`,
+      );
+    if (chat.is_hidden) return renderNotice(description);
+    if (chat.is_partner_blocked && chat.direct_user_id && chat.state === "member")
+      return renderNotice(
+        description,
+        !status.is_removed && renderCommand(createUnblockCommand(chat.direct_user_id)),
+        renderCommand(createRemovalCommand(chat)),
       );
     const canDelete = chat.state !== "joining" && !chat.awaits_confirmation;
     return renderNotice(

@@ -152,7 +152,7 @@ function renderDefault({ mirrors, suggested, unmirrored_group_ids }, isChosen) {
 }
 
 /**
- * Tells an admin that a chat without a mirror lost one by its operator's decision.
+ * Tells a member that the chat has no mirror, because their operators declined or stopped it.
  * @param {{chat: Group}} props
  */
 export function DepartedMirrorNotice({ chat }) {
@@ -160,9 +160,10 @@ export function DepartedMirrorNotice({ chat }) {
   const mirrorIds = useQuery(() => fetchJson(path).catch(ignoreNotFound))?.mirror_ids ?? [];
   return (
     mirrorIds.length > 0 &&
+    chat.mirror_ids.every((mirrorId) => mirrorIds.includes(mirrorId)) &&
     renderNotice(
       translate("mirrorDeparted", { relays: formatMirrors(mirrorIds) }),
-      renderButton(translate("addMirror"), () => showMirrorDialog(chat)),
+      chat.role === "admin" && renderButton(translate("addMirror"), () => showMirrorDialog(chat)),
     )
   );
 }
