@@ -10,4 +10,4 @@
 
 **Fix:** That remedy is withdrawn, so [the fork](restored_profile_forks_log.md) is open again.
 
-**Test:** `tests/reproductions/open/restored_profile_with_times_forks_log.mjs` fails because no copy is published.
+**Test:** none of its own, because no copy is published any more. [A restored profile](../browser-restores.md) now avoids the fork.

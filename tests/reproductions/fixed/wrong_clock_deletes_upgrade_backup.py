@@ -3,7 +3,7 @@ clock. With --control the clock is always correct.
 
 Expected (OPS11): upgrade-backup-2 allows a rollback for 14 days.
 Got: it is deleted seconds after the upgrade. 3 of 3 runs.
-Cause: Store::expire_upgrade_backups in crates/shardfeed-store/src/backup/upgrade.rs trusts one reading of the wall clock.
+Cause: Store::expire_retained_stores in crates/shardfeed-store/src/backup/upgrade.rs trusts one reading of the wall clock.
 """
 
 import os
