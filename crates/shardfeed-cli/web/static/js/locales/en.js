@@ -267,6 +267,8 @@ export default {
     "This message, and those that the same device wrote before it in this chat, are shown to all members.",
   keyChanged:
     "This address now has another key, so it is not trusted as your relay. Accept it only if its operator reinstalled it.",
+  keyChangedMirror:
+    "It then also becomes the mirror of your new chats, and of those that you administer, wherever the previous relay was.",
   keyChangedWarning: "A relay or device that you added has a new key. Review it.",
   largeFileWarning:
     "{name} is larger than the {limit} that a relay keeps. Others can fetch it only while one of your devices is online with Shardfeed open.",

@@ -230,6 +230,7 @@ const messages = {
   keepHint: "这一条，以及该设备在它之前写的同类内容，将对所有人显示。",
   keepMessageHint: "这条消息，以及同一设备在它之前写到这个聊天里的消息，将对所有成员显示。",
   keyChanged: "这个地址的密钥变了，因此暂不作为你的中继站信任。只有确认管理者重装过，才应接受。",
+  keyChangedMirror: "接受后，它也会接替原来的中继站，保管你新建的和你管理的聊天。",
   keyChangedWarning: "你添加的中继站或设备更换了密钥，请查看。",
   largeFileWarning:
     "{name} 超过了中继站代存的上限（{limit}）。只有你的设备在线并开着 Shardfeed 时，别人才能下载。",
