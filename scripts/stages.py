@@ -16,7 +16,7 @@ from typing import IO
 
 ROOT = Path(__file__).resolve().parent.parent
 TARGET_DIRECTORY = ROOT / os.environ.get("CARGO_TARGET_DIR", "target")
-CORES_PER_STAGE = 4
+CORES_PER_STAGE = 3
 
 
 @dataclass
@@ -45,10 +45,11 @@ CLIPPY = "cargo clippy --locked --profile checks"
 LAB = '"$TARGET"/debug/shardfeed-lab'
 REPRODUCE = "SHARDFEED_TEST_ENGINE=release scripts/test-reproductions"
 BROWSER_STAGES = ("binaries", "engine", "test-tools", "npm")
-BACKUP_SCRIPT, UPGRADE_SCRIPT = "backup_outlasts_response_timeout", "slow_link_never_upgrades_app"
+BACKUP_SCRIPT = "backup_outlasts_response_timeout"
+UPGRADE_SCRIPTS = "app_upgrade_completes_on_slow_link slow_link_never_upgrades_app"
 
-# Stages start in this order. The two idle ones take 8 and 11 minutes, so `nice` marks the work that
-# they do not depend on and that no test with a timeout does.
+# Stages start in this order. The two idle ones take about 9 and 11 minutes. `nice` marks work that
+# they do not depend on and that has no timeout.
 STAGES = {
     "binaries": Stage("scripts/build-tests"),
     "browser-tools": Stage("scripts/install-browser-tools --no-engine"),
@@ -62,14 +63,14 @@ STAGES = {
         f"{REPRODUCE} {BACKUP_SCRIPT}", ("binaries", "system-tools"), is_idle=True
     ),
     "slow-upgrade": Stage(
-        f"{REPRODUCE} {UPGRADE_SCRIPT}", (*BROWSER_STAGES, "release-0.2.0"), is_idle=True
+        f"{REPRODUCE} {UPGRADE_SCRIPTS}", (*BROWSER_STAGES, "release-0.2.0"), is_idle=True
     ),
     **OLD_RELEASES,
     "bindings": Stage("nice scripts/build-bindings", ("binaries",)),
     "rust-tests": Stage("scripts/test-rust", ("binaries", "system-tools")),
     "web-tests": Stage("SHARDFEED_TEST_ENGINE=release scripts/test-web", BROWSER_STAGES),
     "reproductions": Stage(
-        f"{REPRODUCE} --exclude {BACKUP_SCRIPT} {UPGRADE_SCRIPT}",
+        f"{REPRODUCE} --exclude {BACKUP_SCRIPT} {UPGRADE_SCRIPTS}",
         (*BROWSER_STAGES, "bindings", *OLD_RELEASES),
     ),
     **{

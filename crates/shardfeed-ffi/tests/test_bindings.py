@@ -98,7 +98,8 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
         first = await events.receive_event(0)
         self.assertIsNotNone(first.event)
         self.assertEqual(await events.receive_event(0), first)
-        with self.assertRaises(ShardfeedError.InvalidArgument):
+        errors: Any = ShardfeedError
+        with self.assertRaises(errors.InvalidArgument):
             await events.receive_event(2)
 
         for _ in range(2 * EVENT_QUEUE_LENGTH):
