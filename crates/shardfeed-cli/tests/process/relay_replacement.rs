@@ -159,9 +159,10 @@ fn another_protocol_that_starts_with_a_small_number_is_no_other_release() {
         stream.write_all(bytes).unwrap();
         stream.shutdown(Shutdown::Write).unwrap();
         drop(io::copy(&mut stream, &mut io::sink()));
-        assert_eq!(
-            relay.get("/v1/status")["incompatible_hosts"],
-            json!({"older_count": 0, "newer_count": u8::from(bytes.len() == 33)})
-        );
+        let expected = json!({"older_count": 0, "newer_count": u8::from(bytes.len() == 33)});
+        // The socket can close before the status shows the host.
+        wait_until(&format!("incompatible_hosts is {expected}"), || {
+            relay.get("/v1/status")["incompatible_hosts"] == expected
+        });
     }
 }
