@@ -53,8 +53,9 @@ Incremental Clippy takes 31 and 34 instead of 61 CPU s, but needs 1.3 GB and run
 | 50 seeds | 62 | 79 | 85 |
 | Rust tests, 12 at a time | 62 | 329 | 1,412 |
 
-That is 329 s at a load average of 90. One test is the whole critical path: `long_root_costs_a_new_follower_at_most_4_kib_more` took 265 s there, and between 120 and 180 s at
-a load of 40. The next longest takes 75 s. It links 5,000 devices one by one, and each commit calls `check_revocations` for all of the user's devices. nextest starts it first.
+That is 329 s at a load average of 90. One test is the whole critical path: `long_root_costs_a_new_follower_at_most_4_kib_more` took 265 s there, and 172 s in
+another run at that load. The next longest takes 75 s. It links 5,000 devices one by one, which is 170 of the 172 s. Four of five stack samples were in `check_revocations`, which gets all of the user's devices at each change of the root.
+nextest starts it first.
 Splitting it gains nothing, since that one case dominates. Checking only the changed devices would, and was not tried.
 
 ## CI
