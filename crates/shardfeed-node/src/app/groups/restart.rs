@@ -8,8 +8,9 @@
 use std::time::Duration;
 
 use shardfeed_core::GroupId;
-use shardfeed_core::group::{AdminAction, Change, GroupKind, Role};
+use shardfeed_core::group::{AdminAction, Author, Change, GroupKind, Role};
 
+use super::control::ControlSession;
 use super::ledger::Ledger;
 use super::register::Setting;
 use super::{GroupState, PartnerState};
@@ -209,7 +210,8 @@ impl App {
 
     /// Names the revoked devices' cut-offs before the first message or invitation in a restarted
     /// group. Until then, a member whose addition never reached the keyring can bring the history.
-    /// In a direct conversation that can be the partner, so the cut-offs wait for the first sync.
+    /// In a direct conversation that can be the partner, so the cut-offs wait for the first sync or
+    /// [`Self::confirm_restarted_chat`].
     pub(super) fn confirm_restart(&mut self, group_id: GroupId) -> Result<()> {
         let record = self.get_record(group_id)?;
         if !record.has_synced
@@ -217,6 +219,26 @@ impl App {
             && self.is_group_restarted(group_id)?
         {
             self.mark_group_synced(group_id)?;
+        }
+        Ok(())
+    }
+
+    /// Names the cut-offs in a restarted direct conversation when the user's revoked device `peer` offers
+    /// its messages, because the partner may never answer. Unlike a group, it has no invitee to lose.
+    pub(super) fn confirm_restarted_chat(
+        &mut self,
+        session: &ControlSession,
+        peer: &Author,
+    ) -> Result<()> {
+        let record = self.get_record(session.group_id)?;
+        if session.peer_state == DeviceState::Revoked
+            && peer.membership == record.membership
+            && record.state == GroupState::Member
+            && !record.has_synced
+            && record.get_partner().is_some()
+            && self.is_group_restarted(session.group_id)?
+        {
+            self.mark_group_synced(session.group_id)?;
         }
         Ok(())
     }

@@ -217,3 +217,24 @@ fn device_hands_over_to_a_chat_that_restarted_without_it() {
         assert!(!fixture.list_texts(FOUNDER).contains("second"));
     }
 }
+
+#[test]
+fn revoked_device_hands_over_to_a_restarted_chat_that_the_partner_never_answers() {
+    let mut fixture = Fixture::new(25);
+    let partner = fixture.network.add_device();
+    fixture.open_chat(FOUNDER, partner);
+    fixture.send_message(FOUNDER, "first");
+    let phone = recover_founder(&mut fixture);
+    fixture.wait_for_state(phone, GroupState::Member);
+    revoke_device(&mut fixture, phone, FOUNDER);
+    fixture.reconnect_nodes(&[]);
+    fixture.reconnect_nodes(&[FOUNDER]);
+    fixture.wait_for_texts(phone, &[]);
+    let list = fixture.call(phone, |app, _| app.list_late_entries(&Default::default()));
+    let entry_ids = Vec::from_iter(list.entries.iter().map(|late| late.entry.entry_id));
+    fixture.call(phone, |app, _| app.keep_late_entries(&entry_ids));
+    fixture.wait_for_texts(phone, &["first"]);
+    fixture.reconnect_nodes(&[partner]);
+    fixture.accept_invitation(partner);
+    fixture.wait_for_texts(partner, &["first"]);
+}
