@@ -10,6 +10,6 @@
 
 **Earlier attempt.** None was tried. That fix stays: without it a thief's accomplice reads new messages, and at 0fe6f77 this history was stranded too.
 
-**Fix.** A revocation confirms every retired device, and the present primary names all missing cut-offs. If the lost phone is revoked, so is the tablet; its history is then listed as late after the user's first write. See [device-trust.md](../device-trust.md).
+**Fix.** A revocation confirms every retired device, and the present primary names all missing cut-offs. If the lost phone is revoked, so is the tablet; its history is then listed as late after the user's first write, or at once in a direct conversation. See [device-trust.md](../device-trust.md).
 
 **Test.** `tests/reproductions/fixed/restart_refuses_history_of_retired_device.py`.
