@@ -48,6 +48,8 @@ macro_rules! define_reasons {
 define_reasons! {
     /// The text is not `HOST:PORT` or `KEY@HOST:PORT`.
     InvalidAddress: InvalidArgument,
+    /// A link to a person's profile was given as a peer's address.
+    ProfileLinkAsAddress: InvalidArgument,
     /// A link code or invite code is incomplete, mistyped or of another kind.
     InvalidCode: InvalidArgument,
     /// The recovery phrase does not have 12 words.

@@ -94,6 +94,11 @@ impl FromStr for PeerCode {
             Reason::InvalidAddress.to_error(format!("invalid peer address {text:?}: {cause}"))
         };
         let code = shardfeed_core::normalize_code(text);
+        if code.contains("#/users/") {
+            return Err(Reason::ProfileLinkAsAddress.to_error(format!(
+                "invalid peer address {text:?}: it is a link to a person's profile, not to a relay"
+            )));
+        }
         let (mut key, mut addresses, mut tcp_part) = (None, Vec::new(), Some(code.as_str()));
         for (scheme, default_port) in URL_SCHEMES {
             if let Some(rest) = code.strip_prefix(scheme) {
@@ -189,6 +194,7 @@ mod tests {
             "https://user@a",
             "https://a/#peer=",
             "ftp://a:1",
+            "https://a.example/#/users/ab",
         ] {
             assert!(text.parse::<PeerCode>().is_err(), "{text}");
         }
