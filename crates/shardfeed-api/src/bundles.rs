@@ -20,7 +20,9 @@ pub(super) fn create_router() -> ApiRouter {
 
 /// Export a bundle: a file that carries this node's data to a node with no link.
 #[utoipa::path(post, path = "/v1/bundles/export", tag = "bundles", request_body = BundleOptions,
-    responses((status = OK, description = "The file.", content_type = "application/octet-stream")))]
+    responses((status = OK, description = "The file.", content_type = "application/octet-stream",
+        headers(("shardfeed-omitted-departures" = String,
+            description = "The ids of the groups whose departure needs `force`, separated by commas.")))))]
 async fn export_bundle(
     State(node): State<Node>,
     Json(options): Json<BundleOptions>,
@@ -31,9 +33,12 @@ async fn export_bundle(
             .await
             .map(|chunk| chunk.map(|chunk| (chunk, export)))
     };
-    let chunks = stream::try_unfold(node.export_bundle(options).await?, read_chunk);
+    let chunks = stream::try_unfold(node.export_bundle(options.clone()).await?, read_chunk);
+    let omitted_ids = node.list_omitted_departures(options).await?;
+    let omitted_ids = Vec::from_iter(omitted_ids.iter().map(ToString::to_string));
     Ok((
         [(header::CONTENT_TYPE, "application/octet-stream")],
+        [("shardfeed-omitted-departures", omitted_ids.join(","))],
         Body::from_stream(chunks),
     ))
 }

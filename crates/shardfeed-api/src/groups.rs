@@ -24,6 +24,7 @@ pub(super) fn create_router() -> ApiRouter {
         .routes(routes!(join_through_member))
         .routes(routes!(decline_invitation))
         .routes(routes!(leave_group))
+        .routes(routes!(leave_and_delete_group))
         .routes(routes!(discard_group))
         .routes(routes!(list_members, invite_member))
         .routes(routes!(exclude_member))
@@ -161,6 +162,8 @@ async fn update_group(
 /// Delete a conversation that has ended.
 ///
 /// The user must have left or been excluded, or the other user of a direct conversation has left.
+/// Each of the user's devices hides the messages at once, and erases them when a remaining member or a
+/// mirror holds them. Until then it lists the group with `is_deleted`.
 #[utoipa::path(delete, path = "/v1/groups/{group_id}", tag = "groups",
     params(("group_id" = String, Path)),
     responses((status = OK, body = Empty)))]
@@ -222,8 +225,8 @@ async fn decline_invitation(
 
 /// Leave a group.
 ///
-/// The messages are hidden at once. Each device deletes them when a remaining member or a mirror
-/// holds them; until then `waiting_for` is `delivery`.
+/// The user's devices keep the chat read-only. Until a remaining member or a mirror holds the messages,
+/// `waiting_for` is `delivery`.
 #[utoipa::path(post, path = "/v1/groups/{group_id}/leave", tag = "groups",
     params(("group_id" = String, Path)),
     responses((status = OK, body = Empty)))]
@@ -232,7 +235,19 @@ async fn leave_group(State(node): State<Node>, Path(group_id): Path<GroupId>) ->
     Ok(Json(Empty {}))
 }
 
-/// Delete the messages of a group that the user has left, without waiting for their handover.
+/// Leave a group, and delete its chat from all of the user's devices.
+#[utoipa::path(post, path = "/v1/groups/{group_id}/leave-and-delete", tag = "groups",
+    params(("group_id" = String, Path)),
+    responses((status = OK, body = Empty)))]
+async fn leave_and_delete_group(
+    State(node): State<Node>,
+    Path(group_id): Path<GroupId>,
+) -> ApiResult<Empty> {
+    node.leave_and_delete_group(group_id).await?;
+    Ok(Json(Empty {}))
+}
+
+/// Erase this device's messages of a group that the user has left, without waiting for their handover.
 ///
 /// Messages and files that no other node holds are lost for the remaining members.
 #[utoipa::path(post, path = "/v1/groups/{group_id}/discard", tag = "groups",

@@ -95,6 +95,8 @@ struct GroupView {
     epoch_id: Option<Hash>,
     undecided_count: Count,
     awaits_confirmation: bool,
+    is_deleted: bool,
+    is_departure_unverified: bool,
     only_admins_post: bool,
     can_post: bool,
     is_hidden: bool,
@@ -268,9 +270,14 @@ impl Node {
         Ok(self.0.decline_invitation(group_id).await?)
     }
 
-    /// Leaves a group.
+    /// Leaves a group, and keeps its chat read-only.
     async fn leave_group(&self, group_id: GroupId) -> Result<()> {
         Ok(self.0.leave_group(group_id).await?)
+    }
+
+    /// Leaves a group, and deletes its chat from all of this user's devices.
+    async fn leave_and_delete_group(&self, group_id: GroupId) -> Result<()> {
+        Ok(self.0.leave_and_delete_group(group_id).await?)
     }
 
     /// Deletes this device's messages of a group that the user has left, without waiting for a
@@ -369,7 +376,7 @@ impl Node {
         Ok(self.0.get_chat(group_id).await?)
     }
 
-    /// Deletes a conversation that has ended.
+    /// Deletes a conversation that has ended from all of this user's devices.
     async fn delete_chat(&self, group_id: GroupId) -> Result<()> {
         Ok(self.0.delete_chat(group_id).await?)
     }

@@ -40,6 +40,8 @@ struct BundleOptions {
     group_ids: Vec<GroupId>,
     #[uniffi(default = None)]
     after: Option<Hash>,
+    #[uniffi(default = false)]
+    force: bool,
 }
 
 #[uniffi::remote(Record)]
@@ -84,6 +86,12 @@ impl Node {
         }
         file.commit().await.map_err(describe)?;
         Ok(parse_header(&header)?)
+    }
+
+    /// Lists the groups that the user has left and whose departure an export with `options` has omitted.
+    /// `BundleOptions.force` includes them.
+    async fn list_omitted_departures(&self, options: BundleOptions) -> Result<Vec<GroupId>> {
+        Ok(self.0.list_omitted_departures(options).await?)
     }
 
     /// Verifies a bundle file and stores the part that this node replicates.

@@ -40,6 +40,9 @@ pub(super) struct ExportArguments {
     /// Include only what arrived after this node exported the bundle with this id
     #[arg(long, value_name = "BUNDLE_ID")]
     after: Option<Hash>,
+    /// Include your departure from a group although invitations from your other devices may become void
+    #[arg(long)]
+    force: bool,
 }
 
 pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
@@ -55,6 +58,7 @@ fn export_bundle(context: &Context, arguments: ExportArguments) -> Result<()> {
         user_ids,
         group_ids,
         after,
+        force,
     } = arguments;
     let path = path::absolute(file)?;
     ensure!(!path.exists(), "{} already exists", path.display());
@@ -65,8 +69,9 @@ fn export_bundle(context: &Context, arguments: ExportArguments) -> Result<()> {
         user_ids,
         group_ids,
         after,
+        force,
     })?;
-    let mut body = context.create_client()?.send(
+    let (headers, mut body) = context.create_client()?.send_request(
         Method::POST,
         "/v1/bundles/export",
         Some("application/json"),
@@ -75,13 +80,21 @@ fn export_bundle(context: &Context, arguments: ExportArguments) -> Result<()> {
     let size_bytes = io::copy(&mut body, &mut output).with_context(describe_failure)?;
     persist_new_file(output, &path).with_context(describe_failure)?;
     let bundle_id = read_bundle_id(&path)?;
-    let text = format!(
+    let omitted_ids = (headers.get("shardfeed-omitted-departures"))
+        .and_then(|value| value.to_str().ok())
+        .map_or(Vec::new(), |ids| ids.split_terminator(',').collect());
+    let mut text = format!(
         "Wrote {} to {}\nBundle id: {bundle_id}",
         ByteSize(size_bytes),
         path.display()
     );
+    for group_id in &omitted_ids {
+        text += &format!(
+            "\nThe bundle omits your departure from group {group_id}, which could void invitations from your other devices. --force includes it."
+        );
+    }
     context.print_response(
-        &json!({"bundle_id": bundle_id, "size_bytes": size_bytes}),
+        &json!({"bundle_id": bundle_id, "size_bytes": size_bytes, "omitted_departures": omitted_ids}),
         &text,
     )
 }

@@ -11,6 +11,8 @@ use super::{
     output::{format_fields, format_table},
 };
 
+const DELETION_TEXT: &str = "Deleted the chat. It stays listed until a member or mirror has its messages, or until `group discard`.";
+
 #[derive(Subcommand)]
 pub(super) enum Command {
     /// Create a group and print its id
@@ -39,8 +41,6 @@ pub(super) enum Command {
         #[command(flatten)]
         page: PageArguments,
     },
-    /// Delete a conversation that has ended
-    Delete { group_id: GroupId },
     /// Show one group
     Show { group_id: GroupId },
     /// List a group's members
@@ -81,11 +81,18 @@ pub(super) enum Command {
     },
     /// Decline a request to join
     Dismiss(Membership),
-    /// Decline an invitation, and delete any messages from an earlier membership of that group
+    /// Decline an invitation
     Decline { group_id: GroupId },
-    /// Leave a group; your devices delete its messages once a remaining member or mirror has them
-    Leave { group_id: GroupId },
-    /// Delete a left group's messages now; those that no other node holds are lost for everyone
+    /// Leave a group; your devices keep its chat read-only
+    Leave {
+        group_id: GroupId,
+        /// Also delete the chat, like `group delete`
+        #[arg(long)]
+        delete: bool,
+    },
+    /// Delete a chat that has ended; your devices erase its messages once a member or mirror has them
+    Delete { group_id: GroupId },
+    /// Erase a left group's messages from this device now; those that no other node holds are lost for everyone
     Discard { group_id: GroupId },
     /// Remove a member or mirror and replace the group's keys
     Exclude(Membership),
@@ -262,10 +269,6 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
                 &["kind", "user_id", "author", "name"],
             )
         }
-        Command::Delete { group_id } => {
-            let response = client.delete(&format!("/v1/groups/{group_id}"))?;
-            context.print_response(&response, "Deleted the conversation")
-        }
         Command::Show { group_id } => {
             context.print_object(&format!("/v1/groups/{group_id}"), format_group)
         }
@@ -344,9 +347,20 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
             let response = client.post(&format!("/v1/groups/{group_id}/decline"), &json!({}))?;
             context.print_response(&response, "Declined the invitation")
         }
-        Command::Leave { group_id } => {
-            let response = client.post(&format!("/v1/groups/{group_id}/leave"), &json!({}))?;
-            context.print_response(&response, "Left the group")
+        Command::Leave { group_id, delete } => {
+            let (action, text) = match delete {
+                true => (
+                    "leave-and-delete",
+                    format!("Left the group. {DELETION_TEXT}"),
+                ),
+                false => ("leave", "Left the group".to_owned()),
+            };
+            let response = client.post(&format!("/v1/groups/{group_id}/{action}"), &json!({}))?;
+            context.print_response(&response, &text)
+        }
+        Command::Delete { group_id } => {
+            let response = client.delete(&format!("/v1/groups/{group_id}"))?;
+            context.print_response(&response, DELETION_TEXT)
         }
         Command::Discard { group_id } => {
             let response = client.post(&format!("/v1/groups/{group_id}/discard"), &json!({}))?;

@@ -93,9 +93,15 @@ impl Node {
         self.call(move |app| app.decline_invitation(group_id)).await
     }
 
-    /// Leaves a group.
+    /// Leaves a group, and keeps its chat read-only.
     pub async fn leave_group(&self, group_id: GroupId) -> Result<()> {
         self.call(move |app| app.leave_group(group_id)).await
+    }
+
+    /// Leaves a group, and deletes its chat from all of this user's devices.
+    pub async fn leave_and_delete_group(&self, group_id: GroupId) -> Result<()> {
+        self.call(move |app| app.leave_and_delete_group(group_id))
+            .await
     }
 
     /// Deletes the messages of a group that the user has left, although no member has taken them.
@@ -199,7 +205,7 @@ impl Node {
         self.call(move |app| app.get_chat(group_id)).await
     }
 
-    /// Deletes a conversation that has ended.
+    /// Deletes a conversation that has ended from all of this user's devices.
     pub async fn delete_chat(&self, group_id: GroupId) -> Result<()> {
         self.call(move |app| app.delete_chat(group_id)).await
     }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use rand::RngExt;
 use shardfeed_core::replica::{Cursor, Export, LogRequest, Replica};
-use shardfeed_core::{Hash, Topic};
+use shardfeed_core::{GroupId, Hash, Topic};
 
 use super::BundleOptions;
 use super::format::{FrameWriter, Item};
@@ -40,9 +40,8 @@ impl Node {
     pub async fn export_bundle(&self, options: BundleOptions) -> Result<BundleExport> {
         let selection = options.clone();
         let append_departures = move |app: &mut App| {
-            app.append_exported_departures(|group_id| {
-                selection.includes_topic(&Topic::Group(group_id))
-            })
+            let is_exported = |group_id| selection.includes_topic(&Topic::Group(group_id));
+            app.append_exported_departures(is_exported, selection.force)
         };
         match self.call(append_departures).await {
             Err(error) if error.is_disk_full() => {}
@@ -71,6 +70,15 @@ impl Node {
             node: self.clone(),
             state: Some(Box::new(state)),
         })
+    }
+
+    /// Lists the groups that the user has left and whose departure an export with `options` has omitted.
+    /// [`BundleOptions::force`] includes them.
+    pub async fn list_omitted_departures(&self, options: BundleOptions) -> Result<Vec<GroupId>> {
+        self.call(move |app| {
+            app.list_omitted_departures(|group_id| options.includes_topic(&Topic::Group(group_id)))
+        })
+        .await
     }
 }
 

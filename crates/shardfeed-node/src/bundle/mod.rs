@@ -26,6 +26,9 @@ pub struct BundleOptions {
     /// Omits what this node already held when it exported the bundle with this id.
     #[schema(value_type = Option<String>)]
     pub after: Option<Hash>,
+    /// Includes the departure of a user who may invite, although this device may lack invitations from
+    /// the user's other devices. Those invitees then await an admin's confirmation.
+    pub force: bool,
 }
 
 /// The result of an import. A record is a run of entries, an announcement, a proof or an envelope.

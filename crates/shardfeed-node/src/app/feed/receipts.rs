@@ -206,6 +206,12 @@ impl App {
         let positions = self.feed.unconfirmed.positions.get(&item.log.topic);
         item.log.author != self.get_user_id()
             || positions.is_none_or(|positions| !positions.contains(&item.cursor.position))
+                && !self.is_undelivered(item.log.topic, item.cursor.position)
+    }
+
+    /// Returns the arrival positions of the local writes of `topic` that no peer has confirmed.
+    pub(crate) fn get_unconfirmed_positions(&self, topic: &Topic) -> Option<RangeInclusive<u64>> {
+        self.feed.unconfirmed.positions.get(topic).cloned()
     }
 
     /// Whether a peer had confirmed `item` before [`Self::reset_receipts`] discarded the receipt.

@@ -323,7 +323,7 @@ impl App {
     ) -> Result<bool> {
         let ledger = self.load_ledger(group_id)?;
         // A leaver may be the last one that can open a mirror's key package.
-        let needs_keys = self.get_record(group_id)?.is_active() || self.awaits_purge(group_id);
+        let needs_keys = self.get_record(group_id)?.is_active() || self.awaits_receipts(group_id);
         self.update_record(group_id, |record| {
             let mut has_new_key = false;
             for key in keys {

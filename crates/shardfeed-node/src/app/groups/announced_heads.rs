@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use shardfeed_core::codec::encode_value;
 use shardfeed_core::group::{Author, CutOff, Membership, OperationSource, RemovalNotice, Role};
-use shardfeed_core::{GroupId, Hash};
+use shardfeed_core::{DeviceId, GroupId, Hash};
 
 use super::ledger::{Ledger, MAX_CUT_OFFS};
 use super::register::{MEMBERSHIP_HEAD_TAG, REGISTER_NAMESPACE, Register, Setting, Settings};
@@ -67,9 +67,40 @@ impl App {
         (registers.iter()).try_for_each(|register| self.merge_register(register).map(drop))
     }
 
+    /// Whether the settings hold the report of `device_id` for the present membership, and with it
+    /// the heads that this report follows.
+    pub(super) fn has_device_departure(
+        &self,
+        group_id: GroupId,
+        device_id: DeviceId,
+    ) -> Result<bool> {
+        let expected = Author {
+            device_id,
+            ..self.get_own_author(group_id)?
+        };
+        let register =
+            self.read_register(&Setting::DeviceDeparture(group_id, expected, Vec::new()))?;
+        Ok(register.is_some_and(|register| {
+            matches!(register.setting, Setting::DeviceDeparture(_, author, _) if author == expected)
+        }))
+    }
+
+    /// Reports that this device has left, after its heads, for a device that recovers the account.
+    pub(super) fn publish_device_departure(&mut self, group_id: GroupId) -> Result<()> {
+        let author = self.get_own_author(group_id)?;
+        if self.get_record(group_id)?.role == Role::Mirror
+            || self.require_active_device().is_err()
+            || self.has_device_departure(group_id, author.device_id)?
+        {
+            return Ok(());
+        }
+        self.publish_heads_for_recovery(group_id)?;
+        self.share_setting(Setting::DeviceDeparture(group_id, author, Vec::new()))
+    }
+
     /// Publishes every known head, also those that the user's only device has merely stored. Called
     /// when the user leaves, because a recovered device may have to append that departure.
-    pub(super) fn publish_heads_for_recovery(&mut self, group_id: GroupId) -> Result<()> {
+    fn publish_heads_for_recovery(&mut self, group_id: GroupId) -> Result<()> {
         let ledger = self.load_ledger(group_id)?;
         self.announce_membership_heads(group_id, &ledger)?;
         let heads = self.read_announced_heads(group_id)?;

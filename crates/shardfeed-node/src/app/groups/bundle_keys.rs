@@ -84,7 +84,7 @@ impl App {
                 return None;
             };
             let record = self.get_record(group_id).ok()?;
-            (record.state == GroupState::Left && self.awaits_purge(group_id))
+            (record.state == GroupState::Left && self.awaits_receipts(group_id))
                 .then_some((group_id, record))
         })
     }

@@ -24,8 +24,6 @@ use crate::{App, Result};
 const PENDING_NAMESPACE: &str = "pending chat deletions/v1";
 /// Earlier builds mapped a deleted conversation to its membership and the ids of the held operations.
 const LEGACY_NAMESPACE: &str = "conditional departures/v1";
-/// Maps a group to the membership that the user deleted on this device, while that deletion is void.
-const VOID_NAMESPACE: &str = "void chat deletions/v1";
 /// Maps a log of the own-devices group to the last sequence that was searched for skipped deletions.
 const SCANNED_NAMESPACE: &str = "scanned chat deletions/v1";
 
@@ -78,9 +76,6 @@ impl App {
         if deletions.is_empty() {
             if !is_active {
                 self.store.delete_value(PENDING_NAMESPACE, &group_id.0)?;
-                if self.get_details(group_id)?.is_deleted {
-                    (self.store).put_value(VOID_NAMESPACE, &group_id.0, &membership)?;
-                }
                 self.cancel_departure(group_id)?;
             }
             return Ok(!is_active);
@@ -99,10 +94,6 @@ impl App {
         }
         if is_active {
             self.mark_chat_deletion_pending(group_id, membership)?;
-            if self.store.get_value(VOID_NAMESPACE, &group_id.0)? == Some(membership) {
-                self.store.delete_value(VOID_NAMESPACE, &group_id.0)?;
-                self.update_details(group_id, |details| details.is_deleted = true)?;
-            }
         }
         Ok(false)
     }

@@ -140,8 +140,19 @@ impl App {
         }
     }
 
-    /// Deletes a conversation that has ended from this device's list, and its messages from all of
-    /// this user's devices. A new invitation lists it again, and so does a resumption that this device missed.
+    /// Leaves the group like [`Self::leave_group`], and then calls [`Self::delete_chat`].
+    pub fn leave_and_delete_group(&mut self, group_id: GroupId) -> Result<()> {
+        let is_request = self.groups.sent_requests.contains(group_id);
+        self.leave_group(group_id)?;
+        if is_request {
+            return Ok(());
+        }
+        self.delete_chat(group_id)
+    }
+
+    /// Deletes a conversation that has ended from all of this user's devices. Each hides the messages at
+    /// once, and erases them when a remaining member or a mirror holds them; until then it lists the
+    /// chat as deleted. A new invitation lists it again, and so does a resumption that this device missed.
     pub fn delete_chat(&mut self, group_id: GroupId) -> Result<()> {
         if self.cancel_join_request(group_id)? && self.get_listed_record(group_id).is_err() {
             return Ok(());
@@ -157,15 +168,19 @@ impl App {
         }
         for group_id in group_ids {
             match self.get_record(group_id)?.state {
-                GroupState::Left => {}
+                GroupState::Left if self.is_chat_deletion_pending(group_id)? => {}
+                GroupState::Left => self.delete_left_chat(group_id)?,
                 GroupState::Member if self.has_other_live_device() => {
                     self.start_chat_deletion(group_id)?
                 }
-                _ => self.leave_single_group(group_id)?,
+                _ => {
+                    self.leave_single_group(group_id)?;
+                    // The settings may already hold a later invitation.
+                    if self.get_record(group_id)?.state == GroupState::Left {
+                        self.delete_left_chat(group_id)?;
+                    }
+                }
             }
-            // The settings may already show that another device has resumed the conversation.
-            let has_ended = self.get_record(group_id)?.has_ended();
-            self.update_details(group_id, |details| details.is_deleted = has_ended)?;
         }
         Ok(())
     }

@@ -10,7 +10,6 @@ use shardfeed_core::{GroupId, Topic, UserId};
 use shardfeed_store::LogKind;
 use utoipa::ToSchema;
 
-use super::GroupState;
 use crate::{App, Error, Result};
 
 /// What happened in a group.
@@ -132,7 +131,7 @@ impl App {
                 Some((GroupEventKind::Left, membership))
             }
             // A device that has purged the message logs, or not synced them yet, cannot tell.
-            Change::Remove { .. } if record.state == GroupState::Left || !record.has_synced => None,
+            Change::Remove { .. } if self.is_group_purged(group_id)? || !record.has_synced => None,
             Change::Remove { membership, .. } => Some((GroupEventKind::Declined, membership)),
             Change::Appoint(_) if record.get_partner().is_some() => None,
             Change::Appoint(membership) => Some((GroupEventKind::Appointed, membership)),

@@ -9,6 +9,7 @@ mod admission;
 mod announced_heads;
 mod bundle_keys;
 mod chat_deletions;
+mod chat_retention;
 mod chats;
 mod commands;
 mod content;
@@ -116,6 +117,7 @@ impl App {
         let group_ids = self.groups.registry.list_ids();
         self.start_own_devices_group()?;
         self.start_secret_requests();
+        self.migrate_left_chats()?;
         for group_id in group_ids {
             self.update_group_channels(group_id)?;
         }
@@ -132,13 +134,7 @@ impl App {
         self.start_offers()?;
         self.resume_departure_waits()?;
         self.import_skipped_chat_deletions()?;
-        self.finish_postponed_departures()?;
-        self.migrate_device_trust()?;
-        // A start must not depend on a write.
-        if let Err(error) = self.report_legacy_departures() {
-            tracing::warn!(%error, "cannot report the departures of an earlier release");
-        }
-        Ok(())
+        self.finish_postponed_departures()
     }
 
     /// Called for every established link.

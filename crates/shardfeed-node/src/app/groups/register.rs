@@ -12,6 +12,7 @@ use shardfeed_core::group::{
 };
 use shardfeed_core::{DeviceId, GroupId, Hash, Selection, UserId};
 
+use super::chat_retention::Retention;
 use super::{GroupState, LateSource};
 
 pub(super) const REGISTER_NAMESPACE: &str = "shared state/v1";
@@ -25,11 +26,13 @@ pub(super) const LATE_CHANGE_TAG: u8 = 10;
 pub(super) const CHAT_DELETION_TAG: u8 = 11;
 /// The same for a [`Setting::DeviceDeparture`].
 const DEVICE_DEPARTURE_TAG: u8 = 20;
-/// Version 1 lacks the variants of [`Setting`] from `MembershipHead` on.
-const SHARED_STATE_VERSION: u8 = 2;
+/// The first byte of the key of a [`Setting::ChatRetention`]. The group id and the admission follow.
+const CHAT_RETENTION_TAG: u8 = 21;
+/// Version 1 lacks the variants of [`Setting`] from `MembershipHead` on. Up to version 2, a departure
+/// also erases the messages.
+const SHARED_STATE_VERSION: u8 = 3;
 /// An entry ends once its registers reach this size.
 const ENTRY_TARGET_BYTES: usize = 24 << 10;
-const DEPARTURES_PER_ENTRY: usize = 128;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) enum Setting {
@@ -52,10 +55,12 @@ pub(super) enum Setting {
     LateChange(Hash, LateSource, Vec<u8>),
     /// A device has erased a direct conversation. It holds while the user's rights were not used beyond these heads.
     ChatDeletion(GroupId, Author, Vec<CutOff>),
-    /// A device has left a group. These are the ids of its last additions, unless it knows that no member remains.
+    /// A device has left a group, and has announced its heads before. Only release 0.4.0 filled the list.
     DeviceDeparture(GroupId, Author, Vec<Hash>),
     /// The user chose to leave the target of the late tombstone with this id as it is.
     IgnoredDeletion(Hash),
+    /// What becomes of the chat once the user has left the membership with this admission.
+    ChatRetention(GroupId, u32, Retention),
 }
 
 /// What another device of the user needs to join or leave a group. It holds no epoch key.
@@ -142,10 +147,18 @@ impl Settings {
 
     /// Returns `None` if `bytes` has another format, such as that of read marks.
     pub(crate) fn try_decode(bytes: &[u8]) -> Option<Self> {
-        let Ok((1..=SHARED_STATE_VERSION, registers)) = decode_value(bytes) else {
+        let Ok((version @ 1..=SHARED_STATE_VERSION, registers)) = decode_value(bytes) else {
             return None;
         };
-        Some(Self(registers))
+        let mut settings = Self(registers);
+        if version <= 2 {
+            let erasures = settings
+                .0
+                .iter()
+                .filter_map(Register::derive_legacy_erasure);
+            settings.0.extend(Vec::from_iter(erasures));
+        }
+        Some(settings)
     }
 
     /// Whether a register is not one of those that a device derives from a group's roster.
@@ -171,6 +184,7 @@ impl Settings {
                 Setting::DefaultMirrors(_)
                 | Setting::ChatDeletion(..)
                 | Setting::IgnoredDeletion(_)
+                | Setting::ChatRetention(..)
                 | Setting::DeviceDeparture(..) => false,
                 _ => true,
             };
@@ -194,13 +208,7 @@ impl Settings {
 
     pub(super) fn split_into_entries(self) -> Vec<Vec<Register>> {
         let (mut entries, mut registers, mut byte_count) = (Vec::new(), Vec::new(), 0);
-        let mut departures = Vec::new();
         for register in self.0 {
-            // A build without this variant skips the whole entry.
-            if matches!(register.setting, Setting::DeviceDeparture(..)) {
-                departures.push(register);
-                continue;
-            }
             byte_count += encode_value(&register).len();
             registers.push(register);
             if byte_count >= ENTRY_TARGET_BYTES {
@@ -209,7 +217,6 @@ impl Settings {
             }
         }
         entries.extend((!registers.is_empty()).then_some(registers));
-        entries.extend(departures.chunks(DEPARTURES_PER_ENTRY).map(<[_]>::to_vec));
         entries
     }
 
@@ -277,6 +284,9 @@ impl Setting {
             Self::LateChange(key_hash, ..) => (LATE_CHANGE_TAG, key_hash.0),
             Self::DeviceDeparture(group_id, author, _) => {
                 return encode_value(&(DEVICE_DEPARTURE_TAG, group_id.0, author.device_id.0));
+            }
+            Self::ChatRetention(group_id, admission, _) => {
+                return encode_value(&(CHAT_RETENTION_TAG, group_id.0, admission));
             }
             Self::ChatDeletion(group_id, author, _) => {
                 return encode_value(&(CHAT_DELETION_TAG, group_id.0, author.device_id.0));

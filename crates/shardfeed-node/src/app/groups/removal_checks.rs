@@ -59,7 +59,10 @@ impl App {
                 .saturating_sub(EARLY_EXCLUSION_CHECKS),
             _ => record.removal_check_count,
         };
-        if record.remover.is_some() || self.is_removed_holder(group_id)? {
+        if record.remover.is_some()
+            || self.is_removed_holder(group_id)?
+            || self.is_departed_holder(group_id)?
+        {
             let delay = FIRST_CHECK_DELAY * (1 << doubling_count.min(MAX_DOUBLING_COUNT));
             self.set_group_deadline(group_id, delay);
         }
@@ -141,7 +144,7 @@ impl App {
 
     /// Makes this device join again with the membership that it has left.
     pub(super) fn cancel_departure(&mut self, group_id: GroupId) -> Result<()> {
-        // Leaving may have deleted this device's message log, which a new entry would fork.
+        // Deleting the chat may have erased this device's message log, which a new entry would fork.
         self.start_generation()?;
         self.update_record(group_id, |record| {
             (record.state, record.remover) = (GroupState::Joining, None);

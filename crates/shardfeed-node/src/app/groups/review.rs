@@ -25,12 +25,12 @@ const REKEY_JITTER_MAX: Duration = Duration::from_secs(3);
 const EPOCH_KEY_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Its empty key shows that [`App::migrate_unsafe_epochs`] has covered every group.
-const EPOCH_MIGRATION_NAMESPACE: &str = "epoch migration/v1";
+const EPOCH_MIGRATION_NAMESPACE: &str = "epoch migration/v2";
 
 /// Binds the `fingerprint` of the membership logs to the roster's rules. A group that an earlier
 /// release reviewed is therefore reviewed again before this device writes to it.
 fn compute_review_fingerprint(fingerprint: Hash) -> Hash {
-    compute_hash("shardfeed v1 roster rules 2", &[&fingerprint.0])
+    compute_hash("shardfeed v1 roster rules 3", &[&fingerprint.0])
 }
 
 impl App {
@@ -187,11 +187,11 @@ impl App {
         self.review_link_watch(group_id, &ledger)?;
         self.announce_membership_heads(group_id, &ledger)?;
         self.review_fallback_link(group_id)?;
-        if state == GroupState::Left {
-            return self.delete_known_removals(group_id);
-        }
         if !self.is_purge_requested(group_id)? {
             self.update_group_visibility(group_id)?;
+        }
+        if state == GroupState::Left {
+            return self.delete_known_removals(group_id);
         }
         self.review_direct_group(group_id)?;
         if state != GroupState::Excluded
@@ -254,7 +254,11 @@ impl App {
             || self.is_departure_unconfirmed(group_id)?;
         let is_handing_over = self.is_handing_over(group_id)?;
         let needs_control = match self.is_device_linked() {
-            true => needs_verdict || is_handing_over || self.is_reporting_departure(group_id)?,
+            true => {
+                needs_verdict
+                    || is_handing_over && !self.is_handover_paused(group_id)?
+                    || self.is_reporting_departure(group_id)?
+            }
             false => is_handing_over && self.is_local_device_removed(),
         };
         let mut actions = vec![if needs_control {

@@ -47,7 +47,7 @@ pub enum WaitingFor {
     /// The earlier messages have not arrived.
     History,
     /// What was written here is stored on no other device. After leaving: no remaining member or
-    /// mirror has confirmed the messages, so this device keeps them hidden.
+    /// mirror has confirmed the messages, so this device keeps offering them.
     Delivery,
     /// Nobody has answered the request to join.
     Approval,
@@ -112,6 +112,12 @@ pub struct GroupView {
     /// Whether the state is `excluded` only because this user's inviter was removed. An admin can
     /// confirm the invitation.
     pub awaits_confirmation: bool,
+    /// Whether the user has deleted the chat. It is listed, without messages, only while this device
+    /// keeps them for their delivery.
+    pub is_deleted: bool,
+    /// Whether the state is `left` only on the word of a removed device, which may never have told the
+    /// members. Leaving again tells them.
+    pub is_departure_unverified: bool,
     /// Whether only admins may write messages.
     pub only_admins_post: bool,
     /// Whether this user may write a message now.
@@ -195,6 +201,10 @@ impl App {
                 .as_ref()
                 .map(|invitation| invitation.get_signer().user_id),
             refusal: None,
+            is_deleted: details.is_deleted
+                && (self.list_merged_groups(group_id).into_iter())
+                    .all(|id| self.get_details(id).is_ok_and(|twin| twin.is_deleted)),
+            is_departure_unverified: self.is_departure_unverified(group_id)?,
             refused_members: self.list_refused_members(group_id)?,
             epoch_id: record.current_epoch,
             only_admins_post: details.only_admins_post,
@@ -231,7 +241,7 @@ impl App {
         let is_unsent =
             record.member_count > 1 && self.has_unconfirmed_writes(&Topic::Group(group_id));
         match record.state {
-            GroupState::Left | GroupState::Excluded if self.awaits_purge(group_id) => {
+            GroupState::Left | GroupState::Excluded if self.awaits_receiver(group_id) => {
                 Some(WaitingFor::Delivery)
             }
             GroupState::Joining => Some(WaitingFor::Admission),
@@ -302,7 +312,7 @@ impl App {
         self.get_record(group_id)
     }
 
-    /// Omits the group of own devices, deleted chats and the unanswered invitations of blocked
+    /// Omits the group of own devices, deleted chats that await no handover, and the unanswered invitations of blocked
     /// users. Those are not declined, because that would tell the inviter.
     pub(crate) fn is_listed(&self, group_id: GroupId) -> Result<bool> {
         let record = self.get_record(group_id)?;
@@ -310,7 +320,8 @@ impl App {
             Some(invitation) if record.state == GroupState::Invited => {
                 !self.store.is_blocked(&invitation.get_signer().user_id)?
             }
-            _ => !self.is_own_devices_group(group_id) && !self.get_details(group_id)?.is_deleted,
+            _ if self.get_details(group_id)?.is_deleted => self.awaits_purge(group_id),
+            _ => !self.is_own_devices_group(group_id),
         })
     }
 }

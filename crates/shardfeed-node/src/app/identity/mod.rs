@@ -255,7 +255,6 @@ impl App {
                 self.update_issued_channels();
                 self.review_read_state_sharing()?;
                 self.witness_settings()?;
-                self.review_sibling_reports()?;
                 self.review_keyring(change)?;
                 if !was_linked && !self.is_rolled_back() {
                     self.handle_device_linked()?;

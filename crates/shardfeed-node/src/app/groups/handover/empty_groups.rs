@@ -1,6 +1,7 @@
-//! Decides that no member remains, so that nobody needs a group's messages.
+//! Detects that no member remains.
 //!
-//! Only a user's departure shows whom its devices have added, and a revocation can void it.
+//! A mirror then deletes the group. A device only stops offering its copy between removal checks,
+//! because a stale device of the last leaver may have added someone.
 
 use std::collections::BTreeSet;
 
@@ -10,14 +11,16 @@ use shardfeed_core::group::{Author, Membership, VerifiedOperation};
 use shardfeed_core::{GroupId, Topic, UserId};
 use shardfeed_store::LogKind;
 
+use super::iter_remaining_members;
 use super::message::HandoverMessage;
-use super::{Handover, iter_remaining_members};
 use crate::app::groups::GroupState;
 use crate::app::groups::control::ControlSession;
 use crate::app::groups::ledger::Ledger;
 use crate::app::identity::DeviceState;
 use crate::{App, Result};
 
+/// Names a topic's record of the other members on the roster when a session last showed that none remains.
+const EMPTY_REPORT_RECORD: &[u8] = b"handover empty report";
 /// Names a topic's [`DepartureReport`].
 const REPORT_RECORD: &[u8] = b"handover departure report";
 /// The device that reported its user's departure follows it in the name of a topic's record.
@@ -37,7 +40,7 @@ struct DepartureReport {
     session_count: u8,
 }
 
-pub(super) fn build_reporter_name(reporter: &Author) -> Vec<u8> {
+fn build_reporter_name(reporter: &Author) -> Vec<u8> {
     let key = encode_value(&(reporter.membership, reporter.device_id));
     [REPORTER_RECORD_PREFIX, &key].concat()
 }
@@ -81,14 +84,12 @@ impl App {
         Ok(false)
     }
 
-    /// Whether the roster has no other member, and no device of this user can have added one.
-    /// A device that resumed a deleted conversation keeps its own copy, so that does not count.
+    /// Whether the roster has no other member, and this device holds its user's departure or applies a
+    /// deletion of the conversation. A device that resumed that conversation keeps its own copy.
     pub(super) fn is_last_member(&mut self, group_id: GroupId) -> Result<bool> {
-        let (ledger, user_ids) = (self.load_ledger(group_id)?, [self.get_user_id()]);
-        let is_alone = iter_remaining_members(&ledger.roster, &user_ids).count() == 0;
-        Ok(is_alone
+        Ok(self.list_other_member_ids(group_id)?.is_empty()
             && !self.has_lost_addition(group_id)?
-            && (self.holds_own_departure(group_id)? && !self.awaits_sibling_report(group_id)?
+            && (self.holds_own_departure(group_id)?
                 || self.is_chat_deletion_pending(group_id)?
                 || self.has_left_deleted_chat(group_id)?))
     }
@@ -110,35 +111,39 @@ impl App {
                 .all(|departure| is_own(departure) || !frontier.contains(&departure.source.id)))
     }
 
-    /// Records that the peer of `session`, another device of this user, has left and knows no member.
-    /// It counts only if the peer has this device's report too, because this one may now close the channel.
-    pub(super) fn record_sibling_report(&mut self, session: &ControlSession) -> Result<()> {
-        let group_id = session.group_id;
-        if let Handover::GroupEmpty {
-            is_sender_listed: false,
-        } = session.handover
-            && !session.owes_empty_report
-            && let Some(peer) = session.peer
-            && peer.membership == self.get_record(group_id)?.membership
-        {
-            self.write_group_value(group_id, &build_reporter_name(&peer), &true)?;
-            self.review_group(group_id)?;
-        }
-        Ok(())
+    /// Records that a session showed no remaining member.
+    pub(super) fn record_empty_group(&mut self, group_id: GroupId) -> Result<()> {
+        let member_ids = Some(self.list_other_member_ids(group_id)?);
+        self.write_group_value(group_id, EMPTY_REPORT_RECORD, &member_ids)?;
+        self.review_group(group_id)
     }
 
-    /// Called when the user's root may have changed. A removed device owes no report.
-    pub(crate) fn review_sibling_reports(&mut self) -> Result<()> {
-        let records = self.groups.registry.iter();
-        let left = records.filter(|(_, record)| record.state == GroupState::Left);
-        for group_id in Vec::from_iter(left.map(|(group_id, _)| group_id)) {
-            if self.awaits_purge(group_id)
-                && (self.is_last_member(group_id)? || self.is_empty_report_final(group_id)?)
-            {
-                self.review_group(group_id)?;
-            }
-        }
-        Ok(())
+    pub(super) fn delete_empty_report(&mut self, group_id: GroupId) -> Result<()> {
+        self.write_group_value(group_id, EMPTY_REPORT_RECORD, &None::<BTreeSet<UserId>>)
+    }
+
+    /// Whether [`Self::record_empty_group`] was called, and the roster has gained no member since.
+    pub(super) fn has_empty_report(&mut self, group_id: GroupId) -> Result<bool> {
+        let reported: Option<BTreeSet<UserId>> =
+            self.read_group_value(group_id, EMPTY_REPORT_RECORD)?;
+        Ok(match reported {
+            Some(member_ids) => self.list_other_member_ids(group_id)?.is_subset(&member_ids),
+            None => false,
+        })
+    }
+
+    /// Whether the handover opens the control channel only for removal checks.
+    pub(in crate::app::groups) fn is_handover_paused(&self, group_id: GroupId) -> Result<bool> {
+        Ok(self.read_progress(group_id)?.is_group_empty
+            && self.is_departed_holder(group_id)?
+            && (self
+                .read_group_value::<Option<BTreeSet<UserId>>>(group_id, EMPTY_REPORT_RECORD)?)
+            .is_some())
+    }
+
+    fn list_other_member_ids(&mut self, group_id: GroupId) -> Result<BTreeSet<UserId>> {
+        let ledger = self.load_ledger(group_id)?;
+        Ok(iter_remaining_members(&ledger.roster, &[self.get_user_id()]).collect())
     }
 
     /// Whether this device holds the end of its user's membership, or is the only one to append it.

@@ -1,7 +1,7 @@
 //! The handover: a former member, mirror or device passes on what it holds before it deletes anything.
 //!
-//! It may hold the only copy of any author's messages, because their authors delete theirs on
-//! leaving. It has no data channel, so it keeps the control channel open and offers its logs and
+//! It may hold the only copy of any author's messages, because their authors may have deleted theirs
+//! after leaving. It has no data channel, so it keeps the control channel open and offers its logs and
 //! files there, until a remaining member or a mirror confirms all of them.
 
 mod annotations;
@@ -15,7 +15,6 @@ mod receiver;
 mod removed_devices;
 mod repetition;
 mod sender;
-mod sibling_reports;
 
 use std::collections::BTreeSet;
 
@@ -151,8 +150,12 @@ impl App {
         if !self.is_handing_over(group_id)? {
             return Ok(());
         }
+        // Two former members would otherwise open one session after another.
+        if !session.is_peer_member && self.is_last_member(group_id)? {
+            return self.record_empty_group(group_id);
+        }
         let Some((peer, role)) = self.find_current_peer(session)? else {
-            return self.record_sibling_report(session);
+            return Ok(());
         };
         if self.is_receiver_unattested(session, &peer)? {
             return Ok(());

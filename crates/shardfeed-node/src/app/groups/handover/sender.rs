@@ -72,6 +72,8 @@ pub(in crate::app::groups) struct Sender {
     /// Whether the receiver's receipt would not count.
     is_receiver_unattested: bool,
     offered_file_bytes: u64,
+    /// Whether the files are offered only if the receiver lacks an entry, because it verifies each one.
+    omits_files: bool,
     has_sealed_keys: bool,
 }
 
@@ -88,6 +90,10 @@ impl Sender {
             HandoverMessage::Request(gaps)
                 if self.stage == Stage::AwaitingRequest && gaps.len() <= self.offered.len() =>
             {
+                if !gaps.is_empty() && std::mem::take(&mut self.omits_files) {
+                    app.mark_handover_started(session.group_id)?;
+                    self.unoffered_files = app.list_handover_files(session.group_id)?;
+                }
                 (self.gaps, self.stage) = (gaps.into(), Stage::Uploading);
                 Ok(Handover::Sending(self))
             }
@@ -113,6 +119,8 @@ impl Sender {
                 deadlines.retain(|_, deadline| *deadline > now);
                 Ok(match receipt {
                     Receipt::Incomplete => Handover::Ended,
+                    // The user may have deleted the chat since, which needs a receipt for the files too.
+                    _ if self.omits_files => Handover::Ended,
                     _ => Handover::Confirmed(self.topic_position, receipt),
                 })
             }
@@ -145,8 +153,12 @@ impl Sender {
             {
                 return Ok(Some(HandoverMessage::Cancel));
             }
-            app.mark_handover_started(session.group_id)?;
-            self.list_sources(app, session.group_id)?;
+            self.omits_files = app.is_repeating_offer(session.group_id)?;
+            self.list_logs(app, session.group_id)?;
+            if !self.omits_files {
+                app.mark_handover_started(session.group_id)?;
+                self.unoffered_files = app.list_handover_files(session.group_id)?;
+            }
         }
         self.last_sent_at = Some(app.now);
         match self.read_next_part(app, session, receiver.device_id)? {
@@ -155,7 +167,7 @@ impl Sender {
         }
     }
 
-    fn list_sources(&mut self, app: &mut App, group_id: GroupId) -> Result<()> {
+    fn list_logs(&mut self, app: &mut App, group_id: GroupId) -> Result<()> {
         let topic = Topic::Group(group_id);
         self.topic_position = app.store.read_topic_position(&topic)?;
         for log in app.store.list_topic_logs(&topic)? {
@@ -179,7 +191,6 @@ impl Sender {
         let user_id = app.get_user_id();
         self.unoffered_logs
             .sort_by_key(|(log, _)| (log.kind, log.author != user_id, Reverse(log.head.sequence)));
-        self.unoffered_files = app.list_handover_files(group_id)?;
         Ok(())
     }
 

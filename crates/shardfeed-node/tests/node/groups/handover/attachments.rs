@@ -17,7 +17,7 @@ fn leaver_delivers_a_file_with_two_levels_of_hashes() {
     let leaver = fixture.add_member(LEFT_RELAY);
     let size = FANOUT as usize * BLOCK_BYTES + 1;
     let file = fixture.attach_file(leaver, Visibility::Group, size);
-    fixture.call(leaver, App::leave_group);
+    fixture.call(leaver, App::leave_and_delete_group);
     fixture.network.run_for(DELIVERY_TIMEOUT);
     fixture.wait_until_files_deleted(&[leaver]);
     fixture.assert_readable(FOUNDER, &file);
@@ -35,7 +35,7 @@ fn file_of_two_messages_outlives_the_deletion_of_the_first() {
         }
         fixture.start_partition();
         let second = fixture.attach_file(leaver, Visibility::Group, PHOTO_BYTES);
-        fixture.call(leaver, App::leave_group);
+        fixture.call(leaver, App::leave_and_delete_group);
         fixture.end_partition();
         fixture.wait_until_files_deleted(&[leaver]);
         fixture.network.connect(FOUNDER, LEFT_RELAY);
@@ -58,7 +58,7 @@ fn leaver_delivers_a_cached_file() {
     for node in [author, keeper] {
         fixture.network.stop_node(node);
     }
-    fixture.call(reader, App::leave_group);
+    fixture.call(reader, App::leave_and_delete_group);
     fixture.end_partition();
     fixture.wait_until_files_deleted(&[reader]);
     fixture.assert_readable(FOUNDER, &file);
@@ -83,7 +83,7 @@ fn damaged_copy_is_no_reason_for_a_receipt() {
                 .write_range(path, offset, &[damage; BLOCK_BYTES])
                 .unwrap();
         }
-        fixture.call(leaver, App::leave_group);
+        fixture.call(leaver, App::leave_and_delete_group);
         fixture.network.run_for(DELIVERY_TIMEOUT);
         fixture.network.connect(FOUNDER, LEFT_RELAY);
         fixture.network.run_for(DELIVERY_TIMEOUT);
@@ -156,7 +156,7 @@ fn mirror_gives_no_receipt_for_files_that_evict_each_other() {
     fixture.start_partition();
     let files = [0, 1, 2, 3]
         .map(|index| fixture.attach_file(leaver, Visibility::Group, PHOTO_BYTES + index));
-    fixture.call(leaver, App::leave_group);
+    fixture.call(leaver, App::leave_and_delete_group);
     fixture.end_partition();
     fixture.assert_handing_over(leaver);
     fixture.network.connect(FOUNDER, LEFT_RELAY);
@@ -179,7 +179,7 @@ fn attachment_of_another_group_does_not_block_a_handover() {
     });
     let upload = (fixture.network).upload_file(leaver, Some(other_group_id), b"content");
     fixture.publish_reference(leaver, Visibility::Group, upload.unwrap());
-    fixture.call(leaver, App::leave_group);
+    fixture.call(leaver, App::leave_and_delete_group);
     fixture.wait_until_purged(leaver);
     fixture.wait_for_texts(FOUNDER, &["photo"]);
 }
@@ -198,7 +198,7 @@ fn corrupt_only_copy_does_not_block_a_handover() {
         if !is_mirror {
             flip_bit(&mut fixture, author, BlobArea::Own, corrupt.blob_id);
         }
-        fixture.call(author, App::leave_group);
+        fixture.call(author, App::leave_and_delete_group);
         let sender = if is_mirror {
             fixture.wait_until_files_deleted(&[author]);
             let sealed_ids = list_sealed_ids(&mut fixture, LEFT_RELAY).into_iter();
@@ -233,7 +233,7 @@ fn corrupt_copy_repairs_another_block_of_the_receiver() {
     let offset = BlobHasher::DATA_OFFSET + BLOCK_BYTES as u64;
     (blobs.write_range((BlobArea::Replica, file.blob_id), offset, &[1; BLOCK_BYTES])).unwrap();
     flip_bit(&mut fixture, leaver, BlobArea::Own, file.blob_id);
-    fixture.call(leaver, App::leave_group);
+    fixture.call(leaver, App::leave_and_delete_group);
     fixture.wait_until_files_deleted(&[leaver]);
     fixture.assert_readable(FOUNDER, &file);
 }
@@ -249,7 +249,7 @@ fn only_copy_with_missing_bytes_does_not_block_a_handover() {
     let offset = BlobHasher::DATA_OFFSET + BLOCK_BYTES as u64;
     // The storage of a simulated node replaces the whole extent.
     (blobs.write_range((BlobArea::Own, truncated.blob_id), offset, &[1])).unwrap();
-    fixture.call(author, App::leave_group);
+    fixture.call(author, App::leave_and_delete_group);
     fixture.reconnect_nodes(&[FOUNDER]);
     fixture.wait_until_purged(author);
     assert_eq!(fixture.list_entries(FOUNDER).len(), 2);

@@ -21,7 +21,7 @@ fn handover_reaches_a_second_mirror_while_no_member_is_online() {
         fixture.disconnect_founder();
         fixture.start_partition();
         let file = fixture.attach_file(leaver, Visibility::Group, PHOTO_BYTES);
-        fixture.call(leaver, App::leave_group);
+        fixture.call(leaver, App::leave_and_delete_group);
         fixture.assert_handing_over(leaver);
         if !is_leaver_online {
             fixture.network.disconnect(leaver, LEFT_RELAY);
@@ -44,14 +44,14 @@ fn leaver_seals_a_key_again_that_only_it_can_open() {
     fixture.add_left_mirror();
     fixture.disconnect_founder();
     fixture.network.disconnect(successor, LEFT_RELAY);
-    fixture.call(leaver, App::leave_group);
+    fixture.call(leaver, App::leave_and_delete_group);
     fixture.network.run_for(DELIVERY_TIMEOUT);
     fixture.send_message(author, "last");
-    fixture.call(author, App::leave_group);
+    fixture.call(author, App::leave_and_delete_group);
     fixture.wait_until_purged(author);
     fixture.network.stop_node(author);
     let invite_code = fixture.call_with_user(FOUNDER, App::invite_member, successor);
-    fixture.call(FOUNDER, App::leave_group);
+    fixture.call(FOUNDER, App::leave_and_delete_group);
     fixture.network.stop_node(leaver);
     fixture.network.connect(FOUNDER, LEFT_RELAY);
     fixture.wait_for_value(None, |fixture| {
@@ -73,7 +73,7 @@ fn mirror_keeps_an_emptied_group_while_a_revocation_can_void_the_departure() {
     fixture.send_message(author, "last");
     revoke_device(&mut fixture, FOUNDER, stolen);
     for node in [author, stolen] {
-        fixture.call(node, App::leave_group);
+        fixture.call(node, App::leave_and_delete_group);
         fixture.network.run_for(DELIVERY_TIMEOUT);
         fixture.network.stop_node(node);
     }
@@ -91,14 +91,14 @@ fn former_member_supplies_a_key_that_no_member_can_open() {
         let [leaver, author] = [LEFT_RELAY; 2].map(|relay| fixture.add_member(relay));
         fixture.add_left_mirror();
         fixture.disconnect_founder();
-        fixture.call(leaver, App::leave_group);
+        fixture.call(leaver, App::leave_and_delete_group);
         fixture.start_partition();
         fixture.send_message(author, "last");
-        fixture.call(author, App::leave_group);
+        fixture.call(author, App::leave_and_delete_group);
         fixture.wait_until_purged(author);
         fixture.network.connect(FOUNDER, RIGHT_RELAY);
         let successor = fixture.add_member(RIGHT_RELAY);
-        fixture.call(FOUNDER, App::leave_group);
+        fixture.call(FOUNDER, App::leave_and_delete_group);
         fixture.wait_for_value(false, |fixture| {
             let founder_id = fixture.get_user_id(FOUNDER);
             fixture.list_user_ids(successor).contains(&founder_id)
@@ -116,10 +116,10 @@ fn former_member_supplies_a_key_through_a_mirror_to_a_newcomer_that_its_roster_l
         let [leaver, author] = [LEFT_RELAY; 2].map(|relay| fixture.add_member(relay));
         fixture.add_left_mirror();
         fixture.disconnect_founder();
-        fixture.call(leaver, App::leave_group);
+        fixture.call(leaver, App::leave_and_delete_group);
         fixture.start_partition();
         fixture.send_message(author, "last");
-        fixture.call(author, App::leave_group);
+        fixture.call(author, App::leave_and_delete_group);
         fixture.wait_until_purged(author);
         fixture.network.stop_node(leaver);
         fixture.network.disconnect(author, LEFT_RELAY);
@@ -130,7 +130,7 @@ fn former_member_supplies_a_key_through_a_mirror_to_a_newcomer_that_its_roster_l
             let invite_code = fixture.call_with_user(member, App::invite_member, successor);
             fixture.call(successor, |app, _| app.join_group_by_code(&invite_code));
             fixture.wait_for_state(successor, GroupState::Member);
-            fixture.call(member, App::leave_group);
+            fixture.call(member, App::leave_and_delete_group);
             fixture.network.run_for(DELIVERY_TIMEOUT);
             fixture.network.stop_node(member);
             fixture.network.connect(successor, LEFT_RELAY);
@@ -156,10 +156,10 @@ fn former_member_supplies_a_key_after_its_last_check_and_any_number_of_inviters(
         let [leaver, author] = [LEFT_RELAY; 2].map(|relay| fixture.add_member(relay));
         fixture.add_left_mirror();
         fixture.disconnect_founder();
-        fixture.call(leaver, App::leave_group);
+        fixture.call(leaver, App::leave_and_delete_group);
         fixture.start_partition();
         fixture.send_message(author, "last");
-        fixture.call(author, App::leave_group);
+        fixture.call(author, App::leave_and_delete_group);
         fixture.wait_until_purged(author);
         fixture.network.stop_node(leaver);
         if is_late {
@@ -171,7 +171,7 @@ fn former_member_supplies_a_key_after_its_last_check_and_any_number_of_inviters(
         for _ in 0..generation_count {
             let successor = fixture.add_invitee(member, RIGHT_RELAY);
             fixture.network.run_for(DELIVERY_TIMEOUT);
-            fixture.call(member, App::leave_group);
+            fixture.call(member, App::leave_and_delete_group);
             fixture.network.run_for(DELIVERY_TIMEOUT);
             fixture.network.stop_node(member);
             member = successor;
@@ -226,7 +226,7 @@ fn mirror_gets_the_file_of_a_leaver_that_was_hidden_when_it_joined() {
     let [author, reader] = [LEFT_RELAY; 2].map(|relay| fixture.add_member(relay));
     fixture.disconnect_nodes(&[reader]);
     let file = fixture.attach_file(author, Visibility::Group, PHOTO_BYTES);
-    fixture.call(author, App::leave_group);
+    fixture.call(author, App::leave_and_delete_group);
     fixture.wait_until_purged(author);
     let author_id = fixture.get_user_id(author);
     for is_hidden in [true, false] {
@@ -265,7 +265,7 @@ fn party_that_changes_between_mirror_and_member_keeps_serving_its_files() {
         fixture.accept_invitation(server);
         fixture.disconnect_founder();
         let file = fixture.attach_file(author, Visibility::Group, size);
-        fixture.call(author, App::leave_group);
+        fixture.call(author, App::leave_and_delete_group);
         fixture.wait_until_purged(author);
         fixture.call_with_user(FOUNDER, App::exclude_member, server);
         fixture.call_with_user(FOUNDER, get_addition(!is_mirror), server);
@@ -281,7 +281,7 @@ fn mirror_that_was_a_member_takes_the_file_of_a_leaver_unchanged() {
     let [author, server] = [LEFT_RELAY; 2].map(|relay| fixture.add_member(relay));
     fixture.disconnect_nodes(&[author]);
     let file = fixture.attach_file(author, Visibility::Group, PHOTO_BYTES);
-    fixture.call(author, App::leave_group);
+    fixture.call(author, App::leave_and_delete_group);
     fixture.call_with_user(FOUNDER, App::exclude_member, server);
     fixture.network.run_for(DELIVERY_TIMEOUT);
     fixture.call_with_user(FOUNDER, App::add_mirror, server);

@@ -12,7 +12,7 @@ use crate::groups::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY, RIG
 /// The founder invites a user and leaves. Returns that user's device, which is disconnected.
 fn replace_founder(fixture: &mut Fixture) -> NodeIndex {
     let newcomer = fixture.add_member(LEFT_RELAY);
-    fixture.call(FOUNDER, App::leave_group);
+    fixture.call(FOUNDER, App::leave_and_delete_group);
     fixture.network.run_for(DELIVERY_TIMEOUT);
     fixture.network.disconnect(newcomer, LEFT_RELAY);
     newcomer
@@ -24,7 +24,7 @@ fn device_that_left_on_a_setting_delivers_to_a_member_that_its_empty_roster_lack
     let laptop = fixture.link_device(FOUNDER, RIGHT_RELAY);
     let author = fixture.add_member(RIGHT_RELAY);
     fixture.start_partition();
-    fixture.call(author, App::leave_group);
+    fixture.call(author, App::leave_and_delete_group);
     fixture.assert_agreement(&[laptop]);
     fixture.network.stop_node(author);
     fixture.send_message(laptop, "last");
@@ -46,7 +46,7 @@ fn leavers_do_not_report_a_group_as_empty_without_every_departure() {
     fixture.send_message(author, "last");
     fixture.wait_for_texts(laptop, &["last"]);
     fixture.network.disconnect(author, RIGHT_RELAY);
-    fixture.call(author, App::leave_group);
+    fixture.call(author, App::leave_and_delete_group);
     let newcomer = replace_founder(&mut fixture);
     fixture.end_partition();
     fixture.wait_for_state(laptop, GroupState::Left);
@@ -72,7 +72,7 @@ fn every_device_and_the_mirror_purge_after_the_last_member_leaves() {
         }
         fixture.send_message(FOUNDER, "note");
         fixture.network.run_for(DELIVERY_TIMEOUT);
-        fixture.call(FOUNDER, App::leave_group);
+        fixture.call(FOUNDER, App::leave_and_delete_group);
         for node in [FOUNDER, LEFT_RELAY].into_iter().chain(siblings) {
             fixture.wait_until_purged(node);
         }
@@ -89,7 +89,7 @@ fn last_member_keeps_its_messages_for_the_invitee_of_a_stale_device() {
         fixture.start_partition();
         fixture.send_message(FOUNDER, "last");
         fixture.wait_for_texts(tablet, &["last"]);
-        fixture.call(FOUNDER, App::leave_group);
+        fixture.call(FOUNDER, App::leave_and_delete_group);
         fixture.network.run_for(DELIVERY_TIMEOUT);
         let newcomer = is_inviting.then(|| fixture.add_invitee(laptop, RIGHT_RELAY));
         fixture.end_partition();
@@ -110,7 +110,7 @@ fn last_member_purges_once_its_absent_device_is_retired() {
     fixture.network.run_for(DELIVERY_TIMEOUT);
     let device_id = fixture.call(laptop, |app, _| Ok(app.get_device_id()));
     fixture.network.stop_node(laptop);
-    fixture.call(FOUNDER, App::leave_group);
+    fixture.call(FOUNDER, App::leave_and_delete_group);
     fixture.assert_handing_over(FOUNDER);
     fixture.call(FOUNDER, |app, _| app.retire_device(device_id));
     for node in [FOUNDER, tablet] {
@@ -127,7 +127,7 @@ fn last_member_of_a_mirrored_group_keeps_its_messages_for_the_invitee_of_a_stale
     fixture.network.run_for(DELIVERY_TIMEOUT);
     fixture.start_partition();
     fixture.send_message(FOUNDER, "last");
-    fixture.call(FOUNDER, App::leave_group);
+    fixture.call(FOUNDER, App::leave_and_delete_group);
     fixture.network.run_for(DELIVERY_TIMEOUT);
     let newcomer = fixture.add_invitee(laptop, RIGHT_RELAY);
     fixture.end_partition();
@@ -147,7 +147,7 @@ fn last_members_devices_purge_without_being_online_together() {
         fixture.disconnect_nodes(&[laptop]);
         fixture.send_message(tablet, "last");
         fixture.network.run_for(DELIVERY_TIMEOUT);
-        fixture.call(FOUNDER, App::leave_group);
+        fixture.call(FOUNDER, App::leave_and_delete_group);
         fixture.disconnect_nodes(&[FOUNDER, tablet]);
         let newcomer = fixture.network.add_device();
         if is_inviting {
@@ -178,11 +178,11 @@ fn stale_device_hands_over_to_a_member_that_has_left_and_returned() {
     let member = fixture.add_member(LEFT_RELAY);
     fixture.disconnect_nodes(&[tablet]);
     fixture.send_message(tablet, "offline");
-    fixture.call(member, App::leave_group);
+    fixture.call(member, App::leave_and_delete_group);
     fixture.network.run_for(DELIVERY_TIMEOUT);
     fixture.call_with_user(FOUNDER, App::invite_member, member);
     fixture.accept_invitation(member);
-    fixture.call(FOUNDER, App::leave_group);
+    fixture.call(FOUNDER, App::leave_and_delete_group);
     fixture.disconnect_nodes(&[FOUNDER]);
     fixture.reconnect_nodes(&[tablet]);
     fixture.wait_for_texts(member, &["offline"]);
@@ -195,7 +195,7 @@ fn invitee_of_a_leaver_awaits_no_history_after_the_handover() {
     let invitee = fixture.add_device(LEFT_RELAY, IdentitySource::NewUser);
     fixture.send_message(FOUNDER, "first");
     let invite_code = fixture.call_with_user(FOUNDER, App::invite_member, invitee);
-    fixture.call(FOUNDER, App::leave_group);
+    fixture.call(FOUNDER, App::leave_and_delete_group);
     fixture.call(invitee, |app, _| app.join_group_by_code(&invite_code));
     fixture.wait_for_texts(invitee, &["first"]);
     fixture.wait_for_value(None, |fixture| {
@@ -214,9 +214,9 @@ fn check_invitee_gets_message_of_other_leaver(has_mirror: bool) {
     fixture.start_partition();
     fixture.disconnect_founder();
     fixture.send_message(author, "last");
-    fixture.call(author, App::leave_group);
+    fixture.call(author, App::leave_and_delete_group);
     fixture.network.run_for(DELIVERY_TIMEOUT);
-    fixture.call(FOUNDER, App::leave_group);
+    fixture.call(FOUNDER, App::leave_and_delete_group);
     fixture.reconnect_nodes(&[FOUNDER]);
     let newcomer = fixture.add_invitee(laptop, RIGHT_RELAY);
     fixture.end_partition();
@@ -253,11 +253,11 @@ fn invitee_joins_after_the_last_members_devices_took_turns_at_the_mirror() {
         fixture.add_left_mirror();
         fixture.send_message(FOUNDER, "history");
         fixture.wait_for_texts(tablet, &["history"]);
-        fixture.call(member, App::leave_group);
+        fixture.call(member, App::leave_and_delete_group);
         fixture.network.run_for(Duration::from_secs(4));
         fixture.network.disconnect(tablet, LEFT_RELAY);
         let invite_code = fixture.call_with_user(tablet, App::invite_member, invitee);
-        fixture.call(FOUNDER, App::leave_group);
+        fixture.call(FOUNDER, App::leave_and_delete_group);
         for (offline, online) in [(FOUNDER, tablet), (tablet, FOUNDER)].repeat(2) {
             fixture.network.run_for(Duration::from_secs(8));
             fixture.network.disconnect(offline, LEFT_RELAY);
