@@ -23,7 +23,7 @@ wait_until(lambda: partner.get_group_state(first_id) == "member", "the partner j
 time.sleep(3)
 partner.stop()
 partner.start()
-user.call("POST", f"/v1/groups/{first_id}/leave", {})
+user.call("POST", f"/v1/groups/{first_id}/leave-and-delete", {})
 time.sleep(3)
 second_id = user.call("POST", "/v1/groups/direct", body)["group_id"]
 partner.publish("offline", group_id=first_id)

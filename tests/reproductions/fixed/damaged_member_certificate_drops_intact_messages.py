@@ -27,10 +27,10 @@ for text in texts:
     member.publish(text, group_id=group_id)
 wait_until(lambda: member.count_stored_elsewhere(group_id=group_id) == 20, "the mirror confirms")
 device_id = bytes.fromhex(member.get_device_id())
-member.call("POST", f"/v1/groups/{group_id}/leave", {})
+member.call("POST", f"/v1/groups/{group_id}/leave-and-delete", {})
 time.sleep(1)
 wait_until(
-    lambda: member.call("GET", f"/v1/groups/{group_id}")["waiting_for"] is None, "the handover ends"
+    lambda: member.get_waiting_reason(group_id) is None, "the handover ends"
 )
 mirror.stop()
 

@@ -35,7 +35,7 @@ wait_until(lambda: leaver.count_stored_elsewhere(group_id=group_id) == 3, "the m
 
 if "--control" not in sys.argv:
     leaver_link.disable()
-leaver.call("POST", f"{group_path}/leave", {})
+leaver.call("POST", f"{group_path}/leave-and-delete", {})
 leaver.add_peer(server)
 wait_until(
     lambda: (

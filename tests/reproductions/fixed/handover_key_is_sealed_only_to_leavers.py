@@ -34,7 +34,7 @@ def invite_user(inviter: Node, invitee: Node) -> str:
 
 
 def wait_for_handover(node: Node) -> None:
-    wait_until(lambda: node.call("GET", path)["waiting_for"] is None, f"{node.name} hands over")
+    wait_until(lambda: node.get_waiting_reason(group_id) is None, f"{node.name} hands over")
 
 
 for node in (member, third):
@@ -47,7 +47,7 @@ admin.call("DELETE", f"{path}/members/{third.user_id}")
 admin.publish("farewell", group_id=group_id)
 wait_until(lambda: admin.count_stored_elsewhere(group_id=group_id), "the mirror confirms")
 time.sleep(5)
-admin.call("POST", f"{path}/leave", {})
+admin.call("POST", f"{path}/leave-and-delete", {})
 wait_for_handover(admin)
 time.sleep(2)
 admin.stop()
@@ -59,7 +59,7 @@ member.start()
 newcomer.start(member)
 join_group(newcomer, invite_user(member, newcomer))
 time.sleep(2)
-member.call("POST", f"{path}/leave", {})
+member.call("POST", f"{path}/leave-and-delete", {})
 wait_for_handover(member)
 time.sleep(2)
 member.add_peer(relay)

@@ -29,7 +29,7 @@ member.stop()
 laptop.publish("secret", group_id=group_id)
 if is_control:
     laptop.call("DELETE", phone_path)
-laptop.call("POST", f"{path}/leave", {})
+laptop.call("POST", f"{path}/leave-and-delete", {})
 if not is_control:
     laptop.call("DELETE", phone_path)
 time.sleep(13)
@@ -44,7 +44,7 @@ outsider.add_peer(relay)
 is_leaked = poll_until(lambda: "secret" in outsider.get_texts(), 35)
 time.sleep(4)
 outsider.stop()
-print(f"leaked: {is_leaked}, laptop's waiting_for: {laptop.call('GET', path)['waiting_for']}")
+print(f"leaked: {is_leaked}, laptop's waiting_for: {laptop.get_waiting_reason(group_id)}")
 member.start(relay)
 is_delivered = poll_until(lambda: "secret" in member.get_texts(), 62)
 print(

@@ -33,7 +33,7 @@ wait_until(
     lambda: author.count_stored_elsewhere(group_id=group_id) == len(contents),
     "the mirror confirms the files",
 )
-author.call("POST", f"/v1/groups/{group_id}/leave", {})
+author.call("POST", f"/v1/groups/{group_id}/leave-and-delete", {})
 wait_until(
     lambda: not any((author.directory / "blobs/own").iterdir()),
     "the author hands over and deletes its files",

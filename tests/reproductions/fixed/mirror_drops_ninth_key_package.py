@@ -43,7 +43,7 @@ for leaver in leavers:
     leaver.start(relay)
     wait_until(leaver.is_synced, "the leaver syncs")
     time.sleep(1)
-    leaver.call("POST", f"{path}/leave", {})
+    leaver.call("POST", f"{path}/leave-and-delete", {})
     wait_until(
         lambda leaver=leaver: leaver.user_id not in relay.list_member_ids(group_id),
         "the mirror stores the departure",

@@ -32,9 +32,9 @@ leaver.publish("from the leaver", group_id=group_id)
 wait_until(
     lambda: leaver.count_stored_elsewhere(group_id=group_id) == 1, "the mirror has the message"
 )
-leaver.call("POST", f"/v1/groups/{group_id}/leave")
+leaver.call("POST", f"/v1/groups/{group_id}/leave-and-delete")
 wait_until(
-    lambda: not leaver.call("GET", f"/v1/groups/{group_id}")["waiting_for"], "the handover ends"
+    lambda: not leaver.get_waiting_reason(group_id), "the handover ends"
 )
 leaver.stop()
 relay.stop()

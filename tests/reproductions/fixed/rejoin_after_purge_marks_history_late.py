@@ -24,7 +24,7 @@ member.stop()
 admin.call("DELETE", f"{group_path}/members/{user.user_id}")
 wait_until(lambda: user.get_group_state(group_id) == "excluded", "the user has the notice")
 if "--control" not in sys.argv:
-    user.call("POST", f"{group_path}/leave", {})
+    user.call("POST", f"{group_path}/leave-and-delete", {})
 time.sleep(12)
 admin.call("DELETE", f"/v1/peers/{relay.address}")
 code = admin.call("POST", f"{group_path}/members", {"user_id": user.user_id})["invite_code"]

@@ -33,7 +33,7 @@ def start_chat() -> str:
 
 first_id, content = start_chat(), b"data" * 9999
 blob_id = partner.upload_file(content, first_id)
-user.call("POST", f"/v1/groups/{first_id}/leave", {})
+user.call("POST", f"/v1/groups/{first_id}/leave-and-delete", {})
 wait_until(
     lambda: partner.call("GET", f"/v1/groups/{first_id}")["partner_state"] == "left",
     "the departure arrives",

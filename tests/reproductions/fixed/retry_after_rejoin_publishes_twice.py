@@ -34,7 +34,7 @@ def send_message() -> bool:
 
 wait_until(send_message, "the message is published")
 wait_until(lambda: admin.get_texts(group_id=group_id), "the message arrives")
-member.call("POST", f"/v1/groups/{group_id}/leave", {})
+member.call("POST", f"/v1/groups/{group_id}/leave-and-delete", {})
 wait_until(lambda: member.user_id not in admin.list_member_ids(group_id), "the departure arrives")
 time.sleep(8)
 invite = admin.call("POST", f"/v1/groups/{group_id}/members", {"user_id": member.user_id})

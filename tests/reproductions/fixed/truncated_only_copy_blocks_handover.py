@@ -25,12 +25,12 @@ os.truncate(emptied, 0)
 deleted.unlink()
 unreadable.rename(SCRATCH / "photo")
 unreadable.symlink_to(unreadable)
-member.call("POST", f"/v1/groups/{group_id}/leave", {})
+member.call("POST", f"/v1/groups/{group_id}/leave-and-delete", {})
 member.add_peer(admin)
 
 
 def is_handing_over() -> bool:
-    return member.call("GET", f"/v1/groups/{group_id}").get("waiting_for") == "delivery"
+    return member.get_waiting_reason(group_id) == "delivery"
 
 
 time.sleep(20)

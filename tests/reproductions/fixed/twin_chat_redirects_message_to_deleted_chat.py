@@ -35,7 +35,7 @@ wait_until(lambda: "from Bob" in alice.get_texts(group_id=group_id), "Alice join
 time.sleep(2)
 
 if "--control" not in sys.argv:
-    bob.call("POST", f"/v1/groups/{twin_id}/leave", {})
+    bob.call("POST", f"/v1/groups/{twin_id}/leave-and-delete", {})
 alice.publish("message", group_id=group_id)
 time.sleep(2)
 bob_proxy.enabled = True

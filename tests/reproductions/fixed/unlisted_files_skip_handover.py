@@ -35,7 +35,7 @@ try:
     member.start(admin)
 except SystemExit:
     report_figure("the start failed", True, True)
-member.call("POST", f"/v1/groups/{group_id}/leave", {})
+member.call("POST", f"/v1/groups/{group_id}/leave-and-delete", {})
 wait_until(
     lambda: member.user_id not in admin.list_member_ids(group_id), "the admin has the departure"
 )

@@ -1,15 +1,11 @@
 """Steps: under release 0.3.0 ($SHARDFEED_BINARY_0_3_0), a user with two devices writes in a group without other members, and leaves it on the phone.
-Both devices and the relay are then upgraded, and stay online. With --control all of it happens under the current release.
+Both devices and the relay are then upgraded, and stay online.
 
-Expected (GRP14, DEL8, OPS11; handover.md: the last leaver keeps its copy "for as long as another of its live devices stays offline"):
-the phone deletes the group's messages, and has no waiting_for.
-Got: it reports waiting_for "delivery" for good. Release 0.3.0 did so too, and the upgrade does not end it.
-Cause (by reading): App::awaits_sibling_report in crates/shardfeed-node/src/app/groups/handover/empty_groups.rs waits for `GroupEmpty`
-from the laptop, which deleted the group under 0.3.0 and no longer opens its control channel.
+Expected (GRP14, DEL8, OPS11): the phone shows none of the messages and says that they are not delivered, and discarding the group ends that.
+A device never infers that a group is empty, so it does not erase them by itself.
 """
 
 import os
-import sys
 import time
 
 from driver import (
@@ -17,13 +13,12 @@ from driver import (
     create_group,
     get_binary,
     link_device,
-    poll_until,
     report_figure,
     wait_until,
 )
 
 current_binary = get_binary("shardfeed")
-binary = current_binary if "--control" in sys.argv else os.environ["SHARDFEED_BINARY_0_3_0"]
+binary = os.environ["SHARDFEED_BINARY_0_3_0"]
 relay = Node("relay", flags=["--relay"], binary=binary)
 phone = Node("phone", relay, binary=binary)
 laptop = link_device("laptop", phone, relay, binary=binary)
@@ -40,9 +35,9 @@ phone.start(relay)
 laptop.start(relay)
 
 
-def get_waiting_for() -> str | None:
-    return phone.call("GET", f"/v1/groups/{group_id}")["waiting_for"]
-
-
-is_finished = poll_until(lambda: get_waiting_for() is None, 65)
-report_figure("waiting_for", get_waiting_for(), is_finished)
+time.sleep(10)
+before = (phone.get_waiting_reason(group_id), phone.get_texts(group_id=group_id))
+phone.call("POST", f"/v1/groups/{group_id}/discard")
+logs = [log for log in phone.list_all("logs") if log["kind"] == "group"]
+after = (phone.get_waiting_reason(group_id), [log for log in logs if log.get("group_id") == group_id])
+report_figure("before and after", (before, after), (before, after) == (("delivery", set()), (None, [])))

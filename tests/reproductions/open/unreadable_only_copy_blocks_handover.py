@@ -17,10 +17,10 @@ member.start()
 path = member.directory / "blobs/own" / member.publish_file(os.urandom(100_000), group_id)[1]
 path.unlink()
 path.symlink_to(path)
-member.call("POST", f"/v1/groups/{group_id}/leave", {})
+member.call("POST", f"/v1/groups/{group_id}/leave-and-delete", {})
 member.add_peer(admin)
 wait_until(lambda: admin.get_texts(group_id=group_id), "the admin has the message")
 is_complete = poll_until(
-    lambda: not member.call("GET", f"/v1/groups/{group_id}").get("waiting_for"), 30
+    lambda: not member.get_waiting_reason(group_id), 30
 )
 report_failures("open handovers", int(not is_complete))

@@ -153,8 +153,8 @@ fn a_group_file_reaches_members_only() {
     assert!(!is_cached(&relay, &blob_id) && !is_cached(&excluded, &blob_id));
 
     assert!(is_cached(&member, &blob_id));
-    member.post(&format!("/v1/groups/{group_id}/leave"), json!({}));
-    wait_until("leaving evicts the file", || !is_cached(&member, &blob_id));
+    member.run_json_command(&["group", "leave", "--delete", &group_id]);
+    wait_until("deleting the chat evicts the file", || !is_cached(&member, &blob_id));
 }
 
 #[test]

@@ -163,3 +163,24 @@ fn bundle_brings_the_logs_of_members_whom_its_own_operations_add() {
     let query = format!("author={}", newcomer.get_user_id());
     assert_eq!(reader.list_texts(&query), ["joined"]);
 }
+
+#[test]
+fn export_names_the_departure_of_an_inviter_with_another_device_and_takes_force() {
+    let admin = TestNode::start(&[]);
+    let group_id = admin.create_group("Irrigation");
+    let member = start_offline_member(&admin, &group_id);
+    admin.link_device(&[&admin]).stop();
+    admin.run_json_command(&["group", "leave", &group_id]);
+    for (name, options, omitted_ids, member_count) in [
+        ("plain.bundle", &[][..], json!([group_id]), 2),
+        ("forced.bundle", &["--force"], json!([]), 1),
+    ] {
+        let path = admin.data_directory().with_file_name(name);
+        let path = path.to_str().unwrap();
+        let response = admin.run_json_command(&[&["bundle", "export", path], options].concat());
+        assert_eq!(response["omitted_departures"], omitted_ids);
+        import_bundle(&member, path);
+        let view = member.get(&format!("/v1/groups/{group_id}"));
+        assert_eq!(view["member_count"], member_count);
+    }
+}

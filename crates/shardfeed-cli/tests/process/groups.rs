@@ -224,7 +224,12 @@ fn last_admin_leaves_and_a_member_succeeds() {
     assert_eq!(group.get_view(&senior)["role"], "admin");
     assert_eq!(group.get_view(&junior)["role"], "member");
     assert_eq!(group.get_view(&founder)["state"], "left");
-    group.wait_for_texts(&founder, &[]);
+    group.wait_for_texts(&founder, &["farewell", "reply"]);
+    founder.run_json_command(&["group", "delete", &group.id]);
+    wait_until("the chat is erased", || {
+        founder.get("/v1/groups")["groups"] == json!([])
+    });
+    assert!(founder.list_texts(&format!("author={}", senior.get_user_id())).is_empty());
     group.wait_for_texts(&senior, &["farewell", "reply"]);
 }
 

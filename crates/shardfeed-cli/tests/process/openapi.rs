@@ -63,6 +63,7 @@ fn every_json_operation_satisfies_its_schema() {
     // Calls that remove parts of the fixture come last.
     operations.sort_by_key(|(method, path, _)| {
         (
+            path.ends_with("/leave-and-delete"),
             path.ends_with("/leave"),
             method == Method::DELETE,
             method != Method::GET,
