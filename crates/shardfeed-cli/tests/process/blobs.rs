@@ -154,7 +154,9 @@ fn a_group_file_reaches_members_only() {
 
     assert!(is_cached(&member, &blob_id));
     member.run_json_command(&["group", "leave", "--delete", &group_id]);
-    wait_until("deleting the chat evicts the file", || !is_cached(&member, &blob_id));
+    wait_until("deleting the chat evicts the file", || {
+        !is_cached(&member, &blob_id)
+    });
 }
 
 #[test]

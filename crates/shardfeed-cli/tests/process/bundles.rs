@@ -5,7 +5,8 @@ use std::fs;
 use serde_json::{Value, json};
 use shardfeed_core::Hash;
 
-use crate::harness::{TestNode, get_string};
+use crate::devices::start_linked_device;
+use crate::harness::{TestNode, get_string, wait_until};
 
 /// Exports a bundle into the node's temporary directory. Returns its path and id.
 fn export_bundle(node: &TestNode, name: &str, options: &[&str]) -> (String, String) {
@@ -169,7 +170,11 @@ fn export_names_the_departure_of_an_inviter_with_another_device_and_takes_force(
     let admin = TestNode::start(&[]);
     let group_id = admin.create_group("Irrigation");
     let member = start_offline_member(&admin, &group_id);
-    admin.link_device(&[&admin]).stop();
+    let mut tablet = start_linked_device(&admin, &admin);
+    wait_until("the tablet has joined", || {
+        tablet.get("/v1/groups")["groups"][0]["state"] == "member"
+    });
+    tablet.stop();
     admin.run_json_command(&["group", "leave", &group_id]);
     for (name, options, omitted_ids, member_count) in [
         ("plain.bundle", &[][..], json!([group_id]), 2),

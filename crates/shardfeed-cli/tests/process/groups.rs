@@ -229,7 +229,11 @@ fn last_admin_leaves_and_a_member_succeeds() {
     wait_until("the chat is erased", || {
         founder.get("/v1/groups")["groups"] == json!([])
     });
-    assert!(founder.list_texts(&format!("author={}", senior.get_user_id())).is_empty());
+    assert!(
+        founder
+            .list_texts(&format!("author={}", senior.get_user_id()))
+            .is_empty()
+    );
     group.wait_for_texts(&senior, &["farewell", "reply"]);
 }
 

@@ -139,3 +139,76 @@ impl App {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use serde_json::json;
+    use shardfeed_core::codec::encode_value;
+
+    use super::*;
+    use crate::app::feed::{Audience, NewEntry};
+    use crate::app::groups::{NewGroup, Settings};
+    use crate::testing::{Network, NodeIndex};
+
+    /// Returns a device with a group that holds one message.
+    fn create_chat(network: &mut Network) -> Result<(NodeIndex, GroupId)> {
+        let node = network.add_device();
+        let group_id = network.call(node, |app| {
+            let group_id = app.create_group(NewGroup {
+                name: "Market".into(),
+                ..NewGroup::default()
+            })?;
+            app.publish_entry(&NewEntry::new(
+                Audience::Group(group_id),
+                &json!({"text": "note"}),
+            ))?;
+            Ok(group_id)
+        })?;
+        network.run_for(Duration::from_secs(1));
+        Ok((node, group_id))
+    }
+
+    #[test]
+    fn departure_of_an_earlier_release_erases_the_messages_and_keeps_the_chat_listed() -> Result<()>
+    {
+        for is_stored in [false, true] {
+            let mut network = Network::new(1);
+            let (node, group_id) = create_chat(&mut network)?;
+            network.call(node, |app| app.leave_group(group_id))?;
+            assert!(!network.call(node, |app| app.is_purge_requested(group_id))?);
+            if is_stored {
+                let mut store = network.stop_node(node);
+                store.delete_value("storage/migrated version", &[])?;
+                network.start_node(node, store)?;
+            } else {
+                network.call(node, |app| {
+                    let entry = encode_value(&(2_u8, app.load_settings()?.0));
+                    app.merge_settings(Settings::decode(&entry)).map(drop)
+                })?;
+            }
+            network.call(node, |app| {
+                assert!(app.read_present_retention(group_id)? == Some(Retention::Erased));
+                assert!(app.awaits_purge(group_id));
+                app.discard_group(group_id)?;
+                assert!(app.is_group_purged(group_id)? && app.is_listed(group_id)?);
+                Ok(())
+            })?;
+        }
+        Ok(())
+    }
+
+    #[test]
+    fn deletion_after_a_void_departure_does_not_apply_to_the_next_one() -> Result<()> {
+        let mut network = Network::new(2);
+        let (node, group_id) = create_chat(&mut network)?;
+        network.call(node, |app| {
+            app.share_retention(group_id, Retention::Deleted)?;
+            app.review_group(group_id)?;
+            app.leave_group(group_id)?;
+            assert!(!app.is_purge_requested(group_id)? && !app.get_group(group_id)?.is_deleted);
+            Ok(())
+        })
+    }
+}

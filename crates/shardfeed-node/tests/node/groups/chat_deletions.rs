@@ -60,7 +60,7 @@ fn deletion_yields_to_a_resumption_on_an_offline_device() {
         fixture.call(FOUNDER, |app, _| app.create_direct_group(partner_id, None));
         fixture.send_message(FOUNDER, "resumed");
         fixture.call(laptop, App::delete_chat);
-        fixture.wait_for_state(tablet, GroupState::Left);
+        fixture.wait_for_value(None, |fixture| fixture.get_view(tablet));
         let store = fixture.network.stop_node(laptop);
         fixture.network.start_node(laptop, store).unwrap();
         fixture.network.run_for(DELIVERY_TIMEOUT * 5);

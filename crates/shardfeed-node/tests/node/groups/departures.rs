@@ -71,7 +71,7 @@ fn rejoining_does_not_start_a_generation() {
     let log_id = publish_post(&mut fixture);
     fixture.send_message(member, "before");
     fixture.wait_for_texts(FOUNDER, &["before"]);
-    fixture.call(member, App::leave_group);
+    fixture.call(member, App::leave_and_delete_group);
     fixture.assert_agreement(&[FOUNDER]);
     fixture.call_with_user(FOUNDER, App::invite_member, member);
     fixture.accept_invitation(member);
@@ -93,7 +93,7 @@ fn unsent_messages_of_every_device_are_delivered_after_leaving() {
         } else {
             phone
         };
-        fixture.call(leaver, App::leave_group);
+        fixture.call(leaver, App::leave_and_delete_group);
         fixture.wait_for_texts(leaver, &[]);
         let store = fixture.network.crash_node(phone);
         fixture.network.start_node(phone, store).unwrap();

@@ -25,8 +25,10 @@ fn joining_and_leaving_apply_to_every_device() {
     fixture.assert_agreement(&[FOUNDER, first, second]);
     fixture.call(first, App::leave_group);
     fixture.wait_for_state(second, GroupState::Left);
-    assert!(fixture.list_entries(second).is_empty());
+    fixture.wait_for_texts(second, &["second device"]);
+    fixture.call(first, App::delete_chat);
     fixture.wait_for_value(0, |fixture| fixture.count_ciphertexts(second));
+    assert_eq!(fixture.get_view(second), None);
     fixture.assert_agreement(&[FOUNDER]);
     fixture.wait_for_texts(FOUNDER, &["second device"]);
 }

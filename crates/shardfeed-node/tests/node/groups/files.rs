@@ -411,7 +411,7 @@ fn an_exclusion_ends_a_running_transfer() {
 }
 
 #[test]
-fn leaving_unfollowing_and_blocking_delete_the_files() {
+fn deleting_a_chat_unfollowing_and_blocking_delete_the_files() {
     let mut fixture = Fixture::new(9);
     let member = fixture.add_member(LEFT_RELAY);
     let group_files = [(FOUNDER, 1), (member, 2)]
@@ -423,7 +423,7 @@ fn leaving_unfollowing_and_blocking_delete_the_files() {
         .network
         .upload_file(member, Some(fixture.group_id), b"never posted")
         .unwrap();
-    fixture.call(member, App::leave_group);
+    fixture.call(member, App::leave_and_delete_group);
     fixture.wait_until_files_deleted(&[member]);
 
     let (file, author) = (
@@ -530,7 +530,7 @@ fn attachment_sent_offline_is_delivered_after_leaving() {
             .set_input_delay(member, Duration::from_millis(input_delay_ms));
         fixture.start_partition();
         let file = fixture.attach_file(FOUNDER, Visibility::Group, PHOTO_BYTES);
-        fixture.call(FOUNDER, App::leave_group);
+        fixture.call(FOUNDER, App::leave_and_delete_group);
         assert_eq!(fixture.get_view(FOUNDER).unwrap().state, GroupState::Left);
         assert_eq!(fixture.read_stored_elsewhere(FOUNDER, &file), None);
         let store = fixture.network.crash_node(FOUNDER);

@@ -86,7 +86,7 @@ fn leaver_delivers_the_branches_of_an_excluded_author() {
     let photo = attach_branch_file(&mut fixture, author, Visibility::Group);
     fixture.network.disconnect(author, LEFT_RELAY);
     fixture.call_with_user(FOUNDER, App::exclude_member, author);
-    fixture.call(FOUNDER, App::leave_group);
+    fixture.call(FOUNDER, App::leave_and_delete_group);
     let store = fixture.network.stop_node(LEFT_RELAY);
     fixture.network.start_node(LEFT_RELAY, store).unwrap();
     for node in [receiver, member] {

@@ -204,7 +204,7 @@ fn rejoin_after_a_purge_marks_no_earlier_message_as_late() {
         fixture.disconnect_nodes(&[member]);
         fixture.call_with_user(FOUNDER, App::exclude_member, user);
         fixture.wait_for_state(user, GroupState::Excluded);
-        fixture.call(user, App::leave_group);
+        fixture.call(user, App::leave_and_delete_group);
         fixture.wait_for_value(0, |fixture| fixture.count_ciphertexts(user));
         fixture.disconnect_nodes(&[FOUNDER]);
         if is_restarted {

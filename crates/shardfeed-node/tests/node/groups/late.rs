@@ -45,7 +45,7 @@ fn exclusion_outlasts_a_stale_revocation_or_departure_of_its_author() {
 
         fixture.network.connect(excluded, LEFT_RELAY);
         let members = if is_departure {
-            fixture.call(FOUNDER, App::leave_group);
+            fixture.call(FOUNDER, App::leave_and_delete_group);
             vec![member]
         } else {
             revoke_device(&mut fixture, FOUNDER, phone);
@@ -220,7 +220,7 @@ fn void_addition_is_listed_whoever_reports_it() {
         let admin = fixture.add_admin(LEFT_RELAY);
         let phone = fixture.link_device(admin, RIGHT_RELAY);
         fixture.start_partition();
-        fixture.call(admin, App::leave_group);
+        fixture.call(admin, App::leave_and_delete_group);
         let newcomer = fixture.add_device(RIGHT_RELAY, IdentitySource::NewUser);
         let code = fixture.call_with_user(phone, App::invite_member, newcomer);
         if !has_joined {

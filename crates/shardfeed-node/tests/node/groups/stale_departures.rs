@@ -237,7 +237,7 @@ fn deletion_on_a_stale_device_yields_to_a_resumed_chat() {
                 fixture.wait_for_texts(node, &["earlier", "resumed", "later"]);
             }
         } else {
-            fixture.wait_for_state(FOUNDER, GroupState::Left);
+            fixture.wait_for_value(None, |fixture| fixture.get_view(FOUNDER));
             assert_eq!(fixture.get_view(laptop), None);
         }
     }

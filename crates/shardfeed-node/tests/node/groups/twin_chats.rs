@@ -57,7 +57,7 @@ fn partner_that_returns_gets_both_twins() {
     for uses_group_id in [false, true] {
         let mut fixture = Fixture::new(2);
         let (partner, group_ids) = create_twins(&mut fixture, [&[], &[]]);
-        fixture.call(partner, App::leave_group);
+        fixture.call(partner, App::leave_and_delete_group);
         fixture.network.run_for(DELIVERY_TIMEOUT);
         if uses_group_id {
             fixture.call_with_user(FOUNDER, App::invite_member, partner);
@@ -77,7 +77,7 @@ fn partner_that_returns_gets_both_twins() {
 fn message_to_an_earlier_group_reaches_a_partner_that_started_another() {
     let mut fixture = Fixture::new(3);
     let (partner, group_ids) = create_twins(&mut fixture, [&[], &[]]);
-    fixture.call(partner, App::leave_group);
+    fixture.call(partner, App::leave_and_delete_group);
     fixture.network.run_for(DELIVERY_TIMEOUT);
     fixture.open_chat(partner, FOUNDER);
     fixture.accept_invitation(FOUNDER);
@@ -96,7 +96,7 @@ fn restarted_chat_delivers_only_after_a_write_that_follows_the_departure() {
         fixture.accept_invitation(partner);
         fixture.send_message(partner, "earlier");
         fixture.disconnect_nodes(&[partner]);
-        fixture.call(FOUNDER, App::leave_group);
+        fixture.call(FOUNDER, App::leave_and_delete_group);
         fixture.network.run_for(DELIVERY_TIMEOUT);
         let second_id = fixture.open_chat(FOUNDER, partner);
         if has_offline_write {
@@ -211,7 +211,7 @@ fn messages_of_a_chat_that_its_founder_left_reach_the_invited_partner() {
         fixture.choose_mirrors(FOUNDER, &[LEFT_RELAY][usize::from(!has_mirror)..]);
         fixture.send_message(FOUNDER, "first");
         fixture.network.run_for(DELIVERY_TIMEOUT);
-        fixture.call(FOUNDER, App::leave_group);
+        fixture.call(FOUNDER, App::leave_and_delete_group);
         fixture.network.run_for(DELIVERY_TIMEOUT);
         fixture.reconnect_nodes(&[partner, FOUNDER][..=usize::from(is_offline)]);
         fixture.accept_invitation(partner);
@@ -260,7 +260,7 @@ fn device_that_leaves_and_restarts_a_chat_offline_delivers_both_groups() {
         let group_id = fixture.open_chat(FOUNDER, partner);
         fixture.choose_mirrors(FOUNDER, &[LEFT_RELAY]);
         fixture.send_message(FOUNDER, text);
-        fixture.call(FOUNDER, App::leave_group);
+        fixture.call(FOUNDER, App::leave_and_delete_group);
         group_id
     });
     fixture.reconnect_nodes(&[FOUNDER]);
@@ -283,7 +283,7 @@ fn left_conversation_awaits_the_delivery_of_each_group() {
         fixture.accept_invitation(partner);
         fixture.disconnect_nodes(&[FOUNDER][usize::from(is_online)..]);
         fixture.send_message(FOUNDER, "message");
-        fixture.call(FOUNDER, App::leave_group);
+        fixture.call(FOUNDER, App::leave_and_delete_group);
         fixture.network.run_for(DELIVERY_TIMEOUT);
         group_id
     });
@@ -336,7 +336,7 @@ fn mirror_that_is_copied_during_its_removal_is_removed_by_either_user() {
         fixture.network.disconnect(partner, RIGHT_RELAY);
         fixture.choose_mirrors(partner, &[]);
         if has_copier_left {
-            fixture.call(FOUNDER, App::leave_group);
+            fixture.call(FOUNDER, App::leave_and_delete_group);
         }
         fixture.network.run_for(DELIVERY_TIMEOUT);
         fixture.network.connect(partner, RIGHT_RELAY);
@@ -374,7 +374,7 @@ fn both_users_list_the_mirrors_in_use_after_a_decline() {
         let declined_id = fixture.open_chat(FOUNDER, partner);
         fixture.choose_mirrors(FOUNDER, &[LEFT_RELAY]);
         fixture.wait_for_state(partner, GroupState::Invited);
-        fixture.call(partner, App::leave_group);
+        fixture.call(partner, App::leave_and_delete_group);
         fixture.network.run_for(DELIVERY_TIMEOUT);
         assert_eq!(fixture.get_view(FOUNDER).unwrap().mirror_count, 1);
         let accepted_id = fixture.open_chat(partner, FOUNDER);
@@ -420,7 +420,7 @@ fn phone_that_starts_and_leaves_a_chat_twice_around_a_recovery_ends_its_handover
         };
         fixture.disconnect_nodes(&[phone]);
         let first_id = start_chat(&mut fixture, "first");
-        fixture.call(phone, App::leave_group);
+        fixture.call(phone, App::leave_and_delete_group);
         let recovered = fixture.add_device(LEFT_RELAY, IdentitySource::Recover(phrase));
         fixture.network.connect(phone, partner);
         fixture.network.run_for(DELIVERY_TIMEOUT);
@@ -428,7 +428,7 @@ fn phone_that_starts_and_leaves_a_chat_twice_around_a_recovery_ends_its_handover
         fixture.network.run_for(DELIVERY_TIMEOUT);
         fixture.reconnect_nodes(&[phone]);
         fixture.disconnect_nodes(&[recovered]);
-        fixture.call(phone, App::leave_group);
+        fixture.call(phone, App::leave_and_delete_group);
         fixture
             .network
             .run_for(DELIVERY_TIMEOUT * (seed as u32 % 2));
@@ -486,7 +486,7 @@ fn message_of_a_stale_device_reaches_a_partner_that_restarted_the_chat_without_a
     let mut fixture = Fixture::new(32);
     let (partner, group_ids) = create_twins(&mut fixture, [&[LEFT_RELAY], &[]]);
     fixture.network.disconnect(partner, RIGHT_RELAY);
-    fixture.call(FOUNDER, App::leave_group);
+    fixture.call(FOUNDER, App::leave_and_delete_group);
     fixture.network.run_for(DELIVERY_TIMEOUT);
     let restarted_id = fixture.open_chat(FOUNDER, partner);
     fixture.group_id = group_ids[1];

@@ -114,7 +114,7 @@ fn leaver_delivers_a_file_that_was_uploaded_to_the_other_group_of_a_direct_chat(
         fixture.call(leaver, |app, _| app.publish_entry(&entry));
         (blob_id, content)
     });
-    fixture.call(leaver, |app, _| app.leave_group(group_ids[0]));
+    fixture.call(leaver, |app, _| app.leave_and_delete_group(group_ids[0]));
     fixture.end_partition();
     fixture.wait_until_files_deleted(&[leaver]);
     for (blob_id, content) in uploads {
@@ -133,7 +133,7 @@ fn failed_call_during_an_upload_changes_nothing() {
     fixture.call_with_user(FOUNDER, App::exclude_member, author);
     fixture.network.run_for(DELIVERY_TIMEOUT);
     let result = fixture.try_call(author, |app, group_id| {
-        app.leave_group(group_id)?;
+        app.leave_and_delete_group(group_id)?;
         app.delete_entry(Default::default())
     });
     assert!(result.is_err());

@@ -57,7 +57,7 @@ fn deleting_a_left_chat_reaches_a_device_that_was_offline() {
     for is_invited_again in [false, true] {
         let mut fixture = Fixture::new(2);
         let phone = fixture.add_member(LEFT_RELAY);
-        let laptop = fixture.link_device(phone, RIGHT_RELAY);
+        let laptop = fixture.link_device(phone, LEFT_RELAY);
         fixture.send_message(FOUNDER, "before");
         fixture.wait_for_texts(laptop, &["before"]);
         fixture.call(phone, App::leave_group);

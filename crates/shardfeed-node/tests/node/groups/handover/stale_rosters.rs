@@ -63,7 +63,7 @@ fn leavers_do_not_report_a_group_as_empty_without_every_departure() {
 }
 
 #[test]
-fn every_device_and_the_mirror_purge_after_the_last_member_leaves() {
+fn only_the_mirror_purges_unasked_after_the_last_member_deletes_the_chat() {
     for seed in 0..8 {
         let mut fixture = Fixture::new(seed);
         let siblings = [LEFT_RELAY, RIGHT_RELAY].map(|relay| fixture.link_device(FOUNDER, relay));
@@ -73,8 +73,9 @@ fn every_device_and_the_mirror_purge_after_the_last_member_leaves() {
         fixture.send_message(FOUNDER, "note");
         fixture.network.run_for(DELIVERY_TIMEOUT);
         fixture.call(FOUNDER, App::leave_and_delete_group);
-        for node in [FOUNDER, LEFT_RELAY].into_iter().chain(siblings) {
-            fixture.wait_until_purged(node);
+        fixture.wait_until_purged(LEFT_RELAY);
+        for node in [FOUNDER].into_iter().chain(siblings) {
+            fixture.assert_erased_only_on_request(node);
         }
     }
 }
@@ -97,13 +98,16 @@ fn last_member_keeps_its_messages_for_the_invitee_of_a_stale_device() {
             fixture.wait_for_texts(newcomer, &["last"]);
         }
         for node in [FOUNDER, tablet, laptop] {
-            fixture.wait_until_purged(node);
+            match is_inviting {
+                true => fixture.wait_until_purged(node),
+                false => fixture.assert_erased_only_on_request(node),
+            }
         }
     }
 }
 
 #[test]
-fn last_member_purges_once_its_absent_device_is_retired() {
+fn last_member_erases_only_on_request_although_its_absent_device_is_retired() {
     let mut fixture = Fixture::new(5);
     let [tablet, laptop] = [LEFT_RELAY; 2].map(|relay| fixture.link_device(FOUNDER, relay));
     fixture.send_message(FOUNDER, "last");
@@ -114,7 +118,7 @@ fn last_member_purges_once_its_absent_device_is_retired() {
     fixture.assert_handing_over(FOUNDER);
     fixture.call(FOUNDER, |app, _| app.retire_device(device_id));
     for node in [FOUNDER, tablet] {
-        fixture.wait_until_purged(node);
+        fixture.assert_erased_only_on_request(node);
     }
 }
 
@@ -139,7 +143,7 @@ fn last_member_of_a_mirrored_group_keeps_its_messages_for_the_invitee_of_a_stale
 }
 
 #[test]
-fn last_members_devices_purge_without_being_online_together() {
+fn last_members_devices_serve_an_invitee_without_having_been_online_together() {
     for is_inviting in [false, true] {
         let mut fixture = Fixture::new(7);
         let [tablet, laptop] = [LEFT_RELAY; 2].map(|relay| fixture.link_device(FOUNDER, relay));
@@ -165,8 +169,12 @@ fn last_members_devices_purge_without_being_online_together() {
             fixture.reconnect_nodes(&[newcomer, laptop, FOUNDER, tablet]);
             fixture.wait_for_texts(newcomer, &["last"]);
         }
-        for node in [FOUNDER, tablet, LEFT_RELAY] {
-            fixture.wait_until_purged(node);
+        fixture.wait_until_purged(LEFT_RELAY);
+        for node in [FOUNDER, tablet] {
+            match is_inviting {
+                true => fixture.wait_until_purged(node),
+                false => fixture.assert_erased_only_on_request(node),
+            }
         }
     }
 }
