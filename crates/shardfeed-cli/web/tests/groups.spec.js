@@ -116,6 +116,11 @@ test("a member who joins by code reads the history, sees its picture, and leaves
   await followLinks(lan, "Members");
   await submitDialog(lan, "Leave");
   await expect(lan.getByText("You left this group")).toBeVisible();
+  await followLinks(lan, "Market");
+  await expect(lan.getByAltText("hills.png")).toBeVisible();
+  await expect(lan.getByRole("textbox")).toHaveCount(0);
+  await submitDialog(lan, "Delete chat");
+  await expect(lan.getByText("No chats yet")).toBeVisible();
 });
 
 test("a leaver keeps undelivered messages until a dialog has named the loss", async ({
@@ -132,12 +137,31 @@ test("a leaver keeps undelivered messages until a dialog has named the loss", as
   await followLinks(lan, "Members");
   await submitDialog(lan, "Leave");
   await followLinks(lan, "Market");
+  await expect(lan.getByText("Not delivered: no member")).toBeVisible();
+  await expect(lan.getByText("Goodbye")).toBeVisible();
+  await submitDialog(lan, "Delete chat");
+  await followLinks(lan, "Deleted, but not delivered");
   await expect(lan.getByText("keeps the messages hidden")).toBeVisible();
   await expect(lan.getByText("Goodbye")).toBeHidden();
   await clickButton(lan, "Erase now");
   await expect(lan.getByText("lost for all members")).toBeVisible();
   await completeDialog(lan);
   await expect(lan.getByText("keeps the messages hidden")).toBeHidden();
+  await followLinks(lan, "Chats");
+  await expect(lan.getByText("No chats yet")).toBeVisible();
+});
+
+test("Leave and delete removes the chat once a member has its messages", async ({ cluster }) => {
+  const meiNode = await cluster.startMember("Mei");
+  const lanNode = await cluster.startMember("Lan", meiNode);
+  const groupId = await meiNode.createGroup("Market", lanNode);
+  const lan = await cluster.openApp(lanNode);
+  await followLinks(lan, "Chats", "Market");
+  await submitComposer(lan, "Goodbye");
+  await followLinks(lan, "Members");
+  await submitDialog(lan, "Leave and delete");
+  await expect(lan.getByText("No chats yet")).toBeVisible();
+  await meiNode.waitForEntries(`group_id=${groupId}`, 1);
 });
 
 test("an admin renames, restricts, hides, appoints and admits through a link", async ({

@@ -248,7 +248,7 @@ test("a revoked device does not offer to leave a chat", async ({ cluster }) => {
   const page = await cluster.openApp(device);
   await page.goto(`/#/members/${groupId}`);
   const button = page.getByRole("button", { name: "Leave" });
-  await expect(button).toBeVisible();
+  await expect(button).toHaveText(["Leave", "Leave and delete"]);
   await primary.callApi("DELETE", path);
   await expect(page.locator("header .tag")).toHaveText("Revoked");
   await expect(button).toHaveCount(0);

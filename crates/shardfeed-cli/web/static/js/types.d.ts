@@ -146,6 +146,8 @@ interface Group {
   is_partner_blocked: boolean;
   only_admins_post: boolean;
   awaits_confirmation: boolean;
+  is_deleted: boolean;
+  is_departure_unverified: boolean;
   undecided_count: number;
   mirror_ids: string[];
   role: Member["role"] | null;

@@ -38,6 +38,7 @@ export default {
   cancelRequest: "Stop waiting",
   cancelRequestHint:
     "This removes the group from your chats. Admins may still see your request and send you an invitation, which you can decline.",
+  chatNotDelivered: "Deleted, but not delivered.",
   chats: "Chats",
   claimPrimary: "Make this the primary device",
   claimPrimaryHint:
@@ -56,8 +57,6 @@ export default {
   currentDevice: "This device",
   decline: "Decline",
   declineHint: "To join later, you will need a new invitation.",
-  declineHistoryHint:
-    "This group’s earlier messages are deleted from your devices. To join later, you will need a new invitation.",
   declineRequestHint: "{user} will not join this group, and is told so.",
   delete: "Delete",
   deleteChat: "Delete chat",
@@ -66,6 +65,8 @@ export default {
   deleteHint: "This is removed from other devices when they next sync. It cannot be undone.",
   demoteAdmin: "Remove as admin",
   demoteAdminHint: "{user} stays in the group as an ordinary member.",
+  departureUnverified:
+    "A device that you have removed left it, and may never have told the members.",
   deviceName: "Device name",
   deviceWarning_removed: "This device was revoked. It gets no new chat messages and cannot write.",
   deviceWarning_suspended: "This device is suspended until you confirm it on your primary device.",
@@ -228,7 +229,7 @@ export default {
   group_joining: "Joining. Waiting for a member or a mirror to come into reach.",
   group_left: "You left this group or declined its invitation.",
   handoverPending:
-    "This device keeps the messages hidden until another member or a mirror has them all, and then erases them.",
+    "This device keeps the messages hidden until another member or a mirror has them all, and then erases them. If nobody is left to take them, choose Erase now.",
   hiddenAuthor: "Messages hidden for everyone",
   hideAuthor: "Hide all their messages",
   hideAuthorHint:
@@ -295,9 +296,18 @@ export default {
   lateProfile: "Your profile, with the name “{name}”",
   later: "Not now",
   leave: "Leave",
+  leaveAgain: "Leave again",
+  leaveAgainHint:
+    "This tells the members that you have left. If the removed device invited someone whom they have not heard of, an admin has to invite that person again.",
+  leaveAndDelete: "Leave and delete",
+  leaveAndDeleteHint:
+    "The messages disappear from all of your devices, and this cannot be undone. They are erased once another member or a mirror has them. You need a new invitation to return.",
   leaveHint:
-    "The messages disappear from your devices, and are erased once another member or a mirror has them. You need a new invitation to return.",
-  leaveLastHint: "You are the last member. The messages and files are lost for good.",
+    "You can still read the earlier messages, but get no new ones and cannot write. You need a new invitation to return.",
+  leaveLastHint:
+    "You are the last member, so the messages and files are lost for good. Nobody else can take them, so each of your devices keeps them hidden until you choose Erase now there.",
+  leftNotDelivered:
+    "Not delivered: no member or mirror has confirmed all of the messages yet. This device keeps trying.",
   liftSuspensions: "Undo all of that admin’s removals",
   liftSuspensionsHint:
     "Everyone whom that admin or device suspended becomes a member again, including any whose suspension arrives later.",

@@ -36,6 +36,7 @@ const messages = {
   cancelRequest: "不再等待",
   cancelRequestHint:
     "此群将从你的聊天列表中移除。管理员可能仍会看到你的申请并向你发出邀请，届时你可以拒绝。",
+  chatNotDelivered: "已删除，但尚未送达。",
   chats: "聊天",
   claimPrimary: "设为主设备",
   claimPrimaryHint: "主设备丢失时使用。之后由本设备关联和吊销其他设备，请随后吊销丢失的设备。",
@@ -52,7 +53,6 @@ const messages = {
   currentDevice: "本设备",
   decline: "拒绝",
   declineHint: "以后想加入，需要对方重新邀请。",
-  declineHistoryHint: "这个群以前的消息将从你的设备上删除。以后想加入，需要对方重新邀请。",
   declineRequestHint: "{user} 将不会加入本群，并会得知申请被拒绝。",
   delete: "删除",
   deleteChat: "删除聊天",
@@ -61,6 +61,7 @@ const messages = {
   deleteHint: "其他设备下次同步时也会删除这条内容。此操作无法撤销。",
   demoteAdmin: "取消管理员",
   demoteAdminHint: "{user} 将作为普通成员留在群里。",
+  departureUnverified: "退出是在一台已被你移除的设备上进行的，它可能从未通知其他成员。",
   deviceName: "设备名称",
   deviceWarning_removed: "本设备已被吊销，收不到新的聊天消息，也不能发布内容。",
   deviceWarning_suspended: "本设备已暂停使用，请在主设备上确认。",
@@ -198,7 +199,8 @@ const messages = {
   group_invited: "你收到了这个聊天的邀请。",
   group_joining: "正在加入，等待连上任一成员或代存中继站。",
   group_left: "你已退出此群，或拒绝了它的邀请。",
-  handoverPending: "本设备会隐藏并保留这些消息，等其他成员或代存中继站全部收到后再清除。",
+  handoverPending:
+    "本设备会隐藏并保留这些消息，等其他成员或代存中继站全部收到后再清除。如果已经没有人能接收，请选择“立即清除”。",
   hiddenAuthor: "消息已对所有人隐藏",
   hideAuthor: "隐藏此人的全部消息",
   hideAuthorHint:
@@ -257,8 +259,16 @@ const messages = {
   lateProfile: "你的个人资料，名字为“{name}”",
   later: "暂不",
   leave: "退出",
-  leaveHint: "消息将从你的设备上消失，并在其他成员或代存中继站收到后清除。再次加入需要新的邀请。",
-  leaveLastHint: "你是最后一位成员。消息和文件将永久丢失。",
+  leaveAgain: "再次退出",
+  leaveAgainHint:
+    "这会通知成员你已退出。如果那台已移除的设备邀请过他们还不知道的人，管理员需要重新邀请。",
+  leaveAndDelete: "退出并删除",
+  leaveAndDeleteHint:
+    "消息将从你的所有设备上消失，无法恢复，并在其他成员或代存中继站收到后清除。再次加入需要新的邀请。",
+  leaveHint: "你仍可阅读以前的消息，但不会再收到新消息，也不能发言。再次加入需要新的邀请。",
+  leaveLastHint:
+    "你是最后一位成员，消息和文件将永久丢失。由于没有人能接收，你的每台设备都会隐藏并保留它们，直到你在该设备上选择“立即清除”。",
+  leftNotDelivered: "尚未送达：还没有成员或代存中继站确认收到全部消息。本设备会继续尝试。",
   liftSuspensions: "撤销该管理员的全部移除",
   liftSuspensionsHint: "被该管理员或设备暂停的所有人都将恢复为成员，包括以后才传到的暂停。",
   likes: "赞（{count}）",

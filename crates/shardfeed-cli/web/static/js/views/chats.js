@@ -57,6 +57,7 @@ export function describeInactiveChat(group) {
   if (group.refusal) return translate(`joinRefusal_${group.refusal}`);
   if (group.waiting_for === "approval") return translate("waiting_approval");
   if (group.awaits_confirmation) return translate("awaitsConfirmation");
+  if (group.is_deleted) return translate("chatNotDelivered");
   if (state === "left" && direct_user_id) return translate("directChatLeft");
   if (state !== "member") return translate(`group_${state}`);
   if (group.is_partner_blocked) return translate("partnerBlocked");
@@ -92,12 +93,11 @@ export function createDiscardCommand(groupId) {
   };
 }
 
-/** @param {Pick<Chat, "group_id"> & Partial<Chat>} chat */
-export function renderInvitationButtons({ group_id, last_message, direct_user_id }) {
-  const deletesHistory = last_message && !direct_user_id;
+/** @param {Pick<Chat, "group_id">} chat */
+export function renderInvitationButtons({ group_id }) {
   const decline = {
     label: translate("decline"),
-    consequence: translate(deletesHistory ? "declineHistoryHint" : "declineHint"),
+    consequence: translate("declineHint"),
     action: () => sendChange("POST", `/v1/groups/${group_id}/decline`),
   };
   return [

@@ -215,29 +215,45 @@ function WaitingNotice({ chat, items }) {
 }
 
 /**
- * Returns the command that ends the user's membership, or deletes a chat that has ended. A revoked or
+ * Renders the commands that end the user's membership, or delete a chat that has ended. A revoked or
  * suspended device cannot end a membership.
  * @param {Group} group
+ * @param {string} [className] Applies to the command that deletes messages.
  */
-export function createRemovalCommand(group) {
-  const { group_id, state, direct_user_id, member_count } = group;
+export function renderRemovalCommands(group, className) {
+  const { group_id, state, direct_user_id, member_count, partner_state } = group;
   const isActive = state === "member" || state === "joining";
   if (isActive && (status.is_removed || status.is_suspended)) return null;
-  const leaveHint = state === "member" && member_count === 1 ? "leaveLastHint" : "leaveHint";
+  if (group.is_deleted) return renderCommand(createDiscardCommand(group_id), "danger");
   const path = `/v1/groups/${group_id}`;
-  return {
-    label: translate(isActive && !direct_user_id ? "leave" : "deleteChat"),
-    consequence: translate(isActive ? leaveHint : "deleteChatHint"),
+  const mustLeave = isActive && partner_state !== "left";
+  const leaveName = mustLeave ? "leave" : "leaveAgain";
+  const leave = {
+    label: translate(leaveName),
+    consequence: translate(`${leaveName}Hint`),
     async action() {
       const openScreen = prepareNavigation();
-      if (isActive) await sendChange("POST", `${path}/leave`);
-      if (!isActive || direct_user_id) {
-        await sendChange("DELETE", path);
-        await getDraft(getChatScope(group)).discardContent();
-      }
+      await sendChange("POST", `${path}/leave`);
       openScreen("#/chats");
     },
   };
+  const hint = state === "member" && member_count === 1 ? "leaveLastHint" : "leaveAndDeleteHint";
+  const deletion = {
+    label: translate(mustLeave && !direct_user_id ? "leaveAndDelete" : "deleteChat"),
+    consequence: translate(mustLeave ? hint : "deleteChatHint"),
+    async action() {
+      const openScreen = prepareNavigation();
+      await (mustLeave
+        ? sendChange("POST", `${path}/leave-and-delete`)
+        : sendChange("DELETE", path));
+      await getDraft(getChatScope(group)).discardContent();
+      openScreen("#/chats");
+    },
+  };
+  return [
+    (mustLeave || group.is_departure_unverified) && renderCommand(leave),
+    renderCommand(deletion, className),
+  ];
 }
 
 /**
@@ -259,11 +275,15 @@ function renderFooter(chat, handleSent) {
         renderCommand(cancel),
       );
     }
-    if (chat.state === "left" && chat.waiting_for === "delivery")
+    if (chat.is_deleted)
       return renderNotice(
         `${description} ${translate("handoverPending")}`,
-        renderCommand(createDiscardCommand(chat.group_id), "danger"),
-        renderCommand(createRemovalCommand(chat)),
+        renderRemovalCommands(chat),
+      );
+    if (chat.state === "left" && (chat.waiting_for === "delivery" || chat.is_departure_unverified))
+      return renderNotice(
+        `${description} ${translate(chat.is_departure_unverified ? "departureUnverified" : "leftNotDelivered")}`,
+        renderRemovalCommands(chat),
       );
     if (chat.refused_members.length > 0)
       return chat.refused_members.map(
@@ -282,7 +302,7 @@ function renderFooter(chat, handleSent) {
       description,
       chat.state === "invited"
         ? renderInvitationButtons(chat)
-        : canDelete && renderCommand(createRemovalCommand(chat)),
+        : canDelete && renderRemovalCommands(chat),
     );
   }
   const deviceState = getDeviceState();

@@ -18,7 +18,7 @@ import { sendChange, status, useQuery } from "../session.js";
 import { html, useEffect, useState } from "../ui.js";
 import { addNames, fetchUsers } from "../users.js";
 import { addTitle, describeInactiveChat, formatTitle } from "./chats.js";
-import { createRemovalCommand } from "./conversation.js";
+import { renderRemovalCommands } from "./conversation.js";
 import { LateMessages } from "./late-messages.js";
 import { formatMirrors, showMirrorDialog } from "./mirrors.js";
 
@@ -62,7 +62,7 @@ export function MembersView({ id }) {
               renderItem: (member) => renderMember(group, member),
               className: "stack compact",
             }),
-          group.state !== "invited" && renderCommand(createRemovalCommand(group), "danger"),
+          group.state !== "invited" && renderRemovalCommands(group, "danger"),
         ]
       }
     <//>`;
