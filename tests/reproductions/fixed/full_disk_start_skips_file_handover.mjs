@@ -61,7 +61,10 @@ await waitUntil(
   async () => (await member.listTexts(`group_id=${group_id}`)).includes("list"),
   "the message arrives",
 );
-await waitUntil(() => phone.call("POST", `/v1/groups/${group_id}/leave-and-delete`), "the user leaves");
+await waitUntil(
+  () => phone.call("POST", `/v1/groups/${group_id}/leave-and-delete`),
+  "the user leaves",
+);
 await sleep(20_000);
 await phone.loadApp();
 await sleep(5000);

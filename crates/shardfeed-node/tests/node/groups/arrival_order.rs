@@ -24,7 +24,7 @@ fn leave_on_phone(fixture: &mut Fixture) -> [NodeIndex; 3] {
     for node in [FOUNDER, primary, phone, tablet] {
         fixture.network.disconnect(node, LEFT_RELAY);
     }
-    fixture.call(phone, App::leave_and_delete_group);
+    fixture.call(phone, App::leave_group);
     [primary, phone, tablet]
 }
 
@@ -241,7 +241,7 @@ fn primary_that_has_not_synced_the_group_voids_a_departure() {
     fixture.network.disconnect(primary, LEFT_RELAY);
     fixture.call(phone, |app, _| app.join_group_by_code(&code));
     fixture.wait_for_state(phone, GroupState::Member);
-    fixture.call(phone, App::leave_and_delete_group);
+    fixture.call(phone, App::leave_group);
     sync_pair(&mut fixture, phone, LEFT_RELAY);
     revoke_device(&mut fixture, primary, phone);
     fixture.network.connect(primary, LEFT_RELAY);

@@ -2,7 +2,6 @@
 
 use shardfeed_core::UserId;
 use shardfeed_node::App;
-use shardfeed_node::app::groups::GroupState;
 use shardfeed_node::app::identity::IdentitySource;
 use shardfeed_node::testing::NodeIndex;
 

@@ -269,9 +269,7 @@ fn device_that_leaves_and_restarts_a_chat_offline_delivers_both_groups() {
         fixture.call(partner, App::join_group);
     }
     fixture.wait_for_texts(partner, &["first", "second"]);
-    fixture.wait_for_value(None, |fixture| {
-        fixture.get_view(FOUNDER).unwrap().waiting_for
-    });
+    fixture.wait_for_value(None, |fixture| fixture.get_view(FOUNDER));
 }
 
 #[test]
@@ -283,7 +281,7 @@ fn left_conversation_awaits_the_delivery_of_each_group() {
         fixture.accept_invitation(partner);
         fixture.disconnect_nodes(&[FOUNDER][usize::from(is_online)..]);
         fixture.send_message(FOUNDER, "message");
-        fixture.call(FOUNDER, App::leave_and_delete_group);
+        fixture.call(FOUNDER, App::leave_group);
         fixture.network.run_for(DELIVERY_TIMEOUT);
         group_id
     });
@@ -374,7 +372,7 @@ fn both_users_list_the_mirrors_in_use_after_a_decline() {
         let declined_id = fixture.open_chat(FOUNDER, partner);
         fixture.choose_mirrors(FOUNDER, &[LEFT_RELAY]);
         fixture.wait_for_state(partner, GroupState::Invited);
-        fixture.call(partner, App::leave_and_delete_group);
+        fixture.call(partner, App::leave_group);
         fixture.network.run_for(DELIVERY_TIMEOUT);
         assert_eq!(fixture.get_view(FOUNDER).unwrap().mirror_count, 1);
         let accepted_id = fixture.open_chat(partner, FOUNDER);

@@ -170,3 +170,17 @@ fn declining_an_invitation_keeps_the_earlier_history() {
     fixture.assert_agreement(&[FOUNDER]);
     fixture.wait_for_texts(member, &["before"]);
 }
+
+#[test]
+fn leaver_deletes_its_message_on_the_members() {
+    let mut fixture = Fixture::new(7);
+    let leaver = fixture.add_member(LEFT_RELAY);
+    fixture.send_message(leaver, "regretted");
+    fixture.call(leaver, App::leave_group);
+    fixture.assert_agreement(&[FOUNDER]);
+    let entry_id = fixture.list_entries(FOUNDER)[0].entry_id;
+    fixture.call(leaver, |app, _| app.delete_entry(entry_id));
+    for node in [leaver, FOUNDER] {
+        fixture.wait_for_texts(node, &[]);
+    }
+}

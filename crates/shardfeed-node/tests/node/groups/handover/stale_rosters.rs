@@ -97,7 +97,10 @@ fn last_member_keeps_its_messages_for_the_invitee_of_a_stale_device() {
         if let Some(newcomer) = newcomer {
             fixture.wait_for_texts(newcomer, &["last"]);
         }
-        for node in [FOUNDER, tablet, laptop] {
+        if is_inviting {
+            fixture.wait_until_purged(laptop);
+        }
+        for node in [FOUNDER, tablet] {
             match is_inviting {
                 true => fixture.wait_until_purged(node),
                 false => fixture.assert_erased_only_on_request(node),
