@@ -54,7 +54,7 @@ fn leaver_seals_a_key_again_that_only_it_can_open() {
     fixture.call(FOUNDER, App::leave_and_delete_group);
     fixture.network.stop_node(leaver);
     fixture.network.connect(FOUNDER, LEFT_RELAY);
-    fixture.wait_until_purged(FOUNDER);
+    fixture.wait_for_value(None, |fixture| fixture.get_view(FOUNDER));
     fixture.network.stop_node(FOUNDER);
     fixture.network.connect(successor, LEFT_RELAY);
     fixture.call(successor, |app, _| app.join_group_by_code(&invite_code));
