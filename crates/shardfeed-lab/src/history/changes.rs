@@ -48,7 +48,10 @@ impl RecordingClient<'_> {
             Node::LostDevice => vec![exclude_guest()],
             Node::Leaver => {
                 self.history.append_record(Record::Leaving)?;
-                vec![self.client.post(&format!("{path}/leave"), &json!({}))]
+                vec![
+                    self.client
+                        .post(&format!("{path}/leave-and-delete"), &json!({})),
+                ]
             }
             Node::Invitee => vec![
                 self.client

@@ -79,7 +79,7 @@ pub(super) enum Record {
     },
     /// The node was a member of all its groups, and listed these nodes as removed.
     Standing { node: Node, removed: Vec<Node> },
-    /// The leaver is about to leave, which erases its copy of the group.
+    /// The leaver is about to leave and delete the chat, which erases its copy of the group.
     Leaving,
     /// The node was killed, and its data directory was replaced with an earlier copy.
     Restored { node: Node },

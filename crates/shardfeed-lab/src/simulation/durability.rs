@@ -18,7 +18,7 @@ impl Simulation<'_> {
             Feed::Public(_) => self.has_budget(node) && entry.author.user != state.user,
             Feed::Group(group) => {
                 let model = &self.model.groups[&group];
-                model.has_change(state.user, ChangeKind::Departure)
+                model.chat_deleters.contains(&state.user)
                     && (state.get_member_view(group).is_none() || model.is_readmitted(state.user))
             }
         };

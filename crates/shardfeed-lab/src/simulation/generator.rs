@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use shardfeed_core::SeededRng;
+use shardfeed_node::app::groups::GroupState;
 
 use super::limits::{LIMITS, Limit};
 use super::script::{GroupIndex, NodeId};
@@ -329,6 +330,11 @@ impl Generator {
         let views =
             (model.groups.keys()).filter_map(|&group| Some((group, state.get_member_view(group)?)));
         let choice = self.rng.random_range(0..15);
+        let mut left =
+            (state.view.groups.iter()).filter(|(_, view)| view.state == GroupState::Left);
+        if let Some((&group, _)) = left.next().filter(|_| choice % 3 == 2) {
+            return Some(Operation::DeleteChat { group });
+        }
         let Some((group, view)) = views.choose(&mut self.rng).filter(|_| choice > 0) else {
             let group = model.groups.keys().last().map_or(0, |last| last + 1);
             return (model.groups.len() < MAX_GROUP_COUNT).then(|| self.generate_creation(group));
@@ -342,7 +348,8 @@ impl Generator {
             users.partition(|user| view.roster.contains_key(user));
         let is_admin = view.roster.get(&state.user) == Some(&true);
         Some(match choice {
-            1 => Operation::Leave { group },
+            1 if model.entries.len().is_multiple_of(2) => Operation::Leave { group },
+            1 => Operation::LeaveAndDelete { group },
             2..=5 if is_admin => {
                 let user = *members.choose(&mut self.rng)?;
                 Operation::Exclude { group, user }

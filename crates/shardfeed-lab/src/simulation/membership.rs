@@ -16,6 +16,8 @@ use super::script::{GroupIndex, NodeId, UserIndex};
 pub(super) struct GroupModel {
     pub(super) group_id: GroupId,
     pub(super) founder: UserIndex,
+    /// The users that have deleted the chat after leaving.
+    pub(super) chat_deleters: BTreeSet<UserIndex>,
     pub(super) invite_codes: BTreeMap<UserIndex, String>,
     /// In the order in which they were made.
     pub(super) changes: Vec<Change>,

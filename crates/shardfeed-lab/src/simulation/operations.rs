@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use serde_json::json;
 use shardfeed_core::group::Invitation;
 use shardfeed_node::app::feed::{Audience, MAX_PAGE_LIMIT, NewEntry, PageRequest, PublishedEntry};
-use shardfeed_node::app::groups::NewGroup;
+use shardfeed_node::app::groups::{GroupState, NewGroup};
 use shardfeed_node::app::identity::LateKind;
 use shardfeed_node::{App, ErrorKind};
 
@@ -56,6 +56,12 @@ impl Simulation<'_> {
             }
             Operation::Leave { group } => {
                 self.change_roster(node, group, ChangeKind::Departure, own_user)
+            }
+            Operation::DeleteChat { group } => self.delete_chat(node, group),
+            Operation::LeaveAndDelete { group } => {
+                self.change_roster(node, group, ChangeKind::Departure, own_user)?;
+                self.check_safety(node)?;
+                self.delete_chat(node, group)
             }
             Operation::Join { group } => self.join_group(node, group),
             Operation::Revoke { target, wipe_count } => {
@@ -145,6 +151,7 @@ impl Simulation<'_> {
             let model = GroupModel {
                 group_id,
                 founder: self.model.nodes[&node].user,
+                chat_deleters: BTreeSet::new(),
                 invite_codes: Default::default(),
                 changes: Vec::new(),
             };
@@ -204,6 +211,19 @@ impl Simulation<'_> {
                 .add_change(group, actor, kind, user, admission.unwrap_or(0));
             let group = self.model.groups.get_mut(&group).expect("it exists");
             group.invite_codes.extend(code.map(|code| (user, code)));
+        }
+        Ok(())
+    }
+
+    fn delete_chat(&mut self, node: NodeId, group: GroupIndex) -> Result<()> {
+        let state = &self.model.nodes[&node];
+        if (state.view.groups.get(&group)).is_none_or(|view| view.state != GroupState::Left) {
+            return Ok(());
+        }
+        let (user, group_id) = (state.user, self.model.groups[&group].group_id);
+        if (self.try_call(node, |app| app.delete_chat(group_id))?).is_some() {
+            let model = self.model.groups.get_mut(&group).expect("it exists");
+            model.chat_deleters.insert(user);
         }
         Ok(())
     }

@@ -126,6 +126,10 @@ pub enum Operation {
     Hide { group: GroupIndex, age: usize },
     /// Leaves `group`.
     Leave { group: GroupIndex },
+    /// Deletes the chat of `group`, if the node knows that its user has left.
+    DeleteChat { group: GroupIndex },
+    /// `Leave`, then `DeleteChat`.
+    LeaveAndDelete { group: GroupIndex },
     /// Revokes the device that `target` was after `wipe_count` wipes.
     Revoke { target: NodeId, wipe_count: usize },
     /// Keeps the posts of revoked devices that their revocation missed.

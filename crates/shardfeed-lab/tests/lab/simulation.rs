@@ -32,6 +32,21 @@ fn scripts_that_once_failed_pass() {
     assert!(output.status.success(), "{stdout}");
 }
 
+#[test]
+fn scripts_with_a_departure_also_pass_if_the_leaver_deletes_the_chat() {
+    let files = Vec::from_iter(std::fs::read_dir(SCRIPT_DIRECTORY).unwrap());
+    files.into_par_iter().for_each(|file| {
+        let path = file.unwrap().path();
+        let text = std::fs::read_to_string(&path).unwrap();
+        if text.contains("Leave(") {
+            let script = Script::parse_text(&text.replace("Leave(", "LeaveAndDelete(")).unwrap();
+            if let Err(error) = run_script(&script, &[]) {
+                panic!("{}: {error:#}", path.display());
+            }
+        }
+    });
+}
+
 #[track_caller]
 fn assert_script_passes(text: &str) {
     if let Err(error) = run_script(&Script::parse_text(text).unwrap(), &[]) {
