@@ -362,7 +362,9 @@ class Node:
     def get_waiting_reason(self, group_id: str) -> str | None:
         """Returns the group's `waiting_for`, or None once a deleted chat is erased and unlisted."""
         groups = self.list_all("groups")
-        return next((group["waiting_for"] for group in groups if group["group_id"] == group_id), None)
+        return next(
+            (group["waiting_for"] for group in groups if group["group_id"] == group_id), None
+        )
 
     def read_files(self) -> dict[Path, bytes]:
         return {path: path.read_bytes() for path in self.directory.rglob("*") if path.is_file()}

@@ -29,9 +29,7 @@ wait_until(lambda: member.count_stored_elsewhere(group_id=group_id) == 20, "the 
 device_id = bytes.fromhex(member.get_device_id())
 member.call("POST", f"/v1/groups/{group_id}/leave-and-delete", {})
 time.sleep(1)
-wait_until(
-    lambda: member.get_waiting_reason(group_id) is None, "the handover ends"
-)
+wait_until(lambda: member.get_waiting_reason(group_id) is None, "the handover ends")
 mirror.stop()
 
 database_path = mirror.directory / "store.sqlite"

@@ -33,9 +33,7 @@ wait_until(
     lambda: leaver.count_stored_elsewhere(group_id=group_id) == 1, "the mirror has the message"
 )
 leaver.call("POST", f"/v1/groups/{group_id}/leave-and-delete")
-wait_until(
-    lambda: not leaver.get_waiting_reason(group_id), "the handover ends"
-)
+wait_until(lambda: not leaver.get_waiting_reason(group_id), "the handover ends")
 leaver.stop()
 relay.stop()
 

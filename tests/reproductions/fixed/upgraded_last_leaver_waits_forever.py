@@ -39,5 +39,10 @@ time.sleep(10)
 before = (phone.get_waiting_reason(group_id), phone.get_texts(group_id=group_id))
 phone.call("POST", f"/v1/groups/{group_id}/discard")
 logs = [log for log in phone.list_all("logs") if log["kind"] == "group"]
-after = (phone.get_waiting_reason(group_id), [log for log in logs if log.get("group_id") == group_id])
-report_figure("before and after", (before, after), (before, after) == (("delivery", set()), (None, [])))
+after = (
+    phone.get_waiting_reason(group_id),
+    [log for log in logs if log.get("group_id") == group_id],
+)
+report_figure(
+    "before and after", (before, after), (before, after) == (("delivery", set()), (None, []))
+)

@@ -20,7 +20,5 @@ path.symlink_to(path)
 member.call("POST", f"/v1/groups/{group_id}/leave-and-delete", {})
 member.add_peer(admin)
 wait_until(lambda: admin.get_texts(group_id=group_id), "the admin has the message")
-is_complete = poll_until(
-    lambda: not member.get_waiting_reason(group_id), 30
-)
+is_complete = poll_until(lambda: not member.get_waiting_reason(group_id), 30)
 report_failures("open handovers", int(not is_complete))

@@ -458,7 +458,9 @@ fn admin_runs_a_group_from_the_command_line() {
     );
     member.wait_for_group_state(&group.id, "excluded");
     run_command(&member, "delete", &[]);
-    assert_eq!(member.get("/v1/chats")["chats"], json!([]));
+    wait_until("the chat is erased", || {
+        member.get("/v1/chats")["chats"] == json!([])
+    });
 }
 
 #[test]

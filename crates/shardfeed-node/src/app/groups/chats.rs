@@ -165,6 +165,7 @@ impl App {
                     "group {group_id} has not ended; leave it or decline the invitation first"
                 )));
             }
+            self.require_decided_deletions(group_id)?;
         }
         for group_id in group_ids {
             match self.get_record(group_id)?.state {
