@@ -1,5 +1,7 @@
 # Handing over before deleting
 
+A leaver has since stopped deleting unasked: [leaving](leaving.md).
+
 ## Problem
 
 At `f8e484f` a leaver delivered only its own newest message log, and deleted the group after any receipt. A removed mirror delivered nothing.

@@ -8,12 +8,8 @@
 
 **Cause.** A device purged as soon as it held the departure. Only the devices that take part in the session that appends it have shown their additions by then.
 
-**Fix:** each device keeps its hidden copy until every other live device with a log in the group has reported, and hands over to a user that one of
-them invited. A device reports by `GroupEmpty`, or by the setting `DeviceDeparture`, so the devices need not be online together. A mirror's
-`GroupEmpty` takes effect only then, and a mirror sends none to a user whose void additions continue the group.
-
-**Cost and limits:** a last member with an absent device keeps the hidden messages until that device connects, is removed, or the user discards the group.
-Each departure costs one or two settings per device.
+**Fix:** [leaving deletes nothing](../leaving.md), and a device that has deleted the chat keeps its hidden copy until a member has it. It hands over to a user that another
+device of its user invited. Release 0.4.0 instead waited for a report from each of those devices.
 
 **What stays open:** for a mirror or another leaver, the invitation follows its author's departure and is void. They cannot tell it from one that a former member
 signs later from a restored store, so serving the invitee would give any last leaver messages that it never received (P3). The other leaver would also have to keep its copy
@@ -23,6 +19,6 @@ In an attempt, a mirror used the fallback roster if all void additions were by t
 test of groups failed; the other leaver's still lacked it. That pass is itself the leak: the test invites after the mirror has stored the departure, so a departed user
 obtains messages that it never received by inviting a second account. It was not kept.
 
-**Test:** `last_member_keeps_its_messages_for_the_invitee_of_a_stale_device`, its variant for a mirrored group, `last_members_devices_purge_without_being_online_together`
-and `last_member_purges_once_its_absent_device_is_retired`. Expected to fail: `invitee_of_a_stale_device_gets_a_message_that_only_the_mirror_holds`
+**Test:** `last_member_keeps_its_messages_for_the_invitee_of_a_stale_device`, its variant for a mirrored group, and
+`last_members_devices_serve_an_invitee_without_having_been_online_together`. Expected to fail: `invitee_of_a_stale_device_gets_a_message_that_only_the_mirror_holds`
 and `invitee_of_a_stale_device_gets_a_message_that_only_another_leaver_holds`.

@@ -1,6 +1,6 @@
 # A leaver deletes its messages on the receipt of a device that never returns
 
-**Status:** open; no fix is possible while a leaver deletes its copy.
+**Status:** fixed for a leaver that keeps the chat, which is the default.
 
 **Found by** a review of the fix of [handover_to_revoked_device_loses_messages](handover_to_revoked_device_loses_messages.md), by a model.
 
@@ -9,8 +9,8 @@ devices connects again.
 
 **Cause.** A receipt cannot show that its sender is not revoked.
 
-**Fix.** None. A recovery from the phrase can revoke any device, a primary or a mirror included, in another partition. For any set of receipts there is thus a history
-in which all senders are revoked and the leaver sees the same. More receipts only make that rarer, and keep a leaver's messages on its disk while members are offline. Never deleting breaks
-the promise that leaving deletes them. The messages stay on the revoked devices' disks, and those hand them over unless they are lost for good.
+**Fix.** [Leaving deletes nothing](../leaving.md), and the leaver offers its logs again at each removal check. No fix exists for a user that deletes the chat before the revocation is known. A recovery from the phrase can revoke any device, a primary or a mirror included, in another partition. For any set of receipts there is thus a history
+in which all senders are revoked and the leaver sees the same. More receipts only make that rarer, and keep a leaver's messages on its disk while members are offline.
+ The messages stay on the revoked devices' disks, and those hand them over unless they are lost for good.
 
-**Test.** `message_reaches_the_members_although_only_a_revoked_device_confirmed_it` in `crates/shardfeed-node/tests/node/groups/handover/removed_devices.rs` is expected to fail.
+**Test.** `message_reaches_the_members_although_only_a_revoked_device_confirmed_it` in `crates/shardfeed-node/tests/node/groups/handover/removed_devices.rs`.

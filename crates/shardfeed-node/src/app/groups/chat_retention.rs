@@ -8,7 +8,7 @@ use shardfeed_core::GroupId;
 use shardfeed_core::group::Role;
 
 use super::GroupState;
-use super::register::{GROUP_SETTING_TAG, REGISTER_NAMESPACE, Register, Setting};
+use super::register::{Register, Setting};
 use super::shared_state::compute_progress;
 use crate::app::upgrade::is_upgrade_pending;
 use crate::{App, Result};
@@ -95,15 +95,17 @@ impl App {
         if !is_upgrade_pending(&self.store)? {
             return Ok(());
         }
-        let prefix = [GROUP_SETTING_TAG];
-        for (_, register) in (self.store).list_values::<Register>(REGISTER_NAMESPACE, &prefix)? {
-            if let Some(erasure) = register.derive_legacy_erasure() {
-                self.merge_register(&erasure)?;
-            }
-        }
         for group_id in self.groups.registry.list_ids() {
-            if self.get_record(group_id)?.state == GroupState::Left {
-                self.mark_purge_requested(group_id)?;
+            // Damage to a current store can also make the upgrade pending.
+            if self.get_record(group_id)?.state != GroupState::Left
+                || self.has_departure_record(group_id)?
+            {
+                continue;
+            }
+            self.mark_purge_requested(group_id)?;
+            let register = self.read_group_register(group_id)?;
+            if let Some(erasure) = register.and_then(|register| register.derive_legacy_erasure()) {
+                self.merge_register(&erasure)?;
             }
         }
         Ok(())
@@ -179,9 +181,18 @@ mod tests {
             network.call(node, |app| app.leave_group(group_id))?;
             assert!(!network.call(node, |app| app.is_purge_requested(group_id))?);
             if is_stored {
-                let mut store = network.stop_node(node);
-                store.delete_value("storage/migrated version", &[])?;
-                network.start_node(node, store)?;
+                for is_legacy in [false, true] {
+                    if is_legacy {
+                        network.call(node, |app| app.delete_handover_progress(group_id))?;
+                    }
+                    let mut store = network.stop_node(node);
+                    store.delete_value("storage/migrated version", &[])?;
+                    network.start_node(node, store)?;
+                    assert_eq!(
+                        network.call(node, |app| app.is_purge_requested(group_id))?,
+                        is_legacy
+                    );
+                }
             } else {
                 network.call(node, |app| {
                     let entry = encode_value(&(2_u8, app.load_settings()?.0));

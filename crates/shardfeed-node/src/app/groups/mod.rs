@@ -134,7 +134,8 @@ impl App {
         self.start_offers()?;
         self.resume_departure_waits()?;
         self.import_skipped_chat_deletions()?;
-        self.finish_postponed_departures()
+        self.finish_postponed_departures()?;
+        self.migrate_device_trust()
     }
 
     /// Called for every established link.
