@@ -295,7 +295,7 @@ function renderFooter(chat, handleSent) {
       return renderNotice(
         description,
         !status.is_removed && renderCommand(createUnblockCommand(chat.direct_user_id)),
-        renderCommand(createRemovalCommand(chat)),
+        renderRemovalCommands(chat),
       );
     const canDelete = chat.state !== "joining" && !chat.awaits_confirmation;
     return renderNotice(
