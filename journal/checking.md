@@ -249,6 +249,7 @@ rule of sequence 1 alone failed 28 of 100 seeds.
 
 | Exemption | Reason |
 |---|---|
+| Members may differ on a message that a revoked device of its author deleted, while that user is removed | Only the user may restore or erase it, and a removed party may never get the deletion ([late-deletions.md](late-deletions.md)). |
 | A neighbour that alters, drops or repeats messages can cause a false mark | "Any peer may lie", and P1 starts "after any other peer has stored it". Circuits are sealed, so other nodes cannot. |
 | A mark or a handover whose copy was on a wiped or restored disk | P1 covers a "crash or restart", not the loss of every disk that held the entry. |
 | The marks of a former member are not rechecked | P3: "A removed party gets nothing more", so it cannot learn of a later loss. |

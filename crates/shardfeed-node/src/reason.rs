@@ -72,7 +72,7 @@ define_reasons! {
     DeviceSuspended: Forbidden,
     /// This device was retired or revoked.
     DeviceRemoved: Forbidden,
-    /// Keeping a late entry would apply a late deletion before it.
+    /// A late deletion must be decided before leaving its group, or before keeping a late entry after it.
     LateDeletionUndecided: Conflict,
     /// No reachable peer holds the file.
     FileUnavailable: NotFound,

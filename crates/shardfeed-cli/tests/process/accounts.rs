@@ -139,3 +139,16 @@ fn an_export_holds_posts_chats_and_files_as_plain_pages() {
             < files["posts.html"].find("post 149.").unwrap()
     );
 }
+
+#[test]
+fn update_profile_changes_only_the_given_fields() {
+    let node = TestNode::start(&[]);
+    node.run_json_command(&["update-profile", "--name", "Mei", "--about", "Grows tea"]);
+    let profile = node.run_json_command(&["update-profile", "--name", "阿梅"]);
+    assert_eq!([&profile["name"], &profile["about"]], ["阿梅", "Grows tea"]);
+    let profile = node.run_json_command(&["update-profile", "--about", ""]);
+    assert_eq!(
+        [&profile["name"], &profile["about"]],
+        [&json!("阿梅"), &json!(null)]
+    );
+}

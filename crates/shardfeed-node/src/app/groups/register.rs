@@ -298,3 +298,32 @@ impl Setting {
 pub(super) fn encode_registers(registers: &[Register]) -> Vec<u8> {
     encode_value(&(SHARED_STATE_VERSION, registers))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn late_addition_with_a_saturated_version_is_dropped() {
+        let latest = Version::default().compute_successor(u64::MAX);
+        let versions = [
+            latest,
+            Version {
+                timestamp_ms: u64::MAX,
+                ..latest
+            },
+            Version {
+                decision_count: u64::MAX,
+                ..latest
+            },
+        ];
+        let registers = versions.map(|version| Register {
+            version: version.encode(),
+            setting: Setting::Block(UserId([1; 32]), true),
+        });
+        let mut settings = Settings(registers.into());
+        settings.retain_additions();
+        let retained = Vec::from_iter(settings.0.iter().map(|register| register.version));
+        assert_eq!(retained, [latest.encode()]);
+    }
+}
