@@ -103,3 +103,32 @@ fn a_bot_resumes_with_what_arrived_since_even_if_it_is_older() {
         );
     }
 }
+
+#[test]
+fn a_bot_resumes_within_a_page_and_learns_of_a_deletion() {
+    let bot = TestNode::start(&[]);
+    let writer = TestNode::start_device(&[&bot]);
+    let group_id = bot.create_group("growers");
+    bot.add_member(&group_id, &writer);
+    let entry_id = get_string(&writer.send_message(&group_id, "deleted"), "entry_id");
+    writer.send_message(&group_id, "kept");
+    let filter = format!("group_id={group_id}");
+    bot.wait_for_texts(&filter, &["deleted", "kept"]);
+    let path = format!("/v1/entries?{filter}&order=arrival");
+    let resume = get_string(&bot.get(&path)["entries"][0], "resume");
+    writer.delete(&format!("/v1/entries/{entry_id}"));
+    bot.wait_for_texts(&filter, &["kept"]);
+    for after in [&resume, &entry_id] {
+        let page = bot.get(&format!("{path}&after={after}"));
+        assert_eq!(list_field(&page["entries"], "/content/text"), ["kept"]);
+        assert_eq!(
+            list_field(&page["deletions"], "/entry_id"),
+            [entry_id.as_str()]
+        );
+    }
+    let output = bot.run_text_command(&["entries", "--order", "arrival", "--after", &resume]);
+    assert!(
+        output.contains(&format!("Deleted: entry {entry_id}")),
+        "{output}"
+    );
+}

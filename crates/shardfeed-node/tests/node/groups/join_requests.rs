@@ -134,3 +134,50 @@ fn requests_that_the_inbox_evicted_reach_the_admin() {
     }
     assert_eq!(count_requests(&mut fixture, FOUNDER), REQUESTER_COUNT);
 }
+
+#[test]
+fn request_above_the_limit_is_listed_once_another_is_answered() {
+    const REQUEST_COUNT_MAX: usize = 1000;
+    let mut fixture = Fixture::new(6);
+    let code = fixture.call(FOUNDER, App::create_group_link);
+    for _ in 0..=REQUEST_COUNT_MAX {
+        let requester = fixture.add_device(LEFT_RELAY, IdentitySource::NewUser);
+        fixture.call(requester, |app, _| app.join_group_by_code(&code));
+        fixture.network.run_for(Duration::from_secs(3));
+        fixture.network.stop_node(requester);
+    }
+    let requesters = fixture.call(FOUNDER, App::list_join_requests);
+    assert_eq!(requesters.len(), REQUEST_COUNT_MAX);
+    fixture.call(FOUNDER, |app, group_id| {
+        app.dismiss_join_request(group_id, requesters[0].user_id)
+    });
+    assert_eq!(count_requests(&mut fixture, FOUNDER), REQUEST_COUNT_MAX);
+}
+
+#[test]
+fn request_of_release_0_4_is_sealed_again_with_its_nonce() {
+    for is_declined in [false, true] {
+        let mut fixture = Fixture::new(7);
+        let code = fixture.call(FOUNDER, App::create_group_link);
+        let requester = fixture.add_device(LEFT_RELAY, IdentitySource::NewUser);
+        send_request(&mut fixture, requester, &code);
+        fixture.call(requester, |app, group_id| {
+            Ok((app.get_store()).delete_value("sent join envelopes/v1", &group_id.0)?)
+        });
+        let user_id = fixture.get_user_id(requester);
+        let store = fixture.network.stop_node(requester);
+        if is_declined {
+            fixture.call(FOUNDER, |app, id| app.dismiss_join_request(id, user_id));
+        }
+        fixture.network.start_node(requester, store).unwrap();
+        assert_eq!(
+            count_requests(&mut fixture, FOUNDER),
+            usize::from(!is_declined)
+        );
+        let envelopes = fixture.call(FOUNDER, |app, _| {
+            let user_id = app.get_user_id();
+            Ok(app.get_store().list_envelopes(&user_id)?)
+        });
+        assert_eq!(envelopes.len(), 2);
+    }
+}

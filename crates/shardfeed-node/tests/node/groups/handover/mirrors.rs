@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shardfeed_node::App;
-use shardfeed_node::app::groups::GroupState;
+use shardfeed_node::app::groups::{GroupState, WaitingFor};
 use shardfeed_node::app::identity::IdentitySource;
 use shardfeed_node::testing::PathConditions;
 
@@ -137,6 +137,10 @@ fn former_member_supplies_a_key_through_a_mirror_to_a_newcomer_that_its_roster_l
             member = successor;
         }
         assert!(!fixture.list_texts(member).contains("last"));
+        let store = fixture.network.stop_node(member);
+        fixture.network.start_node(member, store).unwrap();
+        let waiting_for = fixture.get_view(member).unwrap().waiting_for;
+        assert_eq!(waiting_for, Some(WaitingFor::Key));
         fixture.network.connect(author, LEFT_RELAY);
         fixture.network.run_for(DELIVERY_TIMEOUT);
         fixture.network.stop_node(author);
@@ -144,6 +148,7 @@ fn former_member_supplies_a_key_through_a_mirror_to_a_newcomer_that_its_roster_l
         fixture.network.start_node(LEFT_RELAY, store).unwrap();
         fixture.network.connect(member, LEFT_RELAY);
         fixture.wait_for_texts(member, &["last"]);
+        assert_eq!(fixture.get_view(member).unwrap().waiting_for, None);
     }
 }
 
@@ -177,6 +182,8 @@ fn former_member_supplies_a_key_after_its_last_check_and_any_number_of_inviters(
         fixture.end_partition();
         fixture.network.run_for(DELIVERY_TIMEOUT);
         assert!(!fixture.list_texts(member).contains("last"));
+        let waiting_for = fixture.get_view(member).unwrap().waiting_for;
+        assert_eq!(waiting_for, Some(WaitingFor::Key));
         fixture.network.disconnect(member, RIGHT_RELAY);
         fixture.network.connect(author, RIGHT_RELAY);
         fixture.network.run_for(DELIVERY_TIMEOUT);
