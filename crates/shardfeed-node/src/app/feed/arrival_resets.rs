@@ -9,6 +9,7 @@ use shardfeed_store::Store;
 
 use super::timeline::create_missing_error;
 use crate::Result;
+use crate::app::upgrade::is_upgrade_pending;
 
 /// Its only value is the [`ArrivalOrder`].
 const ORDER_NAMESPACE: &str = "volatile/arrival order";
@@ -48,6 +49,9 @@ pub(in crate::app) fn record_previous_incarnation(
 
 /// Records a restore or a rebuild since the last call. It must precede every new entry.
 pub(in crate::app) fn record_arrival_reset(store: &mut Store, now_ms: u64) -> Result<()> {
+    if is_upgrade_pending(store)? && !store.is_disk_nearly_full() {
+        delete_rewinding_state(store)?;
+    }
     let incarnation = store.read_cursor().incarnation;
     let (mut resets, position) = match store.get_value::<ArrivalOrder>(ORDER_NAMESPACE, &[])? {
         Some(order) if order.incarnation == incarnation => return Ok(()),
@@ -60,6 +64,16 @@ pub(in crate::app) fn record_arrival_reset(store: &mut Store, now_ms: u64) -> Re
         resets,
     };
     Ok(store.put_value(ORDER_NAMESPACE, &[], &order)?)
+}
+
+/// Deletes the values with which release 0.4.0 rewound entry ids.
+fn delete_rewinding_state(store: &mut Store) -> Result<()> {
+    const CURSOR_NAMESPACE: &str = "volatile/arrival cursors";
+    for (entry_id, _) in store.list_values::<(u64, u8)>(CURSOR_NAMESPACE, &[])? {
+        store.delete_value(CURSOR_NAMESPACE, &entry_id)?;
+    }
+    store.delete_value("volatile/arrival refill", &[])?;
+    Ok(())
 }
 
 /// Returns where a client continues whose last entry was `entry_id`. For an entry on a fork's branch,
