@@ -43,13 +43,16 @@ impl KnownRelays {
 
 impl Engine {
     /// Returns the `host:port` of the web port of a relay that the user chose, or of a sibling.
+    /// It prefers a relay that is connected.
     pub fn find_relay_web_address(&self) -> Option<String> {
         let infos = self
             .peers
             .values()
             .filter_map(|peer| peer.relay_info.as_ref());
-        let mut addresses = infos.flat_map(|info| &info.addresses);
-        let listed = addresses.find(|listed| listed.kind == AddressKind::Web)?;
+        let listed = infos
+            .flat_map(|info| &info.addresses)
+            .filter(|listed| listed.kind == AddressKind::Web)
+            .min_by_key(|listed| self.connections.find_relay_info(listed.key).is_none())?;
         Some(listed.address.clone())
     }
 

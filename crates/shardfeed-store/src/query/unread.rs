@@ -15,6 +15,8 @@ use crate::{LogRow, Order, Store, StoreError};
 pub struct ReadState<GetSequence> {
     /// Every entry that became visible up to this position is read.
     pub position: u64,
+    /// Every entry that sorts before this time is read.
+    pub history_end_ms: u64,
     /// Returns the sequence up to which a log is read.
     pub get_sequence: GetSequence,
 }
@@ -44,6 +46,9 @@ impl Store {
                  (SELECT position FROM delayed_entries WHERE log = logs.key ORDER BY delayed_entries.sequence DESC))",
             (self.find_topic_key(topic)?, read.position),
         )?;
+        let is_read = |cursor: &EntryCursor| {
+            cursor.position <= read.position || cursor.order_ms < read.history_end_ms
+        };
         let mut unread = UnreadEntries::default();
         for log in changed_logs.iter().filter(|log| log.author != *reader) {
             if self.is_blocked(&log.author)? {
@@ -55,7 +60,7 @@ impl Store {
                 read_sequence,
                 Order::NewestFirst,
                 |cursor, entry_id| {
-                    if unread.count >= limit || cursor.position <= read.position {
+                    if unread.count >= limit || is_read(&cursor) {
                         return ControlFlow::Break(());
                     }
                     if !hidden_ids.contains(&entry_id) {
@@ -71,7 +76,7 @@ impl Store {
                     read_sequence,
                     Order::OldestFirst,
                     |cursor, entry_id| {
-                        if cursor.position <= read.position || hidden_ids.contains(&entry_id) {
+                        if is_read(&cursor) || hidden_ids.contains(&entry_id) {
                             return ControlFlow::Continue(());
                         }
                         first = Some((cursor, entry_id));

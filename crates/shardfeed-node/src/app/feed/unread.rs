@@ -8,6 +8,7 @@ use shardfeed_store::{EntryCursor, ReadState};
 
 use super::PageRequest;
 use crate::app::Action;
+use crate::app::groups::read_history_end;
 use crate::{App, Error, Event, Result};
 
 /// Unread messages of one group are counted up to this number.
@@ -24,6 +25,7 @@ pub struct UnreadCount {
     #[schema(value_type = String)]
     pub group_id: GroupId,
     /// The number of other users' messages that arrived since the group was marked as read, up to 999.
+    /// The history from before this user was added to a group is not counted.
     pub unread_count: u64,
 }
 
@@ -122,6 +124,7 @@ impl App {
                 let marks = self.load_read_marks(group_id)?;
                 let read = ReadState {
                     position: self.store.get_value(NAMESPACE, &group_id.0)?.unwrap_or(0),
+                    history_end_ms: read_history_end(&self.store, group_id)?,
                     get_sequence: |log: &_| marks.get_sequence(log),
                 };
                 let (topic, reader) = (Topic::Group(group_id), self.get_user_id());

@@ -9,6 +9,7 @@ use shardfeed_core::group::{
 };
 use shardfeed_core::{GroupId, UserId};
 
+use super::mirrors::await_default_mirrors;
 use super::record::GroupRecord;
 use super::settings::parse_group_name;
 use super::{GroupState, NameUpdate};
@@ -43,25 +44,28 @@ impl App {
         } else {
             GroupKind::AdminsInvite
         };
-        let mirror_ids = self.resolve_mirror_ids(group.mirror_ids.as_deref())?;
-        self.create_group_of_kind(kind, name, &mirror_ids)
+        self.create_group_of_kind(kind, name, group.mirror_ids.as_deref())
     }
 
     /// Returns the direct conversation with `user_id`. It accepts that user's invitation to one,
     /// or else creates one with `mirror_ids`, or the default mirrors, and invites the user.
+    ///
+    /// Without a mirror, an accepted invitation completes only when both users are online. A call while it
+    /// is pending therefore adds a group of this user to the conversation, in which it can write at once.
     pub fn create_direct_group(
         &mut self,
         user_id: UserId,
         mirror_ids: Option<&[UserId]>,
     ) -> Result<GroupId> {
         self.validate_invitee(user_id)?;
-        let mut mirror_ids = self.resolve_mirror_ids(mirror_ids)?;
-        mirror_ids.remove(&user_id);
-        if let Some(group_id) = self.resume_direct_group(user_id)? {
+        self.resolve_mirror_ids(mirror_ids)?;
+        if !self.awaits_unmirrored_admission(user_id)
+            && let Some(group_id) = self.resume_direct_group(user_id)?
+        {
             return Ok(group_id);
         }
         self.require_unblocked(user_id)?;
-        let group_id = self.create_group_of_kind(GroupKind::Direct(user_id), "", &mirror_ids)?;
+        let group_id = self.create_group_of_kind(GroupKind::Direct(user_id), "", mirror_ids)?;
         self.invite_member(group_id, user_id)?;
         Ok(group_id)
     }
@@ -70,8 +74,13 @@ impl App {
         &mut self,
         kind: GroupKind,
         name: &str,
-        mirror_ids: &BTreeSet<UserId>,
+        mirror_ids: Option<&[UserId]>,
     ) -> Result<GroupId> {
+        let awaits_default = mirror_ids.is_none() && !self.get_default_mirrors()?.is_chosen;
+        let mut mirror_ids = self.resolve_mirror_ids(mirror_ids)?;
+        if let GroupKind::Direct(partner) = kind {
+            mirror_ids.remove(&partner);
+        }
         let user_id = self.get_user_id();
         let descriptor = GroupDescriptor::generate(user_id, kind, name.to_owned(), &mut self.rng);
         let group_id = self.insert_record(GroupRecord {
@@ -79,7 +88,10 @@ impl App {
             ..GroupRecord::new(descriptor, GroupState::Member, user_id.into())
         })?;
         self.start_epoch(group_id)?;
-        self.add_mirrors(group_id, mirror_ids)?;
+        self.add_mirrors(group_id, &mirror_ids)?;
+        if awaits_default {
+            await_default_mirrors(&mut self.store, group_id, self.wall_clock_ms)?;
+        }
         self.announce_name(group_id, NameUpdate::IfMissing)?;
         self.share_group(group_id)?;
         Ok(group_id)

@@ -7,6 +7,7 @@ use shardfeed_core::group::{HiddenContent, InvitationPreview, MAX_GROUP_NAME_BYT
 use shardfeed_core::{GroupId, Hash, UserId};
 
 use super::GroupState;
+use super::history_ends::save_history_end;
 use super::ledger::Ledger;
 use crate::{App, Result};
 
@@ -60,6 +61,12 @@ impl App {
                 .set_entry_hidden(&entry_id, hidden_entries.contains(&entry_id))?;
         }
         self.save_posting_right(group_id, roster)?;
+        // Every message of a direct conversation is addressed to this user.
+        let record = self.get_record(group_id)?;
+        if record.role != Role::Mirror && record.get_partner().is_none() {
+            let (membership, now_ms) = (record.membership, self.wall_clock_ms);
+            save_history_end(&mut self.store, group_id, membership, ledger, now_ms)?;
+        }
         let name = self.find_group_name(group_id, ledger);
         self.update_details(group_id, |details| {
             details.name = name;

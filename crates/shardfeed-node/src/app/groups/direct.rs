@@ -69,6 +69,21 @@ impl App {
         Ok(Some(group_id))
     }
 
+    /// Whether this user has accepted each group of the conversation with `partner`, is admitted to
+    /// none, and has no mirror that could admit it.
+    pub(super) fn awaits_unmirrored_admission(&self, partner: UserId) -> bool {
+        let group_ids = self.list_direct_groups(partner).into_iter();
+        let mut groups = group_ids
+            .filter_map(|group_id| Some((group_id, self.get_record(group_id).ok()?)))
+            .filter(|(_, record)| !record.has_ended())
+            .peekable();
+        groups.peek().is_some()
+            && groups.all(|(group_id, record)| {
+                record.state == GroupState::Joining
+                    && self.list_mirror_ids(group_id).is_ok_and(<[_]>::is_empty)
+            })
+    }
+
     /// Offers the invitation to a partner that has not answered. The device that issued it may have been revoked.
     fn offer_to_pending_partner(&mut self, group_id: GroupId) -> Result<()> {
         let record = self.get_record(group_id)?;

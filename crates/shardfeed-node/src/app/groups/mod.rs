@@ -25,6 +25,7 @@ mod direct;
 mod events;
 mod file_keys;
 mod handover;
+mod history_ends;
 mod invitations;
 mod joining;
 mod known_removals;
@@ -71,6 +72,7 @@ pub use self::commands::NewGroup;
 pub use self::decisions::{HiddenMessages, UndecidedKind, UndecidedMember};
 pub use self::direct::PartnerState;
 pub use self::events::{GroupEvent, GroupEventKind};
+pub(crate) use self::history_ends::read_history_end;
 pub(crate) use self::late_settings::{LateSetting, LateSource};
 pub use self::links::{RefusalReason, Requester};
 pub use self::mirrors::{

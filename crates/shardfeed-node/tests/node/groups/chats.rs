@@ -1,6 +1,7 @@
 //! Names, events, direct conversations and the list of chats.
 
 mod conditions;
+mod first_use;
 
 use serde_json::json;
 use shardfeed_core::GroupId;

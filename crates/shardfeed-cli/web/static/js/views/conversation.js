@@ -25,6 +25,7 @@ import {
   addTitle,
   createDiscardCommand,
   describeInactiveChat,
+  openDirectConversation,
   renderInvitationButtons,
 } from "./chats.js";
 import { UndeliveredExclusions } from "./late-messages.js";
@@ -296,6 +297,18 @@ function renderFooter(chat, handleSent) {
         description,
         !status.is_removed && renderCommand(createUnblockCommand(chat.direct_user_id)),
         renderRemovalCommands(chat),
+      );
+    const partnerId = chat.direct_user_id;
+    // Without a mirror, joining takes until both users are online together.
+    if (
+      partnerId &&
+      chat.state === "joining" &&
+      chat.mirror_ids.length === 0 &&
+      getDeviceState() === "live"
+    )
+      return renderNotice(
+        description,
+        renderButton(translate("sendMessage"), () => openDirectConversation(partnerId), "primary"),
       );
     const canDelete = chat.state !== "joining" && !chat.awaits_confirmation;
     return renderNotice(

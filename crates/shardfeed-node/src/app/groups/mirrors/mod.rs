@@ -4,6 +4,7 @@
 //! like any invitee, but gets only sync keys. The secrets wait on it in key packages.
 
 mod audit;
+mod awaited_default;
 mod choice;
 mod contact;
 mod hosted_views;
@@ -22,6 +23,7 @@ mod tests;
 mod tombstones;
 mod twins;
 
+pub(super) use self::awaited_default::await_default_mirrors;
 pub use self::choice::{DefaultMirrors, MAX_MIRRORS};
 pub use self::hosted_views::{HostedGroupList, HostedGroupView, HostingTotals};
 pub(super) use self::hosting::MAX_MIRRORED_GROUPS;

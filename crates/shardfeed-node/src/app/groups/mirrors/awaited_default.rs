@@ -1,0 +1,58 @@
+//! Chats that a device created before the user's default mirrors had reached it.
+
+use shardfeed_core::group::{Role, Standing};
+use shardfeed_core::{GroupId, UserId};
+use shardfeed_store::Store;
+
+use crate::app::groups::register::Setting;
+use crate::{App, Result};
+
+/// Maps such a chat to the time of its creation.
+const NAMESPACE: &str = "chats awaiting default mirrors/v1";
+
+pub(in crate::app::groups) fn await_default_mirrors(
+    store: &mut Store,
+    group_id: GroupId,
+    now_ms: u64,
+) -> Result<()> {
+    Ok(store.put_value(NAMESPACE, &group_id.0, &now_ms)?)
+}
+
+impl App {
+    /// Gives the default mirrors to the chats that await them. A default that the user chose after a
+    /// chat's creation does not apply to that chat.
+    pub(in crate::app::groups) fn apply_awaited_default(&mut self) -> Result<()> {
+        let chats = self.store.list_values::<u64>(NAMESPACE, &[])?;
+        if chats.is_empty() || self.require_active_device().is_err() {
+            return Ok(());
+        }
+        let Some(register) = self.read_register(&Setting::DefaultMirrors(Vec::new()))? else {
+            return Ok(());
+        };
+        for (key, created_ms) in chats {
+            if let Ok(group_id) = key[..].try_into().map(GroupId)
+                && let Setting::DefaultMirrors(mirror_ids) = &register.setting
+                && register.decode_version().timestamp_ms <= created_ms
+            {
+                self.add_first_mirrors(group_id, mirror_ids)?;
+            }
+            self.store.delete_value(NAMESPACE, &key)?;
+        }
+        Ok(())
+    }
+
+    /// Does nothing if the group has a mirror, or if this user no longer administers it.
+    fn add_first_mirrors(&mut self, group_id: GroupId, mirror_ids: &[UserId]) -> Result<()> {
+        let Ok(record) = self.get_record(group_id) else {
+            return Ok(());
+        };
+        if record.require_role(Role::Admin).is_err() || !self.list_mirror_ids(group_id)?.is_empty()
+        {
+            return Ok(());
+        }
+        let roster = &self.load_ledger(group_id)?.roster;
+        let is_unknown = |user_id: &UserId| roster.get_user_standing(user_id) == Standing::Unknown;
+        let mirror_ids = mirror_ids.iter().copied().filter(is_unknown).collect();
+        self.add_mirrors(group_id, &mirror_ids)
+    }
+}
