@@ -86,12 +86,76 @@ test("a voice note is recorded and played", { tag: "@chromium" }, async ({ clust
   await clickButton(mei, "Done");
   await clickButton(mei, "Send");
   await followLinks(lan, "Chats", "[Voice note]");
+  const [{ content }] = (await lanNode.callApi("GET", `/v1/entries?group_id=${groupId}`)).entries;
+  expect(content.attachments[0].media_type).toMatch(/^audio\/(mp4|wav)$/);
   await lan.getByRole("button", { name: /Voice note 0:/ }).click();
   await expect
     .poll(() =>
       lan.locator("audio").evaluate((/** @type {HTMLAudioElement} */ audio) => audio.currentTime),
     )
     .toBeGreaterThan(0.5);
+});
+
+test("a voice note keeps its sound in a format that iOS 16.4 plays, also if the AAC encoder fails", async ({
+  cluster,
+}) => {
+  const page = await cluster.openApp(await cluster.startMember("Mei"));
+  const result = await page.evaluate(async (moduleUrl) => {
+    const encodeTone = (/** @type {number} */ index) =>
+      0.5 * Math.sin((2 * Math.PI * 440 * index) / 48_000);
+    // The recorder fails with AAC, and otherwise yields one second of a tone as 32-bit PCM.
+    const header = new Uint32Array([
+      0x46464952, 192_036, 0x45564157, 0x20746d66, 16, 0x10003, 48_000, 192_000, 0x200004,
+      0x61746164, 192_000,
+    ]);
+    const data = new Blob(
+      [header, Float32Array.from({ length: 48_000 }, (_, index) => encodeTone(index))],
+      { type: "audio/webm" },
+    );
+    class MockRecorder extends EventTarget {
+      static isTypeSupported = () => true;
+      /** @param {MediaStream} _stream @param {MediaRecorderOptions} options */
+      constructor(_stream, { mimeType }) {
+        super();
+        this.start = () => mimeType && this.dispatchEvent(new Event("error"));
+        this.stop = () => this.dispatchEvent(new BlobEvent("dataavailable", { data }));
+      }
+    }
+    Object.assign(window, { MediaRecorder: MockRecorder });
+    const { file } = await (await (await import(moduleUrl)).startRecording())();
+    const audio = await new OfflineAudioContext(1, 1, 8000).decodeAudioData(
+      await file.arrayBuffer(),
+    );
+    const errors = audio
+      .getChannelData(0)
+      .map((sample, index) => Math.abs(sample - encodeTone(6 * index)));
+    return { type: file.type, size: file.size, maxError: Math.max(...errors.slice(100, -100)) };
+  }, "/app/js/voice.js");
+  expect(result).toMatchObject({ type: "audio/wav", size: 8058 });
+  expect(result.maxError).toBeLessThan(0.05);
+});
+
+test("a recording has a player under each type that browsers report for it", async ({
+  cluster,
+}) => {
+  const page = await cluster.openApp(await cluster.startMember("Mei"));
+  const types = [
+    "audio/x-m4a",
+    "audio/aac",
+    "audio/vnd.dlna.adts",
+    "audio/flac",
+    "audio/x-flac",
+    "audio/x-wav",
+    "audio/mp3",
+  ];
+  const files = types.map((mimeType) => ({
+    name: "录音",
+    mimeType,
+    buffer: Buffer.from(mimeType),
+  }));
+  await submitComposer(page, "Meeting", files);
+  const buttons = page.locator("article button.attachment");
+  await expect(buttons).toHaveText(types.map(() => "录音"));
 });
 
 test("a picture appears as soon as its holder is back", async ({ cluster }) => {

@@ -1,6 +1,4 @@
-/** Prepares pictures and voice notes for thin links. */
-
-import { InputError } from "./errors.js";
+/** Prepares pictures for thin links, and names media files. */
 
 /** The longer side of a sent picture. */
 const MAX_PICTURE_PIXELS = 1440;
@@ -28,7 +26,6 @@ const MEDIA_EXTENSIONS = {
 const NEUTRAL_STEMS = { image: "photo", video: "video", audio: "audio" };
 /** A date, a time or a camera's counter: three digits in a row, or two numbers close together. */
 const GENERATED_STEM_PATTERN = /\p{Nd}{3}|\p{Nd}\P{Nd}{1,6}\p{Nd}/u;
-const VOICE_BITS_PER_SECOND = 16_000;
 
 /**
  * Draws `image` scaled to `width` x `height`.
@@ -165,28 +162,4 @@ export function paintPreview(canvas, preview) {
   );
   Object.assign(canvas, { width: PREVIEW_PIXELS, height: PREVIEW_PIXELS });
   canvas.getContext("2d")?.putImageData(image, 0, 0);
-}
-
-/**
- * Starts to record from the microphone.
- * @returns {Promise<() => Promise<OutgoingFile>>} Ends the recording and returns it.
- */
-export async function startRecording() {
-  const stream = await navigator.mediaDevices?.getUserMedia({ audio: true }).catch(() => null);
-  if (!stream) throw new InputError("errorMicrophone");
-  const recorder = new MediaRecorder(stream, { audioBitsPerSecond: VOICE_BITS_PER_SECOND });
-  /** @type {Promise<Blob>} */
-  const recording = new Promise((resolve) =>
-    recorder.addEventListener("dataavailable", ({ data }) => resolve(data)),
-  );
-  const startTime = performance.now();
-  recorder.start();
-  return async () => {
-    const details = { duration_s: Math.ceil((performance.now() - startTime) / 1000) };
-    recorder.stop();
-    for (const track of stream.getTracks()) track.stop();
-    const blob = await recording;
-    const [type] = blob.type.split(";");
-    return { file: new File([blob], `voice.${type.split("/")[1]}`, { type }), details };
-  };
 }

@@ -3,9 +3,10 @@
 import { getDraft } from "../drafts.js";
 import { reportError } from "../errors.js";
 import { formatBytes, formatDuration, translate } from "../i18n.js";
-import { isResizable, startRecording } from "../media.js";
+import { isResizable } from "../media.js";
 import { status } from "../session.js";
 import { html, useEffect, useLayoutEffect, useMemo, useRef, useState } from "../ui.js";
+import { startRecording } from "../voice.js";
 import {
   FileButton,
   renderButton,
