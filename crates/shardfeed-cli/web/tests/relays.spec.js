@@ -5,14 +5,7 @@ import { rm } from "node:fs/promises";
 import { createServer } from "node:net";
 import { join } from "node:path";
 import { BrowserDevice, reservePort } from "./browser-device.js";
-import {
-  clickButton,
-  completeDialog,
-  expect,
-  followLinks,
-  submitDialog,
-  test,
-} from "./fixtures.js";
+import { clickButton, completeDialog, expect, followLinks, test } from "./fixtures.js";
 
 /** @typedef {Pick<import("./fixtures.js").TestNode, "callApi">} ApiCaller */
 
@@ -87,7 +80,7 @@ test("two mirrors cover the selected chats, and one that fails is left", async (
   await waitForMirrors(admin, diaryId);
 
   await relay.stop();
-  await submitDialog(page, "Stop using it");
+  await clickButton(page, "Stop using it");
   await waitForMirrors(admin, teaId, sibling);
 });
 
@@ -99,7 +92,7 @@ test("chats move from their only mirror to its sibling", async ({ cluster }) => 
   const groupId = await admin.createGroup("Tea");
   await waitForSibling(admin);
   await relay.stop();
-  await submitDialog(await cluster.openApp(admin), "Move my chats");
+  await clickButton(await cluster.openApp(admin), "Move my chats");
   await waitForMirrors(admin, groupId, sibling);
 });
 
@@ -126,6 +119,43 @@ test("a browser fails over to a sibling, and any device adds any code of a relay
   }
   for (const relay of [sibling, stranger]) await waitForConnection(device, relay.webAddress);
   expect((await device.callApi("GET", "/v1/status")).peers).toHaveLength(3);
+  await device.stop();
+});
+
+test("a share link that is made during a relay's outage names its sibling", async ({ cluster }) => {
+  const startRelay = async (/** @type {string[]} */ ...options) => {
+    const node = await cluster.startNode(
+      "--relay",
+      `--web-listen=127.0.0.1:${await reservePort()}`,
+      ...options,
+    );
+    return { node, ...(await node.callApi("GET", "/v1/status")) };
+  };
+  const sibling = await startRelay();
+  const own = await startRelay(`--peer=${sibling.peer_code}`);
+  const member = await cluster.startMember("Mei", own.node);
+  const device = new BrowserDevice(join(cluster.directory, "profile"), own.browser_app_url);
+  await device.start();
+  await device.page.getByLabel("Your name").fill("Lan");
+  await clickButton(device.page, "Continue");
+  await clickButton(device.page, "Allow");
+  await Promise.all([member, device].map(waitForSibling));
+  const pages = [await cluster.openApp(member), device.page];
+  /** @param {string} origin */
+  async function waitForLinks(origin) {
+    for (const page of pages) {
+      await followLinks(page, "Settings");
+      await expect(async () => {
+        await clickButton(page, "Share link");
+        const link = await page.locator("dialog code").innerText();
+        await clickButton(page, "Close");
+        expect(new URL(link).origin).toBe(origin);
+      }).toPass();
+    }
+  }
+  await waitForLinks(own.browser_app_url);
+  await own.node.stop();
+  await waitForLinks(sibling.browser_app_url);
   await device.stop();
 });
 

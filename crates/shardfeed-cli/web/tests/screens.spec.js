@@ -126,6 +126,7 @@ test("a page whose node was reinstalled says how to sign in", async ({ cluster }
   await expect(page.locator("header .tag")).toHaveText("Up to date");
   await reinstallNode(node);
   await expect(page.getByText("This browser is not signed in")).toBeVisible();
+  await expect(page.getByText("Up to date")).toHaveCount(0);
   await page.goto(`/#token=${node.endpoint.token}`);
   await expect(page.getByLabel("Your name")).toBeVisible();
 });
@@ -144,6 +145,35 @@ test("the count of members omits invitees and mirrors", async ({ cluster }) => {
   await expect(page.getByText("Members: 1 · Invited: 1")).toBeVisible();
   await invitee.callApi("POST", "/v1/groups/join", invitation);
   await expect(page.getByText("Members: 2", { exact: true })).toBeVisible();
+});
+
+test("the invitee of a direct chat without a mirror writes while the inviter is away", async ({
+  cluster,
+}) => {
+  const relay = await cluster.startNode("--relay");
+  const [inviter, invitee] = [
+    await cluster.startMember("Mei", relay),
+    await cluster.startMember("Lan", relay),
+  ];
+  const { group_id } = await inviter.callApi("POST", "/v1/groups/direct", {
+    user_id: invitee.userId,
+  });
+  await waitForGroup(invitee, group_id, { state: "invited" });
+  await inviter.stop();
+  const page = await cluster.openApp(invitee, "zh-CN");
+  await page.setViewportSize({ width: 360, height: 740 });
+  await followLinks(page, "聊天");
+  await clickButton(page, "接受");
+  await page.locator("footer .notice").waitFor();
+  await page.screenshot({ path: "test-results/screenshots/direct-joining.png" });
+  await clickButton(page, "发消息");
+  await submitComposer(page, "你好");
+  await page.locator("main .notice button").click();
+  await completeDialog(page);
+  await expect(page.locator("main .notice")).toHaveCount(0);
+  await invitee.stop();
+  await inviter.start();
+  await inviter.waitForEntries(`group_id=${group_id}`, 1);
 });
 
 test("ending a request to join says that admins may still see it", async ({ cluster }) => {
@@ -184,23 +214,26 @@ test("an admin is told that the relay stopped mirroring a chat", async ({ cluste
   await expect(page.getByText("Chats of yours that no relay holds: 1")).toBeVisible();
 });
 
-test("accepting a reinstalled relay's key leads to a prompt for its chats", async ({ cluster }) => {
+test("accepting a reinstalled relay's key also moves the default mirror", async ({ cluster }) => {
   const relay = await cluster.startNode("--relay");
   const admin = await cluster.startMember("Mei", relay);
   await admin.callApi("PUT", "/v1/default-mirrors", { mirror_ids: [relay.userId] });
   const page = await cluster.openApp(admin);
   await followLinks(page, "Up to date");
   await reinstallNode(relay);
+  await expect(page.getByText("becomes the mirror")).toBeVisible();
   await clickButton(page, "Accept the new key");
+  await expect
+    .poll(() => admin.callApi("GET", "/v1/default-mirrors"))
+    .toMatchObject({ mirror_ids: [relay.userId] });
   await followLinks(page, "Chats");
   await submitDialog(page, "New group", { "Group name": "Tea" });
-  await clickButton(page, "Use the new relay");
   await expect
     .poll(() => admin.callApi("GET", "/v1/groups"))
     .toMatchObject({ groups: [{ mirror_ids: [relay.userId] }] });
 });
 
-test("a default mirror that this device has never reached leads to a prompt", async ({
+test("a default mirror that this device has never reached leads to a prompt once the user administers a chat", async ({
   cluster,
 }) => {
   const relay = await cluster.startNode("--relay");
@@ -208,10 +241,24 @@ test("a default mirror that this device has never reached leads to a prompt", as
   await reinstallNode(relay);
   const admin = await cluster.startMember("Mei", relay);
   await admin.callApi("PUT", "/v1/default-mirrors", { mirror_ids: [formerId] });
-  await submitDialog(await cluster.openApp(admin), "Move my chats");
-  expect(await admin.callApi("GET", "/v1/default-mirrors")).toMatchObject({
-    mirror_ids: [relay.userId],
-  });
+  const page = await cluster.openApp(admin, "zh-CN");
+  await page.setViewportSize({ width: 360, height: 740 });
+  const moveButton = page.locator("main .notice button");
+  await page.goto("/#/network");
+  await expect(moveButton).toBeVisible();
+  await page.goto("/#/chats");
+  await page.waitForResponse(/v1\/mirrors/);
+  await page.waitForTimeout(1000);
+  await expect(page.locator(".notice")).toHaveCount(0);
+  await admin.createGroup("Tea");
+  await expect(moveButton).toBeVisible();
+  await page.screenshot({ path: "test-results/screenshots/mirror-unreachable.png" });
+  await moveButton.click();
+  await expect
+    .poll(() => admin.callApi("GET", "/v1/default-mirrors"))
+    .toMatchObject({
+      mirror_ids: [relay.userId],
+    });
 });
 
 test("the review describes a profile, a direct chat and content of any type", async ({

@@ -15,13 +15,20 @@ function findRelayOrigin() {
   return `${isLoopback ? "http" : "https"}://${address.replace(/:443$/, "")}`;
 }
 
+/** Whether this browser device has a relay, but not the one that served its app. */
+function isOriginRelayDown() {
+  const address = `${location.hostname}:${location.port || (location.protocol === "https:" ? 443 : 80)}`;
+  const relays = status.peers.filter((peer) => peer.is_relay && peer.connected);
+  return relays.length > 0 && relays.every((peer) => peer.address !== address);
+}
+
 /**
- * Returns a link that opens the relay's app if there is one, and else the recipient's own node.
+ * Returns a link that opens the app of a relay that is up if there is one, and else the recipient's own node.
  * @param {string} userId
  */
 export function createFollowLink(userId) {
   const origin = isBrowserDevice
-    ? location.origin
+    ? (isOriginRelayDown() && findRelayOrigin()) || location.origin
     : (status.browser_app_url ?? findRelayOrigin() ?? DEFAULT_ORIGIN);
   return `${origin}/#/users/${userId}`;
 }

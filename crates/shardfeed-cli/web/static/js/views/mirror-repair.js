@@ -1,12 +1,12 @@
 /** Prompts that move the user's chats off a mirror that was replaced or does not answer. */
 
-import { fetchJson, sendJson } from "../api.js";
+import { fetchJson } from "../api.js";
 import { renderButton, renderNotice } from "../components/controls.js";
-import { renderCommand } from "../components/dialog.js";
 import { getDeviceState } from "../components/screen.js";
 import { InputError } from "../errors.js";
 import { translate } from "../i18n.js";
 import { sendChange, status, useQuery } from "../session.js";
+import { html } from "../ui.js";
 
 const POLL_INTERVAL_MS = 200;
 /** How long to wait for a relay that was just added to say who it is. */
@@ -55,16 +55,28 @@ function replaceMirror({ user_id, replacement, other_mirror }) {
 }
 
 /**
- * Accepts the new key at `address` and moves the chats of `mirror` there. If the relay answers too
- * late for that, the prompt of a replaced mirror follows.
+ * Returns the mirror at `address`, if the user can replace it in the default or in a chat.
+ * @param {MirrorOverview | undefined} overview
  * @param {string} address
- * @param {Mirror} mirror
  */
-async function adoptRelay(address, { user_id }) {
-  await sendJson("POST", "/v1/peers", { address });
-  const replaced = await pollMirrors(({ mirrors }) =>
-    mirrors.find((mirror) => mirror.user_id === user_id && mirror.health === "replaced"),
-  );
+export function findReplaceableMirror(overview, address) {
+  const mirrors = canChangeMirrors() ? overview?.mirrors : undefined;
+  return mirrors?.find((mirror) => mirror.address === address && canReplace(mirror));
+}
+
+/**
+ * Accepts the new key at `address` and moves the default and the chats of `previous` there. If the
+ * relay answers too late for that, the prompt of a replaced mirror follows.
+ * @param {string} address
+ * @param {Mirror | undefined} previous
+ */
+export async function adoptRelay(address, previous) {
+  await sendChange("POST", "/v1/peers", { address });
+  const replaced =
+    previous &&
+    (await pollMirrors(({ mirrors }) =>
+      mirrors.find((mirror) => mirror.user_id === previous.user_id && mirror.health === "replaced"),
+    ));
   if (replaced) await replaceMirror(replaced);
 }
 
@@ -99,27 +111,27 @@ function renderProblem(mirror, isAdmin, showsOutage) {
     );
   }
   if (health !== "unreachable" || !showsOutage) return null;
-  const move = {
-    label: translate(replacement ? "mirrorMove" : "mirrorRemove"),
-    consequence: translate(replacement ? "mirrorMoveHint" : "mirrorRemoveHint", values),
-    action: () => replaceMirror(mirror),
-  };
+  const problem = translate("mirrorUnreachable", values);
+  if (!isAdmin || !target) return renderNotice(problem);
+  const key = replacement ? "mirrorMove" : "mirrorRemove";
   return renderNotice(
-    translate("mirrorUnreachable", values),
-    isAdmin && target && renderCommand(move),
+    [problem, html`<br />`, translate(`${key}Hint`, values)],
+    renderButton(translate(key), () => replaceMirror(mirror)),
   );
 }
 
 /**
  * @param {MirrorOverview} overview
  * @param {boolean} isUrgentOnly Omits an outage while another default mirror works, and that of a
- *   mirror that is neither a default nor a known relay.
+ *   mirror that is neither a default nor a known relay. It also omits any mirror of which the user
+ *   administers no chat.
  */
 export function renderMirrorProblems({ mirrors }, isUrgentOnly) {
   const hasWorkingDefault = mirrors.some(
     (mirror) => mirror.is_default && mirror.health !== "unreachable",
   );
   return mirrors.filter(canReplace).map((mirror) => {
+    if (isUrgentOnly && mirror.administered_count === 0) return null;
     const isUrgent = mirror.is_default ? !hasWorkingDefault : mirror.address !== null;
     return renderProblem(mirror, true, isUrgent || !isUrgentOnly);
   });

@@ -1,6 +1,6 @@
 /** Peers, traffic and forked logs. It is a relay's home screen. */
 
-import { fetchList, sendRequest } from "../api.js";
+import { fetchJson, fetchList, sendRequest } from "../api.js";
 import { CodeField, showCodeDialog } from "../components/codes.js";
 import {
   renderButton,
@@ -23,6 +23,7 @@ import { findTranslation, formatBytes, formatTimestamp, language, translate } fr
 import { sendChange, status, useQuery } from "../session.js";
 import { html } from "../ui.js";
 import { addNames } from "../users.js";
+import { adoptRelay, findReplaceableMirror } from "./mirror-repair.js";
 import { DefaultMirrorCard } from "./mirrors.js";
 import { StorageCard } from "./storage.js";
 
@@ -72,6 +73,8 @@ export function NetworkView() {
     items: status.peers.slice(0, count),
     hasMore: status.peers.length > count,
   }));
+  /** @type {MirrorOverview | undefined} */
+  const overview = useQuery(async () => (status.is_relay ? undefined : fetchJson("/v1/mirrors")));
   const forks = useList("forks", fetchForks);
   /** @type {[import("../i18n.js").MessageKey, string][]} */
   const statistics = [
@@ -110,14 +113,17 @@ export function NetworkView() {
         ${status.browser_app_url && renderButton(translate("browserApp"), () => showCodeDialog(translate("browserApp"), translate("browserAppHint"), status.peer_code ?? ""))}
         ${status.peer_address && renderButton(translate("showAddress"), showAddress)}
       </div>
-      ${renderList(peers, { getKey: (peer) => peer.address, renderItem: renderPeer, empty: translate("emptyPeers") })}
+      ${renderList(peers, { getKey: (peer) => peer.address, renderItem: (peer) => renderPeer(peer, overview), empty: translate("emptyPeers") })}
       ${!status.is_relay && html`<${DefaultMirrorCard} />`}
       ${renderList(forks, { getKey: (fork) => fork.log_id, renderItem: renderFork })}
     <//>`;
 }
 
-/** @param {Peer} peer */
-function renderPeer(peer) {
+/**
+ * @param {Peer} peer
+ * @param {MirrorOverview | undefined} overview
+ */
+function renderPeer(peer, overview) {
   const { address } = peer;
   const state = getPeerState(peer);
   const refusal = findRefusal(peer.refused_by_peer);
@@ -131,7 +137,8 @@ function renderPeer(peer) {
     action: () => sendChange("DELETE", `/v1/peers/${encodeURIComponent(address)}`),
   };
   const addRelay = () => sendChange("POST", "/v1/peers", { address: peer.suggested_relay });
-  const acceptKey = () => sendChange("POST", "/v1/peers", { address });
+  const mirror = findReplaceableMirror(overview, address);
+  const acceptKey = () => adoptRelay(address, mirror);
   return html`
     <div class="card stack tight">
       <strong>${address}</strong>
@@ -146,6 +153,6 @@ function renderPeer(peer) {
       ${refusal && renderNotice(translate(`refusal_${refusal}`))}
       ${state === "partitioned" && renderNotice(translate("relayPartitioned", { count: peer.unreachable_relay_count }))}
       ${peer.suggested_relay && !peer.key_changed && renderNotice(translate("relaySuggestionHint"), renderButton(translate("addThisRelay"), addRelay))}
-      ${peer.key_changed && renderNotice(translate("keyChanged"), renderButton(translate("acceptKey"), acceptKey))}
+      ${peer.key_changed && renderNotice([translate("keyChanged"), mirror && [html`<br />`, translate("keyChangedMirror")]], renderButton(translate("acceptKey"), acceptKey))}
     </div>`;
 }
