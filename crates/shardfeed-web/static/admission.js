@@ -11,6 +11,15 @@ export const isIosBrowserTab =
     (navigator.userAgent.includes("Macintosh") && navigator.maxTouchPoints > 1)) &&
   !(/** @type {{standalone?: boolean}} */ (navigator).standalone);
 
+/**
+ * A home-screen app on iOS shares no storage with the tab, so only its start URL can carry the link
+ * that the tab shows. Without `start_url` in the manifest, that is the URL of the page.
+ */
+export function selectManifest() {
+  if (isIosBrowserTab && /^#\/\w+\/[0-9a-f]{64}/i.test(location.hash))
+    document.querySelector("link[rel=manifest]")?.setAttribute("href", "/host/link.webmanifest");
+}
+
 /** Returns whether the origin holds a store, or `null` if the browser cannot run a device. */
 async function detectStore() {
   if (!navigator.locks || !navigator.serviceWorker) return null;

@@ -1,6 +1,6 @@
 /** Starts the node in this browser, routes the app's requests to it, and then starts the app. */
 
-import { isIosBrowserTab, waitForAdmission } from "./admission.js";
+import { isIosBrowserTab, selectManifest, waitForAdmission } from "./admission.js";
 import { LIVENESS_CHANNEL } from "./channels.js";
 import { NodeClient } from "./client.js";
 import { showNotice, showProgress } from "./notices.js";
@@ -28,6 +28,10 @@ const RESTART_DELAY_MS = 200;
 const MAX_FAILURE_COUNT = 8;
 /** The errors with which browsers refuse to open a file on a full disk. */
 const STORAGE_ERROR_PATTERN = /UnknownError|NotFoundError|QuotaExceededError/;
+/** The failures after which a new page has to fetch the files: its worker's, or another release's. */
+const DOWNLOAD_ERROR_PATTERN =
+  /cannot load the worker|imported module|module script|ReleaseChangedError/;
+const RELOAD_DELAY_MS = 2000;
 const PING_INTERVAL_MS = 2000;
 const MAX_MISSED_PING_COUNT = 3;
 const STOP_PREPARATION_MS = 150;
@@ -69,6 +73,18 @@ function prepareFirefoxStop(worker) {
   while (performance.now() < deadline);
 }
 
+/** A page never fetches a module again that it failed to load, so only a reload continues its download. */
+async function reloadWhenReachable() {
+  const probeRelay = () =>
+    fetch("/", { method: "HEAD", cache: "no-store" }).then(
+      ({ ok }) => ok,
+      () => false,
+    );
+  do await new Promise((resolve) => setTimeout(resolve, RELOAD_DELAY_MS));
+  while (!(await probeRelay()));
+  location.reload();
+}
+
 /** Keeps a worker running while the page is, and returns the client of the origin's node. */
 function startNode() {
   /** @type {Worker | undefined} */
@@ -103,6 +119,8 @@ function startNode() {
     const isStorageError = STORAGE_ERROR_PATTERN.test(detail);
     if (++failureCount < MAX_FAILURE_COUNT) {
       setTimeout(startWorker, RESTART_DELAY_MS * failureCount);
+    } else if (DOWNLOAD_ERROR_PATTERN.test(detail) && !navigator.serviceWorker.controller) {
+      reloadWhenReachable();
     } else {
       notice?.remove();
       notice = showNotice(isStorageError ? "storage_failed" : "failed", { detail });
@@ -166,6 +184,7 @@ async function requestPersistence() {
   );
 }
 
+selectManifest();
 await waitForAdmission();
 await monitorQuotaHeadroom();
 await applyUpdate();
@@ -174,4 +193,8 @@ retryFailedUpdates();
 routeRequests(startNode());
 document.documentElement.dataset.host = "browser";
 requestPersistence();
-import(APP_URL);
+import(APP_URL).catch((error) => {
+  if (navigator.serviceWorker.controller || !DOWNLOAD_ERROR_PATTERN.test(String(error)))
+    throw error;
+  return reloadWhenReachable();
+});

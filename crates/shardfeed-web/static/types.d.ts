@@ -46,7 +46,7 @@ interface Device {
 
 /** The module that `scripts/build-browser-engine` generates. */
 interface EngineModule {
-  default(options: { module_or_path: Response }): Promise<unknown>;
+  default(options: { module_or_path: WebAssembly.Module }): Promise<unknown>;
   startDevice(host: Host, relayAddress: string): Promise<Device>;
 }
 

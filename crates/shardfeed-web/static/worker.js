@@ -11,14 +11,17 @@ import {
   REQUEST_CHANNEL,
 } from "./channels.js";
 import { openCommitRecord } from "./commit-record.js";
+import { EngineDownload } from "./engine-download.js";
 import { readFilePrefix, recordAccessHandles } from "./pool-reader.js";
 import { repairPool } from "./pool-repair.js";
 
 const ENGINE_URL = "./engine.js";
-const ENGINE_BINARY_URL = "./engine_bg.wasm";
-/** The relay replaces this. `Content-Length` is the compressed size, which a script cannot count. */
-const ENGINE_BYTES = Number("%ENGINE_BYTES%");
-const PROGRESS_INTERVAL_MS = 500;
+/** The relay replaces these. `Content-Length` is the compressed size, which a script cannot count. */
+const ENGINE_LAYOUT = {
+  version: "%VERSION%",
+  totalBytes: Number("%ENGINE_BYTES%"),
+  partBytes: Number("%ENGINE_PART_BYTES%"),
+};
 const BODY_CHUNK_BYTES = 1 << 20;
 /** A relay sees only whole messages, and a large one would make a slow link look dead. */
 const MAX_MESSAGE_BYTES = 1024;
@@ -183,29 +186,17 @@ function servePages(device) {
   announceNode({ nodeId });
 }
 
-/** @param {Response} response */
-async function reportProgress({ body }) {
-  let receivedBytes = 0;
-  let reportTime = performance.now();
-  const counter = new WritableStream({
-    write(chunk) {
-      receivedBytes += chunk.length;
-      if (performance.now() - reportTime < PROGRESS_INTERVAL_MS) return;
-      reportTime = performance.now();
-      announceNode({ nodeId: "", downloadShare: receivedBytes / ENGINE_BYTES });
-    },
-  });
-  await body?.pipeTo(counter);
-}
-
 async function runNode() {
   postMessage({ type: "starting" });
   announceNode({ nodeId: "" });
   const livenessChannel = new BroadcastChannel(LIVENESS_CHANNEL);
   livenessChannel.onmessage = () => livenessChannel.postMessage("pong");
-  /** @type {[EngineModule, Response]} */
-  const [engine, binary] = await Promise.all([import(ENGINE_URL), fetch(ENGINE_BINARY_URL)]);
-  await Promise.all([reportProgress(binary.clone()), engine.default({ module_or_path: binary })]);
+  const download = new EngineDownload(ENGINE_LAYOUT, (downloadShare) =>
+    announceNode({ nodeId: "", downloadShare }),
+  );
+  /** @type {[EngineModule, WebAssembly.Module]} */
+  const [engine, module] = await Promise.all([import(ENGINE_URL), download.compileEngine()]);
+  await engine.default({ module_or_path: module });
   await repairPool();
   const commitRecord = await openCommitRecord();
   recordAccessHandles();

@@ -69,6 +69,79 @@ test("a slow download shows its progress, and the storage notice covers nothing"
   await expect(page.getByRole("navigation")).toBeInViewport({ ratio: 0.99 });
 });
 
+for (const isReloaded of [false, true]) {
+  test(`a download that is cut resumes ${isReloaded ? "after a reload" : "by itself"}`, async () => {
+    const page = await openPage();
+    const engine = await fetch(`${phone.url}/host/engine_bg.wasm`, {
+      headers: { "accept-encoding": "br" },
+    });
+    await engine.arrayBuffer();
+    const engineBytes = Number(engine.headers.get("content-length"));
+    proxy.bytesPerSecond = engineBytes / 8;
+    await page.goto("/", { waitUntil: "commit" });
+    await expect(page.getByText(/Downloading.* [7-9]\d%/)).toBeVisible();
+    await proxy.stop();
+    // Longer than the restarts of a worker that fails.
+    await page.waitForTimeout(8000);
+    if (isReloaded) await page.goto("about:blank");
+    Object.assign(proxy, { bytesPerSecond: Infinity, downloadedBytes: 0 });
+    await proxy.start();
+    if (isReloaded) await page.goto("/");
+    await expect(page.getByLabel("Your name")).toBeVisible();
+    await phone.waitUntilInstalled();
+    expect(proxy.downloadedBytes).toBeLessThan(0.7 * engineBytes);
+  });
+}
+
+for (const path of ["/app/js/views/chats.js", "/host/engine.js"]) {
+  test(`a page that could not download ${path} starts once the relay is back`, async () => {
+    const page = await openPage();
+    await phone.context.route(`**${path}`, (route) => route.abort());
+    const probe = page.waitForRequest((request) => request.method() === "HEAD");
+    await page.goto("/");
+    await probe;
+    await phone.context.unrouteAll();
+    await expect(page.getByLabel("Your name")).toBeVisible();
+  });
+}
+
+test("a share link reaches an iPhone's home-screen app, which shows it once", async ({
+  cluster,
+}) => {
+  const author = await cluster.startMember("Mei", relay);
+  const tab = await openPage({ userAgent: IPHONE_AGENT });
+  await tab.goto(`/#/users/${author.userId}`);
+  await expect(tab.getByRole("alert")).toContainText("home screen");
+  const startUrl = await tab.evaluate(async () => {
+    const { href } = /** @type {HTMLLinkElement} */ (document.querySelector("link[rel=manifest]"));
+    return (await (await fetch(href)).json()).start_url ?? location.href;
+  });
+  await phone.context.addInitScript(() => Object.assign(navigator, { standalone: true }));
+  const page = await phone.context.newPage();
+  await page.goto(startUrl);
+  await page.getByLabel("Your name").fill("Lan");
+  await clickButton(page, "Continue");
+  await clickButton(page, "Allow");
+  await followLinks(page, "Not now");
+  await expect(page.locator(".card strong")).toHaveText("Mei");
+  await page.close();
+  const nextPage = await phone.context.newPage();
+  await nextPage.goto(startUrl);
+  await expect(nextPage.locator(".composer")).toBeVisible();
+});
+
+test("a share link opens the profile after a recovery", async ({ cluster }) => {
+  const author = await cluster.startMember("Mei", relay);
+  const lost = await cluster.startNode("--peer", relay.endpoint.listen);
+  await lost.publishEntry("profile", { name: "Lan" });
+  await relay.waitForEntries("purpose=profile", 2);
+  const { phrase } = await lost.callApi("GET", "/v1/recovery-phrase");
+  const page = await openPage();
+  await page.goto(`/#/users/${author.userId}`);
+  await submitDialog(page, "I already have an account", { "Link code or recovery phrase": phrase });
+  await expect(page.locator(".card strong")).toHaveText("Mei");
+});
+
 test("inside WeChat no key is made", async () => {
   const page = await openPage({
     locale: "zh-CN",

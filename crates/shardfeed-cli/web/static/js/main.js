@@ -7,7 +7,13 @@ import { setDefaultDeviceName } from "./device-name.js";
 import { resumeSubmissions } from "./drafts.js";
 import { formatError } from "./errors.js";
 import { language, translate } from "./i18n.js";
-import { getRoute, getViewKey, markHistoryEntry } from "./navigation.js";
+import {
+  getRoute,
+  getViewKey,
+  markHistoryEntry,
+  recordStartLink,
+  skipOpenedStartLink,
+} from "./navigation.js";
 import { startPrefetch } from "./prefetch.js";
 import {
   refreshStatus,
@@ -117,12 +123,16 @@ function Navigation({ currentTab }) {
 
 async function startApp() {
   await importToken();
+  skipOpenedStartLink();
   startPrefetch();
   setAccountChangeHandler(handleAccountChange);
   await refreshStatus();
   await runFirstStart();
   await resumeSubmissions();
-  const renderApp = () => renderPage(html`<${App} />`);
+  const renderApp = () => {
+    recordStartLink();
+    renderPage(html`<${App} />`);
+  };
   markHistoryEntry("");
   renderApp();
   startRefreshing(renderApp);

@@ -5,6 +5,7 @@ import { readId } from "./content.js";
 /** How close to an end of the page counts as being at it. */
 const EDGE_PIXELS = 24;
 const MAX_SAVED_VIEWS = 50;
+const START_LINK_KEY = "shardfeed.openedStartLink";
 
 /**
  * `offset` is that of the item with `key`, or of its part that matches `selector`.
@@ -29,6 +30,23 @@ export function getRoute() {
  */
 export function markHistoryEntry(previousHash) {
   if (!history.state) history.replaceState({ key: String(Math.random()), previousHash }, "");
+}
+
+/** Whether this is an app on the home screen of iOS, which starts at the link that it was added from. */
+function isIosHomeScreenApp() {
+  return Boolean(/** @type {{standalone?: boolean}} */ (navigator).standalone);
+}
+
+/** Remembers the first link that such an app shows. */
+export function recordStartLink() {
+  if (isIosHomeScreenApp() && getRoute().id && !localStorage.getItem(START_LINK_KEY))
+    localStorage.setItem(START_LINK_KEY, location.hash);
+}
+
+/** Opens the home screen instead of that link at each later launch. A reload keeps `history.state`. */
+export function skipOpenedStartLink() {
+  if (!history.state && location.hash === localStorage.getItem(START_LINK_KEY))
+    history.replaceState(null, "", "#/");
 }
 
 /** Whether the user opened the current screen from one that shows a private chat. */
