@@ -218,6 +218,7 @@ impl App {
         });
         if let Some(refusal) = &session.peer_refusal
             && session.claimed_membership == Some(self.get_record(group_id)?.membership)
+            && !self.may_be_from_revoked_remover(&session, refusal)?
         {
             self.apply_refusal(group_id, refusal, peer)?;
         }

@@ -9,9 +9,11 @@ use shardfeed_core::GroupId;
 use shardfeed_core::group::{Author, Claim, Standing, Visibility};
 
 use super::GroupState;
+use super::control::ControlSession;
 use super::control_message::Verdict;
 use super::ledger::Ledger;
 use super::lost_removals::Signer;
+use super::revocations::is_device_revoked;
 use crate::Result;
 use crate::app::App;
 
@@ -211,6 +213,30 @@ impl App {
             self.groups.registry.set_cached_ledger(group_id, None);
         }
         self.update_group_channels(group_id)
+    }
+
+    /// Whether `refusal` is an exclusion that a device signed which this roster shows as revoked, and the
+    /// session's peer may be that device. It is a suspension only if a member has accepted it, which the
+    /// peer shows by its identity or by a key from after the revocation.
+    pub(super) fn may_be_from_revoked_remover(
+        &mut self,
+        session: &ControlSession,
+        refusal: &Verdict,
+    ) -> Result<bool> {
+        let Verdict::Removed(notice) = refusal else {
+            return Ok(false);
+        };
+        let (roster, removal) = (
+            &self.load_ledger(session.group_id)?.roster,
+            notice.get_removal(),
+        );
+        let is_exclusion = removal.claim != Claim::Removed(removal.get_signer());
+        Ok(is_exclusion
+            && (removal.verify_signer(&session.group_id))
+                .is_ok_and(|signer| is_device_revoked(roster, &signer))
+            && !session.peer.is_some_and(|peer| roster.may_hold_keys(&peer))
+            && !(roster.get_safe_epochs().iter())
+                .any(|epoch_id| session.proven_epochs.contains(epoch_id)))
     }
 
     /// Ends this user's membership if `refusal` proves its removal, or that of a direct or indirect
