@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
-use shardfeed_cli::ClientError;
+use shardfeed_cli::{ClientError, MAX_PAGE_SIZE};
 
 use super::calls::{RecordingClient, get_string};
 use super::driver::Driver;
@@ -38,7 +38,9 @@ impl RecordingClient<'_> {
             Node::Admin => {
                 let invitee = json!({"user_id": manifest.user_ids[&Node::Invitee]});
                 let lost_device = format!("/v1/devices/{}", manifest.lost_device_id);
+                let retirement = format!("/v1/devices/{}/retire", manifest.retired_device_id);
                 let mut results = vec![
+                    self.client.post(&retirement, &json!({})),
                     self.client.delete(&lost_device),
                     self.client.post(&format!("{path}/members"), &invitee),
                 ];
@@ -64,6 +66,26 @@ impl RecordingClient<'_> {
         results
             .into_iter()
             .try_for_each(|result| allow_refusal(result).map(drop))
+    }
+
+    /// Keeps the messages of the lost device and of the guest that await this admin's decision.
+    pub(super) fn keep_late_messages(&self) -> Result<()> {
+        self.keep_listed_messages("/v1/late-entries")?;
+        self.keep_listed_messages(&format!(
+            "{}/late-messages",
+            self.get_group_path(Group::Large)
+        ))
+    }
+
+    fn keep_listed_messages(&self, path: &str) -> Result<()> {
+        let mut late = self.client.list_all(path, "entries")?;
+        late.retain(|item| item["kind"] == "entry" && item["group_id"].is_string());
+        for items in late.chunks(MAX_PAGE_SIZE) {
+            let entry_ids = Vec::from_iter(items.iter().map(|item| &item["entry_id"]));
+            let body = json!({"entry_ids": entry_ids});
+            allow_refusal(self.client.post(&format!("{path}/keep"), &body))?;
+        }
+        Ok(())
     }
 
     /// Records whether this node has been admitted, and which removals it knows of.
@@ -92,14 +114,18 @@ impl RecordingClient<'_> {
             .filter(is_absent)
             .collect();
         for device in self.client.list_all("/v1/devices", "devices")? {
-            if device["state"] == "revoked" {
-                let device_id = get_string(&device, "device_id")?;
-                ensure!(
-                    device_id == self.manifest.lost_device_id,
-                    "{node:?} lists device {device_id} as revoked, which no call named"
-                );
-                removed.push(Node::LostDevice);
-            }
+            let state = get_string(&device, "state")?;
+            let (target, target_id) = match &*state {
+                "revoked" => (Node::LostDevice, &self.manifest.lost_device_id),
+                "retired" => (Node::RetiredDevice, &self.manifest.retired_device_id),
+                _ => continue,
+            };
+            let device_id = get_string(&device, "device_id")?;
+            ensure!(
+                device_id == *target_id,
+                "{node:?} lists device {device_id} as {state}, which no call named"
+            );
+            removed.push(target);
         }
         self.history
             .append_record(Record::Standing { node, removed })

@@ -97,8 +97,9 @@ impl Checker {
     }
 
     /// Checks that each of `nodes` last listed every entry of its feeds that any of them listed.
-    /// What only a removed node shows need not spread, but all that the leaver wrote must. A post of
-    /// the lost device must spread if the admin, who revokes it, shows the post.
+    /// What only a removed node shows need not spread, but among all nodes what it wrote itself
+    /// must, because the admin keeps the late messages. A post of the
+    /// lost device must spread if the admin, who revokes it, shows the post.
     pub(super) fn check_delivery(&self, nodes: &[Node]) -> Result<(), String> {
         let views = || self.views.iter().filter(|(node, _)| nodes.contains(node));
         for ((node, view), (holder, holder_view)) in
@@ -114,8 +115,7 @@ impl Checker {
                     && node.is_subscribed(write.feed)
                     && self.is_admitted(*node)
                     && (!REMOVED_NODES.contains(holder)
-                        || (*holder, write.node, nodes.len())
-                            == (Node::Leaver, Node::Leaver, NODES.len()))
+                        || (write.node, nodes.len()) == (*holder, NODES.len()))
                     && (write.node != Node::LostDevice
                         || write.feed == LARGE_FEED
                         || *holder == Node::Admin)

@@ -255,6 +255,9 @@ impl Driver<'_> {
         for nodes in self.network.list_components() {
             loop {
                 let is_expired = start.elapsed() >= self.delivery_timeout;
+                if nodes.len() == NODES.len() {
+                    self.create_client(Node::Admin)?.keep_late_messages()?;
+                }
                 nodes.iter().try_for_each(|&node| self.list_entries(node))?;
                 if self
                     .history

@@ -36,6 +36,8 @@ pub(super) enum Node {
     NewDevice,
     /// Recovers the remote member's user by phrase under load.
     RecoveredDevice,
+    /// A device of the admin's user that writes, and is retired under load.
+    RetiredDevice,
 }
 
 /// A private group.
@@ -55,7 +57,7 @@ pub(super) enum Feed {
 
 use Node::*;
 
-pub(super) const NODES: [Node; 17] = [
+pub(super) const NODES: [Node; 18] = [
     WestRelay,
     CentralRelay,
     EastRelay,
@@ -73,10 +75,11 @@ pub(super) const NODES: [Node; 17] = [
     Invitee,
     NewDevice,
     RecoveredDevice,
+    RetiredDevice,
 ];
 
 /// The nodes that start in the large group and are removed under load.
-pub(super) const REMOVED_NODES: [Node; 3] = [Guest, Leaver, LostDevice];
+pub(super) const REMOVED_NODES: [Node; 4] = [Guest, Leaver, LostDevice, RetiredDevice];
 /// The nodes that start as unused users and are admitted under load.
 pub(super) const ADDED_NODES: [Node; 3] = [Invitee, NewDevice, RecoveredDevice];
 
@@ -101,7 +104,7 @@ pub(super) const FOLLOWS: [(Node, Node); 9] = [
 ];
 
 /// Pairs of a dialling node and its target.
-const FIXED_LINKS: [(Node, Node); 19] = [
+const FIXED_LINKS: [(Node, Node); 20] = [
     (CentralRelay, WestRelay),
     (Bridge, CentralRelay),
     (Bridge, EastRelay),
@@ -121,6 +124,7 @@ const FIXED_LINKS: [(Node, Node); 19] = [
     (Invitee, Guest),
     (NewDevice, WestRelay),
     (RecoveredDevice, CentralRelay),
+    (RetiredDevice, EastRelay),
 ];
 
 /// Completes a ring in which each relay pins both others, which makes their links a backhaul.
@@ -142,7 +146,7 @@ impl Node {
     /// Returns the first device of this node's user.
     pub(super) fn get_primary(self) -> Self {
         match self {
-            LinkedDevice | LostDevice => Admin,
+            LinkedDevice | LostDevice | RetiredDevice => Admin,
             NewDevice => Member,
             RecoveredDevice => RemoteMember,
             _ => self,
@@ -153,7 +157,7 @@ impl Node {
     pub(super) fn is_subscribed(self, feed: Feed) -> bool {
         let user = self.get_primary();
         match feed {
-            _ if self == LostDevice => false,
+            _ if matches!(self, LostDevice | RetiredDevice) => false,
             Feed::Posts(author) => {
                 self.is_relay() || author == user || FOLLOWS.contains(&(user, author))
             }

@@ -20,6 +20,7 @@ pub(super) struct Manifest {
     pub user_ids: BTreeMap<Node, String>,
     pub groups: BTreeMap<Group, GroupManifest>,
     pub lost_device_id: String,
+    pub retired_device_id: String,
     /// For the new device.
     pub link_code: String,
     /// For the recovered device.
@@ -66,6 +67,7 @@ pub(super) fn create_population(network: &mut Network) -> Result<Manifest> {
         user_ids,
         groups,
         lost_device_id: read_field(Node::LostDevice, "/v1/status", "device_id")?,
+        retired_device_id: read_field(Node::RetiredDevice, "/v1/status", "device_id")?,
         link_code: create_link_code(network, Node::NewDevice)?,
         recovery_phrase: read_field(phrase_holder, "/v1/recovery-phrase", "phrase")?,
     })

@@ -9,12 +9,15 @@ use shardfeed_node::app::feed::TimelineQuery;
 use shardfeed_node::app::groups::GroupState;
 use shardfeed_node::app::identity::LateKind;
 
+use super::late_data::Decision;
 use super::membership::ChangeKind;
 use super::model::EntryIndex;
-use super::script::{GroupIndex, NodeId, Operation, UserIndex};
+use super::script::{GroupIndex, NodeId};
 use super::{DELIVERY_BOUND, Feed, Simulation, require};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a user waits for a group's history before it writes there.
+const HISTORY_TIMEOUT: Duration = Duration::from_secs(15);
 
 impl Simulation<'_> {
     /// Heals all faults and returns the time until the nodes agree.
@@ -28,8 +31,8 @@ impl Simulation<'_> {
         self.wait_for_convergence()
     }
 
-    /// Checks that the settled network still delivers, to nobody who was removed, and that a new
-    /// post is the newest whatever the clocks said before.
+    /// Checks that the settled network still delivers, to nobody who was removed, that the late messages
+    /// can be kept, and that a new post is the newest whatever the clocks said before.
     pub(super) fn probe_final_state(&mut self) -> Result<()> {
         for node in self.list_running_nodes() {
             self.set_clock(node, 0);
@@ -38,15 +41,23 @@ impl Simulation<'_> {
             .run_for(DELIVERY_BOUND.max(self.model.uncorrected_clock_lead));
         self.wait_for_convergence()?;
         let nodes = self.list_live_nodes();
-        let revocations = self.model.revocations.iter();
-        let revoked: BTreeSet<_> = revocations.map(|revocation| revocation.target).collect();
+        for &node in &nodes {
+            self.decide_late_entries(node, Decision::Keep, |item| {
+                item.kind == LateKind::Entry && item.entry.group_id.is_some()
+            })?;
+            for group in Vec::from_iter(self.model.groups.keys().copied()) {
+                self.keep_late_messages(node, group)?;
+            }
+        }
+        let removals = self.model.device_removals.iter();
+        let removed: BTreeSet<_> = removals.map(|removal| removal.target).collect();
         for group in self.model.groups.keys().copied().collect::<Vec<_>>() {
             let users: BTreeSet<_> = self.model.users.keys().copied().collect();
             for &node in &nodes {
                 for index in self.publish_entries(node, Feed::Group(group), 1, 0)? {
                     let entry = &mut self.model.entries[index];
                     entry.hidden_from_users = &users - &BTreeSet::from([entry.author.user]);
-                    entry.hidden_from_devices.clone_from(&revoked);
+                    entry.hidden_from_devices.clone_from(&removed);
                 }
             }
         }
@@ -71,7 +82,7 @@ impl Simulation<'_> {
         Ok(())
     }
 
-    fn list_live_nodes(&self) -> Vec<NodeId> {
+    pub(super) fn list_live_nodes(&self) -> Vec<NodeId> {
         let nodes = self.model.nodes.keys().copied();
         nodes.filter(|&node| self.model.is_live(node)).collect()
     }
@@ -79,14 +90,16 @@ impl Simulation<'_> {
     fn wait_for_convergence(&mut self) -> Result<Duration> {
         let start = self.network.get_elapsed_time();
         self.log_step(format_args!("wait for convergence"));
+        let mut has_written = false;
         loop {
             let interval = CHECK_INTERVAL.max((self.network.get_elapsed_time() - start) / 8);
             let remaining = (start + DELIVERY_BOUND) - self.network.get_elapsed_time();
             self.network.run_for(interval.min(remaining));
-            self.review_devices()?;
-            self.review_refused_members()?;
-            self.check_changed_nodes()?;
+            self.make_decisions()?;
             let elapsed = self.network.get_elapsed_time() - start;
+            if elapsed >= HISTORY_TIMEOUT && !std::mem::replace(&mut has_written, true) {
+                self.write_without_history()?;
+            }
             if elapsed < DELIVERY_BOUND
                 && let Err(error) = self.check_convergence()
             {
@@ -125,79 +138,6 @@ impl Simulation<'_> {
         Ok(())
     }
 
-    /// Each user keeps the devices that a revoked one had linked, and its late deletions. It also
-    /// keeps the late posts if a repeated revocation can have made further ones late.
-    fn review_devices(&mut self) -> Result<()> {
-        for node in self.list_live_nodes() {
-            // A restore lost the device's claim of the primary role, but not its revocation of its linker.
-            let state = &self.model.nodes[&node];
-            let has_revoked_linker = self.model.revocations.iter().any(|revocation| {
-                revocation.actor.device_id == state.get_device_id()
-                    && Some(revocation.target) == state.linker
-            });
-            if has_revoked_linker
-                && state.has_lost_data
-                && !(self.network).call(state.index, |app| Ok(app.is_device_linked()))?
-            {
-                self.execute_operation(node, Operation::ClaimPrimary)?;
-            }
-            if !self.model.nodes[&node].view.revoked_devices.is_empty() {
-                let user = self.model.nodes[&node].user;
-                let may_be_repeated = (self.model.revocations.iter())
-                    .any(|revocation| revocation.actor.user == user && revocation.may_be_repeated);
-                let mut kinds = vec![LateKind::Deletion];
-                kinds.extend(may_be_repeated.then_some(LateKind::Entry));
-                self.keep_late_entries(node, &kinds)?;
-            }
-            let devices = (self.network).call(self.get_index(node), |app| app.list_devices())?;
-            for device in devices.iter().filter(|device| device.needs_review) {
-                let device_id = device.device_id;
-                if (self.try_call(node, |app| app.confirm_device(device_id))?).is_none() {
-                    continue;
-                }
-                self.log_step(format_args!("node {node} confirms {device_id:?}"));
-                for state in self.model.nodes.values_mut() {
-                    state.is_doubtful &=
-                        state.get_device_id() != device_id || !state.view.is_linked;
-                }
-            }
-        }
-        Ok(())
-    }
-
-    /// A joining device's user joins through a refused member once no working member holds that one's
-    /// removal, which a user finds out by asking them.
-    fn review_refused_members(&mut self) -> Result<()> {
-        let nodes = self.list_live_nodes();
-        for &node in &nodes {
-            for group in Vec::from_iter(self.model.nodes[&node].view.groups.keys().copied()) {
-                let view = &self.model.nodes[&node].view.groups[&group];
-                let is_listed_by_all = |user: &&UserIndex| {
-                    let mut members = nodes.iter().map(|other| &self.model.nodes[other]);
-                    (members
-                        .clone()
-                        .filter_map(|other| other.get_member_view(group)))
-                    .all(|view| view.roster.contains_key(user))
-                        && members.any(|other| {
-                            other.user == **user && other.get_member_view(group).is_some()
-                        })
-                };
-                let Some(&user) = view.refused_users.iter().find(is_listed_by_all) else {
-                    continue;
-                };
-                self.log_step(format_args!(
-                    "node {node} joins group {group} through user {user}"
-                ));
-                let (group_id, user_id) = (
-                    self.model.groups[&group].group_id,
-                    self.model.users[&user].user_id,
-                );
-                self.try_call(node, |app| app.join_through_member(group_id, user_id))?;
-            }
-        }
-        Ok(())
-    }
-
     fn check_convergence(&mut self) -> Result<()> {
         let nodes = self.list_live_nodes();
         for &node in &nodes {
@@ -208,15 +148,15 @@ impl Simulation<'_> {
                 "node {node} is not linked"
             );
         }
+        self.check_retirements(&nodes)?;
         let mut members = std::collections::BTreeMap::new();
         for &group in self.model.groups.keys() {
             members.insert(group, self.check_roster(group, &nodes)?);
         }
         self.check_fork_delivery(&nodes, &members)?;
         for (index, entry) in self.model.entries.iter().enumerate() {
-            let is_kept = entry.keeper.is_some_and(|keeper| {
-                self.model.is_live(keeper.node) && !self.model.nodes[&keeper.node].has_lost_data
-            });
+            let is_kept =
+                (entry.keeper).is_some_and(|keeper| self.model.is_decision_durable(keeper));
             match &entry.feed {
                 // It may reach its first honest node at any time.
                 _ if self.model.nodes[&entry.author.node].is_impaired => {}
@@ -252,6 +192,7 @@ impl Simulation<'_> {
         };
         for &user in self.model.users.keys() {
             let is_listed = expected.contains_key(&user);
+            self.check_late_changes(group, user, is_listed)?;
             require!(
                 self,
                 Roster,
@@ -318,7 +259,7 @@ impl Simulation<'_> {
         // that is no member gets no entry, so it may never learn of that deletion.
         let is_undecidable = entry.deleter.is_some_and(|deleter| {
             deleter.user == entry.author.user
-                && self.model.is_device_named(deleter.device_id)
+                && self.model.may_be_revoked(deleter.device_id)
                 && model.has_removal(deleter.user)
                 && (members.iter()).all(|node| self.model.nodes[node].user != deleter.user)
         });
@@ -332,6 +273,7 @@ impl Simulation<'_> {
                 self,
                 Removal,
                 void.has_uninformed_reader
+                    || self.model.may_be_kept(index)
                     || !void.uninformed_mirrors.is_empty()
                     || !self.model.is_steady(group, node)
                     || !model.has_change(entry.author.user, ChangeKind::Exclusion)
@@ -339,6 +281,7 @@ impl Simulation<'_> {
                 "node {node} shows {entry}, which was written after all members knew of its exclusion"
             );
         }
+        self.check_review(index, group, &witnesses)?;
         self.check_handover(index, group, &witnesses)
     }
 

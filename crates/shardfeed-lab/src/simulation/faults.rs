@@ -62,7 +62,7 @@ pub enum FaultKind {
     Replay,
     /// Users invite, appoint, exclude and leave from stale views.
     RosterChange,
-    /// Users link, recover and revoke devices from stale views.
+    /// Users link, recover, retire and revoke devices from stale views.
     DeviceChange,
     /// Up to 40 peers of a relay stall, crawl or flood until the end.
     Crowd,

@@ -2,6 +2,7 @@
 //! that are cut off, so that changes race.
 
 mod crowd;
+mod devices;
 
 use std::collections::VecDeque;
 
@@ -287,7 +288,7 @@ impl Generator {
         let view = group.and_then(|group| model.nodes[&node].get_member_view(group));
         let operation = match (self.rng.random_range(0..20), group, view) {
             _ if self.rng.random_bool(self.membership_probability) => {
-                self.generate_roster_change(simulation, node)?
+                self.generate_roster_change(simulation, node, node)?
             }
             (0, ..) => {
                 let user = *model.users.keys().choose(&mut self.rng)?;
@@ -320,16 +321,18 @@ impl Generator {
         }
     }
 
+    /// Draws a change by `node` that the view of `viewer`, a device of the same user, allows.
     fn generate_roster_change(
         &mut self,
         simulation: &Simulation,
+        viewer: NodeId,
         node: NodeId,
     ) -> Option<Operation> {
         let model = &simulation.model;
-        let state = &model.nodes[&node];
+        let state = &model.nodes[&viewer];
         let views =
             (model.groups.keys()).filter_map(|&group| Some((group, state.get_member_view(group)?)));
-        let choice = self.rng.random_range(0..15);
+        let choice = self.rng.random_range(0..16);
         let mut left =
             (state.view.groups.iter()).filter(|(_, view)| view.state == GroupState::Left);
         if let Some((&group, _)) = left.next().filter(|_| choice % 3 == 2) {
@@ -371,6 +374,7 @@ impl Generator {
                 let age = self.rng.random_range(0..4);
                 Operation::Hide { group, age }
             }
+            11 if is_admin => Operation::KeepLateMessages { group },
             _ => {
                 let user = *outsiders.choose(&mut self.rng)?;
                 self.push_call(node, Operation::Invite { group, user });
@@ -379,51 +383,5 @@ impl Generator {
                 return None;
             }
         })
-    }
-
-    fn generate_device_change(&mut self, simulation: &Simulation, node: NodeId) -> Option<Step> {
-        let (model, choice) = (&simulation.model, self.rng.random_range(0..8));
-        let state = &model.nodes[&node];
-        let has_capacity = self.node_count < MAX_NODE_COUNT;
-        let step = match choice {
-            0 if has_capacity => Step::Recover {
-                node: self.allocate_node(),
-                user: state.user,
-            },
-            1 | 2 if has_capacity && state.view.is_primary => Step::LinkDevice {
-                node: self.allocate_node(),
-                primary: node,
-            },
-            4 if state.view.is_primary && !state.view.revoked_devices.is_empty() => {
-                return Some(Step::Call(node, Operation::KeepLateEntries));
-            }
-            3 if !state.view.is_primary => return Some(Step::Call(node, Operation::ClaimPrimary)),
-            _ => {
-                let devices = || {
-                    model
-                        .nodes
-                        .iter()
-                        .filter(|(_, other)| other.user == state.user)
-                };
-                let primaries = devices().filter(|(_, other)| other.view.is_primary);
-                let (&primary, primary_state) = primaries.choose(&mut self.rng)?;
-                let targets = devices().flat_map(|(&target, other)| {
-                    let device_ids = other.device_ids.iter().enumerate();
-                    device_ids.map(move |(wipe_count, device_id)| (target, wipe_count, device_id))
-                });
-                let live = &primary_state.view.listed_devices - &primary_state.view.revoked_devices;
-                let (target, wipe_count, _) = targets
-                    .filter(|(.., id)| live.contains(id) && **id != primary_state.get_device_id())
-                    .choose(&mut self.rng)?;
-                return Some(Step::Call(
-                    primary,
-                    Operation::Revoke { target, wipe_count },
-                ));
-            }
-        };
-        self.pending.push_back(step);
-        let listener = self.rng.random_range(0..self.node_count - 1);
-        self.push_edge(self.node_count - 1, listener);
-        None
     }
 }

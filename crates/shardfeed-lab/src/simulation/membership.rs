@@ -21,6 +21,8 @@ pub(super) struct GroupModel {
     pub(super) invite_codes: BTreeMap<UserIndex, String>,
     /// In the order in which they were made.
     pub(super) changes: Vec<Change>,
+    /// The nodes that have ever been members in their own view.
+    pub(super) joined_nodes: BTreeSet<NodeId>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -44,16 +46,8 @@ pub(super) struct Change {
     pub(super) holders: BTreeSet<NodeId>,
     /// Whether its actor was removed by a node that had not shown its effect.
     pub(super) is_past_cutoff: bool,
-}
-
-pub(super) struct Revocation {
-    pub(super) actor: Actor,
-    pub(super) target: DeviceId,
-    /// Whether `target` had replaced `actor` as the primary, which `actor` did not know yet.
-    is_overruled: bool,
-    /// Whether a recovered or restored primary may repeat it while it lacks some of the target's posts.
-    pub(super) may_be_repeated: bool,
-    pub(super) holders: BTreeSet<NodeId>,
+    /// The nodes that held the revocation of the actor's device when it was made, and have lost no data since.
+    pub(super) informed_nodes: BTreeSet<NodeId>,
 }
 
 /// Whether `store` holds an operation by which the device of `actor` removes `user_id`.
@@ -66,6 +60,29 @@ pub(super) fn holds_removal(
     Ok(find_removed_admission(store, group_id, actor, user_id)?.is_some())
 }
 
+/// Lists the operations of the group in `store`, also those on branches, by the devices that `is_selected`.
+pub(super) fn list_stored_operations(
+    store: &Store,
+    group_id: GroupId,
+    is_selected: impl Fn(DeviceId) -> bool,
+) -> Result<Vec<OperationBody>> {
+    let mut bodies = Vec::new();
+    for log in store.list_logs_of_kind(&Topic::Group(group_id), LogKind::Membership)? {
+        if !is_selected(store.describe_leaf(&log)?.shard.device_id) {
+            continue;
+        }
+        let mut entries = store.read_entries(log.key, 1..=log.head.sequence)?;
+        for branch in store.list_branches(&log)? {
+            entries.extend(store.read_entries(branch.key, 1..=u64::MAX)?);
+        }
+        bodies.extend(entries.iter().filter_map(|entry| {
+            let (_, body) = PayloadHeader::split_payload(&entry.payload).ok()?;
+            Some(Operation::decode(body).ok()?.body)
+        }));
+    }
+    Ok(bodies)
+}
+
 /// Returns the last admission of `user_id` that the device of `actor` removes in `store`.
 pub(super) fn find_removed_admission(
     store: &Store,
@@ -74,23 +91,12 @@ pub(super) fn find_removed_admission(
     user_id: UserId,
 ) -> Result<Option<u32>> {
     let mut admission = None;
-    for log in store.list_logs_of_kind(&Topic::Group(group_id), LogKind::Membership)? {
-        if store.describe_leaf(&log)?.shard.device_id != actor.device_id {
-            continue;
-        }
-        let mut entries = store.read_entries(log.key, 1..=log.head.sequence)?;
-        for branch in store.list_branches(&log)? {
-            entries.extend(store.read_entries(branch.key, 1..=u64::MAX)?);
-        }
-        for entry in entries {
-            if let Ok((_, body)) = PayloadHeader::split_payload(&entry.payload)
-                && let Ok(operation) = Operation::decode(body)
-                && let OperationBody::Attest { attestation, .. } = operation.body
-                && let Claim::Removed(removed) = attestation.claim
-                && removed.user_id == user_id
-            {
-                admission = admission.max(Some(removed.admission));
-            }
+    for body in list_stored_operations(store, group_id, |device_id| device_id == actor.device_id)? {
+        if let OperationBody::Attest { attestation, .. } = body
+            && let Claim::Removed(removed) = attestation.claim
+            && removed.user_id == user_id
+        {
+            admission = admission.max(Some(removed.admission));
         }
     }
     Ok(admission)
@@ -152,7 +158,7 @@ impl GroupModel {
 impl Model {
     pub(super) fn count_removals(&self) -> usize {
         let changes = self.groups.values().flat_map(|group| &group.changes);
-        changes.filter(|change| change.is_removal()).count() + self.revocations.len()
+        changes.filter(|change| change.is_removal()).count() + self.device_removals.len()
     }
 
     /// Records a change that `actor` has just made.
@@ -164,7 +170,7 @@ impl Model {
         target: UserIndex,
         admission: u32,
     ) {
-        let is_past_cutoff = self.is_device_named(actor.device_id)
+        let is_past_cutoff = self.may_be_revoked(actor.device_id)
             || self.groups[&group].has_removal(actor.user)
             || self.groups[&group].has_change(actor.user, ChangeKind::Demotion);
         let change = Change {
@@ -174,6 +180,7 @@ impl Model {
             admission,
             holders: BTreeSet::from([actor.node]),
             is_past_cutoff: is_past_cutoff || self.nodes[&actor.node].is_doubtful,
+            informed_nodes: self.list_informed_nodes(group, actor.device_id),
         };
         if kind == ChangeKind::Departure {
             for &index in &self.nodes[&actor.node].view.groups[&group].chat {
@@ -192,60 +199,6 @@ impl Model {
         changes.push(change);
     }
 
-    /// Records that `actor` has just revoked `target`. The devices that it linked await a review.
-    pub(super) fn add_revocation(&mut self, actor: Actor, target: DeviceId) {
-        let mut affected = vec![target];
-        for node in self.nodes.values_mut() {
-            if node.linker == Some(target) && node.get_device_id() != actor.device_id {
-                node.is_doubtful = true;
-                affected.push(node.get_device_id());
-            }
-        }
-        let changes = self
-            .groups
-            .values_mut()
-            .flat_map(|group| &mut group.changes);
-        for change in changes.filter(|change| affected.contains(&change.actor.device_id)) {
-            change.is_past_cutoff |= !change.holders.contains(&actor.node);
-        }
-        let shown = &self.nodes[&actor.node].view.shown;
-        for (index, entry) in self.entries.iter_mut().enumerate() {
-            if affected.contains(&entry.author.device_id) {
-                entry.is_within_cutoff &= shown.contains(&index);
-            }
-        }
-        let find_claim = |device_id| self.primary_claims.iter().rposition(|id| *id == device_id);
-        // A device that recovered earlier may still be the primary in its own view.
-        let has_rival = self.nodes.values().any(|node| {
-            node.user == actor.user
-                && ![actor.device_id, target].contains(&node.get_device_id())
-                && (node.view.is_primary || (node.linker.is_none() && !node.view.is_linked))
-        });
-        self.revocations.push(Revocation {
-            may_be_repeated: has_rival,
-            is_overruled: find_claim(target) > find_claim(actor.device_id),
-            actor,
-            target,
-            holders: BTreeSet::from([actor.node]),
-        });
-    }
-
-    /// Records that a device of `user` starts from the recovery phrase or from a backup.
-    pub(super) fn record_recovery(&mut self, user: UserIndex) {
-        for revocation in &mut self.revocations {
-            revocation.may_be_repeated |= revocation.actor.user == user;
-        }
-    }
-
-    /// Records that `device_id` has replaced the primary with the phrase in a restored backup, even
-    /// a primary that revoked it meanwhile.
-    pub(super) fn record_repeated_recovery(&mut self, device_id: DeviceId) {
-        self.primary_claims.push(device_id);
-        for revocation in &mut self.revocations {
-            revocation.is_overruled |= revocation.target == device_id;
-        }
-    }
-
     /// Notes which changes the current view of `node` shows. A roster does not show which removal
     /// took a user off it, so an exclusion also has to be in `store`.
     pub(super) fn add_holder(&mut self, node: NodeId, store: &Store) -> Result<()> {
@@ -254,6 +207,7 @@ impl Model {
             let Some(view) = state.get_member_view(index) else {
                 continue;
             };
+            group.joined_nodes.insert(node);
             let effects: Vec<_> = group
                 .changes
                 .iter()
@@ -284,9 +238,9 @@ impl Model {
                 }
             }
         }
-        for revocation in &mut self.revocations {
-            if state.view.revoked_devices.contains(&revocation.target) {
-                revocation.holders.insert(node);
+        for removal in &mut self.device_removals {
+            if state.view.devices.get(&removal.target) >= Some(&removal.state) {
+                removal.holders.insert(node);
             }
         }
         Ok(())
@@ -299,26 +253,11 @@ impl Model {
             .flat_map(|group| &mut group.changes)
         {
             change.holders.remove(&node);
+            change.informed_nodes.remove(&node);
         }
-        for revocation in &mut self.revocations {
-            revocation.holders.remove(&node);
+        for removal in &mut self.device_removals {
+            removal.holders.remove(&node);
         }
-    }
-
-    /// Whether a revocation names `device_id`.
-    pub(super) fn is_device_named(&self, device_id: DeviceId) -> bool {
-        let mut revocations = self.revocations.iter();
-        revocations.any(|revocation| revocation.target == device_id)
-    }
-
-    /// Whether `device_id` must end up revoked everywhere.
-    pub(super) fn is_device_revoked(&self, device_id: DeviceId) -> bool {
-        self.revocations.iter().any(|revocation| {
-            revocation.target == device_id
-                && !revocation.is_overruled
-                && !self.is_device_named(revocation.actor.device_id)
-                && revocation.holders.iter().any(|&node| self.is_live(node))
-        })
     }
 
     /// Whether `node` must end up as a working device of its user.

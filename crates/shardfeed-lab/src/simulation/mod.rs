@@ -5,10 +5,13 @@
 
 mod command;
 mod convergence;
+mod decisions;
+mod devices;
 mod durability;
 mod faults;
 mod generator;
 mod handover;
+mod late_data;
 mod limits;
 mod membership;
 pub mod misbehaviour;
@@ -55,8 +58,10 @@ pub enum Check {
     Roster,
     /// A removed user or device stays removed, and what it writes afterwards is not shown.
     Removal,
-    /// No device is revoked unless its user named it.
+    /// No device is revoked unless its user named it, or a revoked device had vouched for it.
     Devices,
+    /// A revoked device has no further effect without a decision, and its messages await one.
+    Review,
     /// A chat has one causal order, and a wrong clock has no lasting effect.
     Order,
 }
@@ -94,7 +99,7 @@ pub struct Outcome {
     pub entry_count: usize,
     /// Faults that were injected.
     pub fault_count: usize,
-    /// Exclusions, departures and revocations that were acknowledged.
+    /// Exclusions, departures, revocations and retirements that were acknowledged.
     pub removal_count: usize,
 }
 

@@ -7,10 +7,12 @@ use shardfeed_core::tree::RecoveryPhrase;
 use shardfeed_core::{DeviceId, Hash, LogId, UserId};
 use shardfeed_node::app::feed::PublishedEntry;
 use shardfeed_node::app::groups::GroupState;
+use shardfeed_node::app::identity::DeviceState;
 use shardfeed_node::testing::NodeIndex;
 
 use super::Feed;
-use super::membership::{ChangeKind, GroupModel, Revocation};
+use super::devices::DeviceRemoval;
+use super::membership::{ChangeKind, GroupModel};
 use super::prefix::{ForkView, Rollback};
 use super::script::{GroupIndex, NodeId, UserIndex};
 
@@ -20,7 +22,11 @@ pub(super) struct Model {
     pub(super) edges: Vec<(NodeId, NodeId)>,
     pub(super) users: BTreeMap<UserIndex, UserModel>,
     pub(super) groups: BTreeMap<GroupIndex, GroupModel>,
-    pub(super) revocations: Vec<Revocation>,
+    pub(super) device_removals: Vec<DeviceRemoval>,
+    /// The devices that a node has listed as the primary.
+    pub(super) former_primaries: BTreeSet<DeviceId>,
+    /// The devices whose suspension a user ended.
+    pub(super) confirmed_devices: BTreeSet<DeviceId>,
     /// In the order of writing.
     pub(super) entries: Vec<EntryModel>,
     pub(super) entry_indexes: BTreeMap<Hash, EntryIndex>,
@@ -67,6 +73,8 @@ pub(super) struct NodeModel {
 #[derive(Default)]
 pub(super) struct NodeView {
     pub(super) shown: BTreeSet<EntryIndex>,
+    /// The entries that it lists only on request, because it lacks earlier ones.
+    pub(super) excerpts: BTreeSet<EntryIndex>,
     /// The messages that it stores as a mirror, or has shown and hides until their handover.
     pub(super) unshown_messages: BTreeSet<EntryIndex>,
     /// The node's own entries that it marks as stored elsewhere.
@@ -78,8 +86,10 @@ pub(super) struct NodeView {
     pub(super) mirrored_groups: BTreeMap<GroupIndex, bool>,
     /// The groups that a mirror deleted while their value in `mirrored_groups` was `true`.
     pub(super) deleted_groups: BTreeSet<GroupIndex>,
-    pub(super) revoked_devices: BTreeSet<DeviceId>,
-    pub(super) listed_devices: BTreeSet<DeviceId>,
+    /// The devices of the node's user.
+    pub(super) devices: BTreeMap<DeviceId, DeviceState>,
+    /// The posts and messages that it last listed for its user's decision.
+    pub(super) late_entries: BTreeSet<EntryIndex>,
     pub(super) is_linked: bool,
     pub(super) is_primary: bool,
 }
@@ -88,12 +98,18 @@ pub(super) struct GroupView {
     pub(super) state: GroupState,
     /// Each user on the roster, and whether it is an admin. Empty unless `state` is `Member`.
     pub(super) roster: BTreeMap<UserIndex, bool>,
+    /// Whether the node has yet to sync the group, or to give up on its history by writing.
+    pub(super) awaits_history: bool,
     /// The users through whom the joining node does not join, because it was told of their removal.
     pub(super) refused_users: Vec<UserIndex>,
     /// The users that were on `roster` and are no longer.
     pub(super) former_members: BTreeSet<UserIndex>,
     /// The indexes of the changes that removed one of `former_members` and were seen in the node's store.
     pub(super) stored_removals: BTreeSet<usize>,
+    /// The devices whose revocation stays in force and is among the group's operations in the node's store.
+    pub(super) revoked_devices: BTreeSet<DeviceId>,
+    /// The messages of removed members that the node last listed for an admin's decision.
+    pub(super) late_messages: BTreeSet<EntryIndex>,
     /// The messages, oldest first.
     pub(super) chat: Vec<EntryIndex>,
 }
@@ -128,6 +144,8 @@ pub(super) struct EntryModel {
     pub(super) leavers: Vec<Actor>,
     /// Whether every revocation of its device was made by a node that showed it.
     pub(super) is_within_cutoff: bool,
+    /// The nodes that the revocation of its device reached before it did, and that have lost no data since.
+    pub(super) informed_nodes: BTreeSet<NodeId>,
     /// Who kept it although it is late.
     pub(super) keeper: Option<Actor>,
     /// The other nodes whose store held it by the time that its author marked it so.
@@ -156,6 +174,19 @@ pub(super) struct VoidMessage {
 impl EntryModel {
     pub(super) fn is_deleted(&self) -> bool {
         self.deleter.is_some()
+    }
+}
+
+impl NodeView {
+    /// Lists the devices that the node shows as retired or revoked.
+    pub(super) fn list_removed_devices(&self) -> BTreeSet<DeviceId> {
+        let devices = self.devices.iter();
+        let removed = devices.filter(|(_, state)| **state >= DeviceState::Retired);
+        removed.map(|(&device_id, _)| device_id).collect()
+    }
+
+    pub(super) fn has_revoked_device(&self) -> bool {
+        (self.devices.values()).any(|state| *state == DeviceState::Revoked)
     }
 }
 
@@ -251,6 +282,18 @@ impl Model {
         }
     }
 
+    /// Notes that `actor` deleted an entry. A deletion names a sequence, so it also erases that entry
+    /// on another branch of the log.
+    pub(super) fn record_deletion(&mut self, index: EntryIndex, actor: Actor) {
+        let get_address = |entry: &EntryModel| (entry.receipt.log_id, entry.receipt.sequence);
+        let address = get_address(&self.entries[index]);
+        for entry in &mut self.entries {
+            if get_address(entry) == address {
+                entry.deleter = Some(actor);
+            }
+        }
+    }
+
     /// Forgets what `node` showed, except the entries in `retained`.
     pub(super) fn record_data_loss(&mut self, node: NodeId, retained: &BTreeSet<EntryIndex>) {
         let state = self.get_node_mut(node);
@@ -265,12 +308,14 @@ impl Model {
         self.doubt_links(|linker| linker == device_id);
         // The node's own link is lost if its linker was restored too.
         let is_listed =
-            (self.nodes.values()).any(|other| other.view.listed_devices.contains(&device_id));
+            (self.nodes.values()).any(|other| other.view.devices.contains_key(&device_id));
         let state = self.get_node_mut(node);
         state.is_doubtful |= state.linker.is_some() && was_linked && !is_listed;
-        let entries = self.entries.iter_mut();
-        for void in entries.filter_map(|entry| entry.void_message.as_mut()) {
-            void.informed_nodes.remove(&node);
+        for entry in &mut self.entries {
+            entry.informed_nodes.remove(&node);
+            if let Some(void) = &mut entry.void_message {
+                void.informed_nodes.remove(&node);
+            }
         }
         self.remove_holder(node);
         self.record_recovery(self.nodes[&node].user);

@@ -5,11 +5,12 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result};
 use serde_json::json;
 use shardfeed_core::group::Invitation;
-use shardfeed_node::app::feed::{Audience, MAX_PAGE_LIMIT, NewEntry, PageRequest, PublishedEntry};
+use shardfeed_node::app::feed::{Audience, NewEntry, PublishedEntry};
 use shardfeed_node::app::groups::{GroupState, NewGroup};
-use shardfeed_node::app::identity::LateKind;
+use shardfeed_node::app::identity::{DeviceState, LateKind};
 use shardfeed_node::{App, ErrorKind};
 
+use super::late_data::Decision;
 use super::membership::{ChangeKind, GroupModel, find_removed_admission};
 use super::model::{EntryIndex, EntryModel};
 use super::script::{GroupIndex, NodeId, UserIndex};
@@ -51,9 +52,15 @@ impl Simulation<'_> {
                 self.change_roster(node, group, ChangeKind::Lifting, user)
             }
             Operation::Hide { group, age } => self.hide_message(node, group, age),
-            Operation::KeepLateEntries => {
-                self.keep_late_entries(node, &[LateKind::Entry, LateKind::Deletion])
+            Operation::KeepLateEntries => self.decide_late_entries(node, Decision::Keep, |item| {
+                matches!(item.kind, LateKind::Entry | LateKind::Deletion)
+            }),
+            Operation::DeleteLateEntries => {
+                self.decide_late_entries(node, Decision::Delete, |item| {
+                    item.kind == LateKind::Entry
+                })
             }
+            Operation::KeepLateMessages { group } => self.keep_late_messages(node, group),
             Operation::Leave { group } => {
                 self.change_roster(node, group, ChangeKind::Departure, own_user)
             }
@@ -65,7 +72,10 @@ impl Simulation<'_> {
             }
             Operation::Join { group } => self.join_group(node, group),
             Operation::Revoke { target, wipe_count } => {
-                self.revoke_device(node, target, wipe_count)
+                self.remove_device(node, target, wipe_count, DeviceState::Revoked)
+            }
+            Operation::Retire { target, wipe_count } => {
+                self.remove_device(node, target, wipe_count, DeviceState::Retired)
             }
             Operation::ClaimPrimary => self.claim_primary(node),
         }?;
@@ -142,6 +152,9 @@ impl Simulation<'_> {
         group: GroupIndex,
         members_can_invite: bool,
     ) -> Result<()> {
+        if self.model.groups.contains_key(&group) {
+            return Ok(());
+        }
         let request = NewGroup {
             mirror_ids: None,
             name: format!("group {group}"),
@@ -154,6 +167,7 @@ impl Simulation<'_> {
                 chat_deleters: BTreeSet::new(),
                 invite_codes: Default::default(),
                 changes: Vec::new(),
+                joined_nodes: BTreeSet::new(),
             };
             self.model.groups.insert(group, model);
         }
@@ -237,22 +251,6 @@ impl Simulation<'_> {
         Ok(())
     }
 
-    fn revoke_device(&mut self, node: NodeId, target: NodeId, wipe_count: usize) -> Result<()> {
-        let actor = self.model.get_actor(node);
-        let Some(&device_id) = (self.model.nodes.get(&target))
-            .filter(|target| target.user == actor.user)
-            .and_then(|target| target.device_ids.get(wipe_count))
-            .filter(|&&device_id| device_id != actor.device_id)
-        else {
-            return Ok(());
-        };
-        self.check_running_nodes()?;
-        if (self.try_call(node, |app| app.revoke_device(device_id))?).is_some() {
-            self.model.add_revocation(actor, device_id);
-        }
-        Ok(())
-    }
-
     fn claim_primary(&mut self, node: NodeId) -> Result<()> {
         let user = self.model.nodes[&node].user;
         if let Some(phrase) = self.model.users[&user].phrase.clone()
@@ -260,8 +258,7 @@ impl Simulation<'_> {
         {
             self.doubt_pending_links(user);
             if (self.try_call(node, |app| app.claim_primary(&phrase))?).is_some() {
-                let device_id = self.model.nodes[&node].get_device_id();
-                self.model.primary_claims.push(device_id);
+                self.model.record_primary_claim(self.model.get_actor(node));
             }
         }
         Ok(())
@@ -280,14 +277,8 @@ impl Simulation<'_> {
             return Ok(());
         };
         let entry_id = self.model.entries[index].receipt.entry_id;
-        let result = self.try_call(node, |app| app.delete_entry(entry_id))?;
-        // A deletion names a sequence, so it also erases that entry on another branch of the log.
-        let get_address = |entry: &EntryModel| (entry.receipt.log_id, entry.receipt.sequence);
-        let address = get_address(&self.model.entries[index]);
-        for entry in &mut self.model.entries {
-            if result.is_some() && get_address(entry) == address {
-                entry.deleter = Some(actor);
-            }
+        if (self.try_call(node, |app| app.delete_entry(entry_id))?).is_some() {
+            self.model.record_deletion(index, actor);
         }
         Ok(())
     }
@@ -306,36 +297,6 @@ impl Simulation<'_> {
         Ok(())
     }
 
-    pub(super) fn keep_late_entries(&mut self, node: NodeId, kinds: &[LateKind]) -> Result<()> {
-        let entry_ids = self.try_call(node, |app| {
-            let mut late = Vec::new();
-            let mut request = PageRequest {
-                limit: Some(MAX_PAGE_LIMIT),
-                ..PageRequest::default()
-            };
-            loop {
-                let page = app.list_late_entries(&request)?;
-                late.extend((page.entries.into_iter()).filter(|item| kinds.contains(&item.kind)));
-                request.after = page.next;
-                if request.after.is_none() {
-                    break;
-                }
-            }
-            late.truncate(MAX_PAGE_LIMIT);
-            let entry_ids: Vec<_> = late.iter().map(|item| item.entry.entry_id).collect();
-            if !entry_ids.is_empty() {
-                app.keep_late_entries(&entry_ids)?;
-            }
-            late.retain(|item| item.kind == LateKind::Entry);
-            Ok(Vec::from_iter(late.iter().map(|item| item.entry.entry_id)))
-        })?;
-        let actor = self.model.get_actor(node);
-        for entry_id in entry_ids.into_iter().flatten() {
-            self.model.entries[self.model.entry_indexes[&entry_id]].keeper = Some(actor);
-        }
-        Ok(())
-    }
-
     /// Returns the indexes of the entries, of which there are none if the node refused them.
     pub(super) fn publish_entries(
         &mut self,
@@ -347,7 +308,7 @@ impl Simulation<'_> {
         let (first_index, state) = (self.model.entries.len(), &self.model.nodes[&node]);
         let author = self.model.get_actor(node);
         let (mut hidden_from_users, mut void_message) = (BTreeSet::new(), None);
-        let mut known_changes = BTreeSet::new();
+        let (mut known_changes, mut informed_nodes) = (BTreeSet::new(), BTreeSet::new());
         let audience = match &feed {
             Feed::Public(purpose) => Audience::Public(purpose.clone()),
             &Feed::Group(group) => {
@@ -355,6 +316,7 @@ impl Simulation<'_> {
                     return Ok(first_index..first_index);
                 };
                 known_changes = self.model.groups[&group].list_held_changes(node);
+                informed_nodes = self.model.list_informed_nodes(group, author.device_id);
                 hidden_from_users.clone_from(&view.former_members);
                 void_message = self.model.describe_void_message(group, author.user);
                 Audience::Group(self.model.groups[&group].group_id)
@@ -364,7 +326,10 @@ impl Simulation<'_> {
         let mut causal_past: Vec<_> = shown
             .filter(|&index| self.model.entries[index].feed == feed)
             .collect();
-        let hidden_from_devices = state.view.revoked_devices.clone();
+        let hidden_from_devices = state.view.list_removed_devices();
+        let is_trusted = !(state.is_doubtful
+            || state.is_impaired
+            || self.model.may_be_revoked(author.device_id));
         let contents: Vec<_> = (first_index..first_index + count)
             .map(|index| json!({"text": "x".repeat(length), "index": index}))
             .collect();
@@ -390,7 +355,8 @@ impl Simulation<'_> {
                 hidden_from_devices: hidden_from_devices.clone(),
                 void_message: void_message.clone(),
                 leavers: Vec::new(),
-                is_within_cutoff: self.model.is_live(node),
+                is_within_cutoff: is_trusted,
+                informed_nodes: informed_nodes.clone(),
                 stored_on: BTreeSet::new(),
                 is_marked_stored: false,
                 may_have_false_receipt: false,

@@ -7,8 +7,7 @@ use shardfeed_core::replica::Replica;
 use shardfeed_core::{LogId, Topic};
 use shardfeed_node::App;
 use shardfeed_node::app::feed::{EntryQuery, MAX_PAGE_LIMIT, TimelineEntry, TimelineQuery};
-use shardfeed_node::app::groups::{GroupState, MemberRole, RemovalKind};
-use shardfeed_node::app::identity::DeviceState;
+use shardfeed_node::app::groups::{GroupState, MemberRole, RemovalKind, WaitingFor};
 
 use super::faults::FLOOD_PURPOSE;
 use super::membership::{ChangeKind, holds_removal};
@@ -47,50 +46,12 @@ impl Simulation<'_> {
         self.model.add_holder(node, store)?;
         self.check_forks(node)?;
         self.check_entries(node)?;
+        self.record_revocations(node)?;
         self.check_purges(node)?;
         self.update_uninformed_mirrors(node)?;
         self.check_timelines(node)?;
         self.record_stored_entries(node)?;
         self.check_outsider_store(node)
-    }
-
-    fn check_devices(&mut self, node: NodeId) -> Result<()> {
-        let (is_linked, devices) = (self.network).run_query(self.get_index(node), |app| {
-            Ok((app.is_device_linked(), app.list_devices()?))
-        })?;
-        let revoked: BTreeSet<_> = (devices.iter())
-            .filter(|device| device.state == DeviceState::Revoked)
-            .map(|device| device.device_id)
-            .collect();
-        for &device_id in &revoked {
-            require!(
-                self,
-                Devices,
-                self.model.is_device_named(device_id),
-                "node {node} lists {device_id:?} as revoked, which no revocation named"
-            );
-        }
-        for device in devices
-            .iter()
-            .filter(|device| device.state == DeviceState::Live)
-        {
-            let (view, device_id) = (&self.model.nodes[&node].view, device.device_id);
-            require!(
-                self,
-                Removal,
-                !(view.revoked_devices.contains(&device_id)
-                    && self.model.is_device_revoked(device_id)),
-                "node {node} lists the revoked {device_id:?} as live again"
-            );
-        }
-        let view = &mut self.model.get_node_mut(node).view;
-        view.is_linked = is_linked;
-        view.is_primary = devices
-            .iter()
-            .any(|device| device.is_local && device.is_primary);
-        view.listed_devices = devices.iter().map(|device| device.device_id).collect();
-        view.revoked_devices = revoked;
-        Ok(())
     }
 
     fn check_rosters(&mut self, node: NodeId) -> Result<()> {
@@ -105,12 +66,16 @@ impl Simulation<'_> {
             let view = views.entry(group).or_insert_with(|| GroupView {
                 state: listed.state,
                 roster: BTreeMap::new(),
+                awaits_history: false,
                 refused_users: Vec::new(),
                 former_members: BTreeSet::new(),
                 stored_removals: BTreeSet::new(),
+                revoked_devices: BTreeSet::new(),
+                late_messages: BTreeSet::new(),
                 chat: Vec::new(),
             });
             view.state = listed.state;
+            view.awaits_history = listed.waiting_for == Some(WaitingFor::History);
             view.refused_users = (listed.refused_members.iter())
                 .filter(|member| member.reason == RemovalKind::UserRemoved)
                 .filter_map(|member| self.model.find_user(member.user_id))
@@ -261,10 +226,13 @@ impl Simulation<'_> {
         for &index in listed.keys() {
             if !self.model.nodes[&node].view.shown.contains(&index) {
                 self.check_audience(node, &self.model.entries[index])?;
+                self.check_late_message(node, index)?;
                 self.model.record_reader(node, index);
             }
         }
-        if listed.values().any(|&is_excerpt| is_excerpt) {
+        let excerpts = listed.iter().filter(|(_, is_excerpt)| **is_excerpt);
+        self.model.get_node_mut(node).view.excerpts = excerpts.map(|(&index, _)| index).collect();
+        if !self.model.nodes[&node].view.excerpts.is_empty() {
             listed = self.read_entries(node, false)?;
         }
         let shown: BTreeSet<_> = listed.into_keys().collect();
@@ -339,7 +307,7 @@ impl Simulation<'_> {
             || (self.model.list_final_exclusions(group, viewer.user).iter())
                 .any(|index| entry.known_changes.contains(index))
             || (entry.hidden_from_devices.contains(&viewer.device_id)
-                && self.model.is_device_revoked(viewer.device_id));
+                && self.model.is_device_removed(viewer.device_id));
         require!(
             self,
             Secrecy,

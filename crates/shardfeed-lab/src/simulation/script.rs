@@ -132,8 +132,14 @@ pub enum Operation {
     LeaveAndDelete { group: GroupIndex },
     /// Revokes the device that `target` was after `wipe_count` wipes.
     Revoke { target: NodeId, wipe_count: usize },
-    /// Keeps the posts of revoked devices that their revocation missed.
+    /// Retires the device that `target` was after `wipe_count` wipes.
+    Retire { target: NodeId, wipe_count: usize },
+    /// Keeps the posts, messages and deletions of revoked devices that their revocation missed.
     KeepLateEntries,
+    /// Deletes the posts and messages of revoked devices that their revocation missed.
+    DeleteLateEntries,
+    /// Keeps the messages of removed members of `group` that their removal missed.
+    KeepLateMessages { group: GroupIndex },
     /// Becomes the primary device with the recovery phrase.
     ClaimPrimary,
 }

@@ -47,21 +47,6 @@ fn scripts_with_a_departure_also_pass_if_the_leaver_deletes_the_chat() {
     });
 }
 
-#[track_caller]
-fn assert_script_passes(text: &str) {
-    if let Err(error) = run_script(&Script::parse_text(text).unwrap(), &[]) {
-        panic!("{error:#}");
-    }
-}
-
-#[test]
-#[should_panic(expected = "node 5 lacks user 2 in group 1, whom nobody removed")]
-fn restored_revoker_lists_the_mirror_that_the_revoked_device_added() {
-    assert_script_passes(include_str!(
-        "open_scripts/restored_revoker_omits_mirror.ron"
-    ));
-}
-
 /// Returns the time to converge with another seed, or `None` if the run misses the delivery time.
 fn run_large_write(seed_offset: u64) -> Option<Duration> {
     let path = format!("{SCRIPT_DIRECTORY}/large_write_during_concurrent_removals.ron");

@@ -30,7 +30,9 @@ impl Checker {
         for node in Group::Large.list_members() {
             let removed = self.views.get(node).map(|view| &view.removed);
             let mut expected = BTreeSet::from([Node::Guest, Node::Leaver]);
-            expected.extend((node.get_primary() == Node::Admin).then_some(Node::LostDevice));
+            if node.get_primary() == Node::Admin {
+                expected.extend([Node::LostDevice, Node::RetiredDevice]);
+            }
             if removed != Some(&expected) {
                 return Err(format!(
                     "P4: {node:?} is no member or shows the removal of {removed:?}, expected {expected:?}"
