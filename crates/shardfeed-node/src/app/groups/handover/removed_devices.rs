@@ -157,6 +157,29 @@ impl App {
         Ok(record.map_or(state, |record| state.max((&record.status).into())))
     }
 
+    /// Whether the revocation of the session's `peer` has arrived since its hello. The session would
+    /// still trust it, so the peer has to start another.
+    pub(super) fn is_revoked_since_hello(
+        &mut self,
+        session: &ControlSession,
+        peer: &Author,
+    ) -> Result<bool> {
+        if session.peer_state == DeviceState::Revoked {
+            return Ok(false);
+        }
+        let (user_id, ledger) = (peer.membership.user_id, self.load_ledger(session.group_id)?);
+        let certificate = self.store.certify_device(&user_id, peer.device_id)?;
+        let record = certificate.as_ref().and_then(|stored| stored.record());
+        Ok(
+            record.is_some_and(|record| DeviceState::from(&record.status) == DeviceState::Revoked)
+                || ledger.roster.iter_revocations(&user_id).any(|removal| {
+                    removal.device_id == peer.device_id
+                        && !removal.is_retirement
+                        && !removal.is_suspension
+                }),
+        )
+    }
+
     /// Like `apply_transfer`, for a `peer` that was retired or revoked.
     pub(in crate::app::groups) fn apply_removed_device_transfer(
         &mut self,
@@ -171,7 +194,9 @@ impl App {
             && self.is_device_linked()
             && self.is_joining(group_id)
             && self.is_device_removed(&peer.membership.user_id, &peer.device_id)?;
-        if !is_admission && !matches!(session.handover, Handover::Receiving(_)) {
+        if !is_admission && !matches!(session.handover, Handover::Receiving(_))
+            || self.is_revoked_since_hello(session, peer)?
+        {
             return Ok(());
         }
         transfer.is_handover = true;
