@@ -10,4 +10,4 @@
 Cost: it keeps the group while they stay offline. A thief who has the user's only device in the group is not covered.
 
 **Test:** `mirror_keeps_an_emptied_group_while_a_revocation_can_void_the_departure` and
-`every_device_and_the_mirror_purge_after_the_last_member_leaves`.
+`only_the_mirror_purges_unasked_after_the_last_member_deletes_the_chat`.

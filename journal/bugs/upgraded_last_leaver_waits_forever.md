@@ -11,4 +11,6 @@
 **Fix.** At its start, a device that applied another one's departure and has no report publishes it, and starts a removal check if it lacks the operation. It appends no departure itself. Cost: one keyring entry per such group, once.
 Two earlier attempts waited for a sync of the user's topic, and left `waiting_for` unchanged.
 
+Those reports are gone, because [a device no longer infers that a group is empty](../leaving.md). The chat shows that it is not delivered, and **Erase now** ends the wait.
+
 **Test.** `tests/reproductions/fixed/upgraded_last_leaver_waits_forever.py`.
