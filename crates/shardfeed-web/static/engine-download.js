@@ -43,7 +43,7 @@ export class EngineDownload {
   async #compileWhole() {
     /** @type {Promise<WebAssembly.Module> | undefined} */
     let compilation;
-    const isComplete = await this.#appendFile(ENGINE_PATH, (response) => {
+    const isComplete = await this.#appendFile(ENGINE_PATH, this.layout.totalBytes, (response) => {
       compilation = WebAssembly.compileStreaming(response.clone());
       compilation.catch(() => {});
     });
@@ -58,18 +58,23 @@ export class EngineDownload {
       const [start, end] = [index * partBytes, Math.min((index + 1) * partBytes, totalBytes)];
       const saved = await this.#findPart(index);
       const part =
-        saved ?? (end <= prefix.size ? prefix.slice(start, end) : await this.#fetchPart(index));
+        saved ??
+        (end <= prefix.size ? prefix.slice(start, end) : await this.#fetchPart(index, end));
       if (!saved) await this.#savePart(index, part);
       parts.push(part);
     }
     return new Blob(parts);
   }
 
-  /** @param {number} index */
-  async #fetchPart(index) {
+  /**
+   * @param {number} index
+   * @param {number} endOffset
+   */
+  async #fetchPart(index, endOffset) {
     for (;;) {
       [this.#chunks, this.#receivedBytes] = [[], index * this.layout.partBytes];
-      if (await this.#appendFile(PART_PATH_PREFIX + index)) return new Blob(this.#chunks);
+      if (await this.#appendFile(PART_PATH_PREFIX + index, endOffset))
+        return new Blob(this.#chunks);
       await new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS));
     }
   }
@@ -77,9 +82,10 @@ export class EngineDownload {
   /**
    * Appends the body at `path` to the chunks, and returns whether all of it arrived.
    * @param {string} path
+   * @param {number} endOffset Where in the engine the body ends.
    * @param {(response: Response) => void} [handleResponse]
    */
-  async #appendFile(path, handleResponse) {
+  async #appendFile(path, endOffset, handleResponse) {
     const controller = new AbortController();
     const startTimer = () => setTimeout(() => controller.abort(), STALL_TIMEOUT_MS);
     let timer = startTimer();
@@ -96,7 +102,8 @@ export class EngineDownload {
         this.#appendChunk(chunk);
       };
       await response.body?.pipeTo(new WritableStream({ write }));
-      return true;
+      // Firefox ends a compressed body that was cut without an error.
+      return this.#receivedBytes === endOffset;
     } catch (error) {
       if (error instanceof ReleaseChangedError) throw error;
       console.info(`the download of ${path} was interrupted`, error);

@@ -58,6 +58,11 @@ function findCached(cache, path) {
   return cache.match(path, { ignoreVary: true });
 }
 
+/** @param {number} index */
+function computePartSize(index) {
+  return Math.min(ENGINE_PART_BYTES, ENGINE_BYTES - index * ENGINE_PART_BYTES);
+}
+
 /**
  * Downloads the engine as one file, which compresses best, and saves each part as it arrives.
  * @param {Cache} cache
@@ -66,7 +71,7 @@ async function streamEngineParts(cache) {
   const reader = (await fetchFile(ENGINE_PATH)).body?.getReader();
   let pending = new Blob();
   for (const [index, path] of PART_PATHS.entries()) {
-    const size = Math.min(ENGINE_PART_BYTES, ENGINE_BYTES - index * ENGINE_PART_BYTES);
+    const size = computePartSize(index);
     while (pending.size < size) {
       const chunk = (await reader?.read())?.value;
       if (!chunk) throw new Error(`${ENGINE_PATH} ends in part ${index}`);
@@ -82,9 +87,12 @@ async function streamEngineParts(cache) {
 async function downloadEngine(cache) {
   if (!(await findCached(cache, PART_PATHS[0]))) await streamEngineParts(cache);
   const parts = [];
-  for (const path of PART_PATHS) {
+  for (const [index, path] of PART_PATHS.entries()) {
     const cached = await findCached(cache, path);
     const part = await (cached ?? (await fetchFile(path))).blob();
+    // Firefox ends a compressed body that was cut without an error.
+    if (part.size !== computePartSize(index))
+      throw new Error(`${path} has only ${part.size} bytes`);
     if (!cached) await cache.put(path, new Response(part));
     parts.push(part);
   }
