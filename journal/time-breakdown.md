@@ -8,3 +8,58 @@ They cannot say what 8,000 devices wait for when each relay has a machine of its
 doing until 90% have finished, and why are the last ones last?
 
 The smallest cluster that has carried these scenarios has 21 machines of 8 cores, five of them for relays.
+
+## The table, before the redesign
+
+One run each at `6df07b9c`, whose protocol is that of 0.4.0 and whose lab has the corrected loader, on 21 virtual machines of 8 cores. Stores are on the
+machines' disks. The rejoins use seed 77031. `shardfeed-lab merge` prints these figures; [docs/lab.md](../docs/lab.md) defines them.
+
+The *limit* is the lab's joint bound: the time that the shaped links need for the encoded entries that the devices lack, with one copy per LAN, when
+all returning devices share the valley's two uplinks of 50 Mbit/s. A device alone would need about 5 s.
+
+| | Rejoin | Rejoin, mirrored | Storm, long backlogs | Storm, short backlogs |
+|---|--:|--:|--:|--:|
+| Devices | 8,000 | 8,000 | 5,000 | 2,500 |
+| **p99** | **106 s** | **112 s** | **105 s** | **88 s** |
+| p99 per host, without host 6 | 79-89 s | 90-98 s | 99-104 s | 86-89 s |
+| **Limit** | 55.4 s | 55.4 s | 48.0 s | 9.9 s |
+| Link established: 50% / 90% / last | 1.1 / 1.8 / 4.3 s | 1.3 / 2.9 / 5.8 s | 0.6 / 1.2 / 9.8 s | 0.5 / 0.8 / 7.7 s |
+| Own backlog uploaded | 0.6 / 2.8 / 12 s | 0.4 / 2.3 / 29 s | 0.8 / 2.1 / 11 s | 0.3 / 1.4 / 5.1 s |
+| Public topics complete | 61 / 78 / 112 s | 80 / 87 / 122 s | 82 / 96 / 108 s | 58 / 76 / 94 s |
+| Groups complete | 67 / 79 / 112 s | 78 / 89 / 117 s | 90 / 98 / 111 s | 75 / 82 / 95 s |
+| All durable | 67 / 79 / 112 s | 82 / 89 / 122 s | 90 / 98 / 111 s | 75 / 82 / 95 s |
+| Long tail, from 90% to the last | 33 s | 33 s | 13 s | 13 s |
+| Devices until 90%: waiting for the relay's outbound link | 72% | 65% | 67% | 71% |
+| for its inbound link | 0% | 0% | 10% | 12% |
+| for its processor or store | 7% | 14% | 8% | 10% |
+| for a core of the test machine | 10% | 6% | 6% | 2% |
+| on disk; computing; transferring | 6%; 1%; 1% | 4%; 1%; 1% | 3%; 1%; 2% | 0%; 0%; 1% |
+| The two relays until 90%: outbound link busy | 96%, 95% | 90%, 85% | 73% (down for 20%), 88% | 71%, 89% |
+| engine thread computing | 43%, 43% | 51%, 54% | 44%, 65% | 41%, 66% |
+| Why the last 1% were last | All on host 6: its cores and disk | The same | 46 of 50 on host 6 | The relay's outbound link |
+
+| Whole run | Rejoin | Rejoin, mirrored | Storm |
+|---|--:|--:|--:|
+| Join, all announcements: typical; slowest of 20 | 13 s; 36 s | 6.8 s; 57 s | 26 s; 38 s |
+| Live entry during a catch-up: typical; p99 | 0.46 s; 49 s | 0.51 s; 53 s | 1.1 s; 67 s |
+| Sent by the two relays | 1,012 MB | 1,060 MB | 1,039 MB |
+| of that, deltas and pulls | 881 MB | 882 MB | 689 MB |
+| repeats and circuits | 49 MB | 81 MB | 181 MB |
+| Received by them | 111 MB | 189 MB | 347 MB |
+| Repairs started by relays | 7,316 | 6,431 | 32,894 |
+| Deliveries later than 60 s | 0 | 0 | 2,454 |
+
+A wait is named after the relay's resource that was full in that second, which suggests a cause and does not prove it.
+
+## What follows
+
+- **The rejoin is busy, not waiting.** Both uplinks are over 95% used, so only fewer bytes shorten it. They carried 1,012 MB, where the limit at
+  their rate corresponds to about 690 MB. Deltas and pulls alone are 881 MB, so removing the overhead around them gains at most 13%. The rest lies in
+  entries that cross an uplink more than once per LAN or weigh more than the bound assumes, which this run does not separate, and in the content itself.
+- **Everybody finishes together.** The median is at 85% of the 90% mark, although a device alone needs 5 s. Short backlogs take nine times their limit, and joins and live entries wait
+  in the same queue. That is coordination: the order of service, not its rate.
+- **The storm wastes its bytes.** A third of the outbound bytes are neither deltas nor pulls, the inbound link fills too, and relays start four times as many repairs, mostly because
+  no source can make a delta.
+- **The rejoins' tail is one slow test machine.** Host 6 ran 502 devices on 8 cores, and was last in all three runs. On the other hosts the last device followed the 90% mark by 2 to 14 s.
+  Later runs need more cores per device, or must replace a slow machine before they start.
+- **The relay's processor is not yet the limit here,** at about half of one thread. On a box that is three times slower it would be.
