@@ -16,8 +16,6 @@ use super::script::{GroupIndex, NodeId};
 use super::{DELIVERY_BOUND, Feed, Simulation, require};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// How long a user waits for a group's history before it writes there.
-const HISTORY_TIMEOUT: Duration = Duration::from_secs(15);
 
 impl Simulation<'_> {
     /// Heals all faults and returns the time until the nodes agree.
@@ -90,16 +88,12 @@ impl Simulation<'_> {
     fn wait_for_convergence(&mut self) -> Result<Duration> {
         let start = self.network.get_elapsed_time();
         self.log_step(format_args!("wait for convergence"));
-        let mut has_written = false;
         loop {
             let interval = CHECK_INTERVAL.max((self.network.get_elapsed_time() - start) / 8);
             let remaining = (start + DELIVERY_BOUND) - self.network.get_elapsed_time();
             self.network.run_for(interval.min(remaining));
             self.make_decisions()?;
             let elapsed = self.network.get_elapsed_time() - start;
-            if elapsed >= HISTORY_TIMEOUT && !std::mem::replace(&mut has_written, true) {
-                self.write_without_history()?;
-            }
             if elapsed < DELIVERY_BOUND
                 && let Err(error) = self.check_convergence()
             {

@@ -4,10 +4,10 @@ use anyhow::Result;
 use shardfeed_node::app::groups::UndecidedKind;
 use shardfeed_node::app::identity::{DeviceState, LateKind};
 
+use super::Simulation;
 use super::late_data::Decision;
 use super::membership::ChangeKind;
 use super::script::{GroupIndex, NodeId, Operation, UserIndex};
-use super::{Feed, Simulation};
 
 impl Simulation<'_> {
     /// Makes the pending decisions, and records what the nodes show and list afterwards.
@@ -98,22 +98,6 @@ impl Simulation<'_> {
                     state.is_doubtful &=
                         state.get_device_id() != device_id || !state.view.is_linked;
                 }
-            }
-        }
-        Ok(())
-    }
-
-    /// A primary that has restarted a group names its revoked devices' cut-offs only at its user's first
-    /// write, and lists their messages after that.
-    pub(super) fn write_without_history(&mut self) -> Result<()> {
-        for node in self.list_live_nodes() {
-            let view = &self.model.nodes[&node].view;
-            let groups = view.groups.iter().filter(|(_, group)| {
-                view.is_primary && view.has_revoked_device() && group.awaits_history
-            });
-            for group in Vec::from_iter(groups.map(|(&group, _)| group)) {
-                self.log_step(format_args!("node {node} writes to group {group}"));
-                self.publish_entries(node, Feed::Group(group), 1, 0)?;
             }
         }
         Ok(())

@@ -98,8 +98,6 @@ pub(super) struct GroupView {
     pub(super) state: GroupState,
     /// Each user on the roster, and whether it is an admin. Empty unless `state` is `Member`.
     pub(super) roster: BTreeMap<UserIndex, bool>,
-    /// Whether the node has yet to sync the group, or to give up on its history by writing.
-    pub(super) awaits_history: bool,
     /// The users through whom the joining node does not join, because it was told of their removal.
     pub(super) refused_users: Vec<UserIndex>,
     /// The users that were on `roster` and are no longer.

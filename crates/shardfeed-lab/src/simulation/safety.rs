@@ -7,7 +7,7 @@ use shardfeed_core::replica::Replica;
 use shardfeed_core::{LogId, Topic};
 use shardfeed_node::App;
 use shardfeed_node::app::feed::{EntryQuery, MAX_PAGE_LIMIT, TimelineEntry, TimelineQuery};
-use shardfeed_node::app::groups::{GroupState, MemberRole, RemovalKind, WaitingFor};
+use shardfeed_node::app::groups::{GroupState, MemberRole, RemovalKind};
 
 use super::faults::FLOOD_PURPOSE;
 use super::membership::{ChangeKind, holds_removal};
@@ -66,7 +66,6 @@ impl Simulation<'_> {
             let view = views.entry(group).or_insert_with(|| GroupView {
                 state: listed.state,
                 roster: BTreeMap::new(),
-                awaits_history: false,
                 refused_users: Vec::new(),
                 former_members: BTreeSet::new(),
                 stored_removals: BTreeSet::new(),
@@ -75,7 +74,6 @@ impl Simulation<'_> {
                 chat: Vec::new(),
             });
             view.state = listed.state;
-            view.awaits_history = listed.waiting_for == Some(WaitingFor::History);
             view.refused_users = (listed.refused_members.iter())
                 .filter(|member| member.reason == RemovalKind::UserRemoved)
                 .filter_map(|member| self.model.find_user(member.user_id))

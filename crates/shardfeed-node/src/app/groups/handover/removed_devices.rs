@@ -157,6 +157,24 @@ impl App {
         Ok(record.map_or(state, |record| state.max((&record.status).into())))
     }
 
+    /// Names the deferred cut-offs if the revoked `peer` is this primary's and the roster has no other
+    /// party. No first sync may ever come, and the peer's messages are stored only beyond cut-offs.
+    pub(super) fn end_wait_for_first_sync(
+        &mut self,
+        group_id: GroupId,
+        peer: &Author,
+    ) -> Result<()> {
+        let record = self.get_record(group_id)?;
+        if (record.state, record.has_synced, record.member_count) == (GroupState::Member, false, 1)
+            && peer.membership == record.membership
+            && self.is_primary()
+            && self.is_device_removed(&peer.membership.user_id, &peer.device_id)?
+        {
+            self.mark_group_synced(group_id)?;
+        }
+        Ok(())
+    }
+
     /// Whether the revocation of the session's `peer` has arrived since its hello. The session would
     /// still trust it, so the peer has to start another.
     pub(super) fn is_revoked_since_hello(
