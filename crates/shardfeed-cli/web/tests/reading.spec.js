@@ -105,3 +105,21 @@ test("the badge of a tab leaves its label visible", async ({ cluster }) => {
     expect(layout).toEqual({ height: 20, isSeparate: true });
   }
 });
+
+test("a newcomer's chat opens after its history, which is read", async ({ cluster }) => {
+  const admin = await cluster.startMember("Mei");
+  const newcomer = await cluster.startMember("Lan", admin);
+  const group_id = await admin.createGroup("Tea");
+  await admin.publishTexts({ group_id }, createTexts("History", 50));
+  const invitation = await admin.callApi("POST", `/v1/groups/${group_id}/members`, {
+    user_id: newcomer.userId,
+  });
+  await admin.publishTexts({ group_id }, ["Welcome"]);
+  await newcomer.callApi("POST", "/v1/groups/join", invitation);
+  await newcomer.waitForEntries(`group_id=${group_id}`, 51);
+  const page = await cluster.openApp(newcomer);
+  await followLinks(page, "Chats");
+  await expect(page.locator("main .badge")).toHaveText("1");
+  await followLinks(page, "Tea");
+  await expect(page.getByRole("article").getByText("Welcome")).toBeInViewport();
+});

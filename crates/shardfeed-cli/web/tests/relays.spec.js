@@ -178,3 +178,20 @@ test("the app says which side must upgrade", async ({ cluster }) => {
     server.close();
   }
 });
+
+test("a group that is created before linking ends gets the default mirror", async ({ cluster }) => {
+  const relay = await cluster.startNode("--relay");
+  const primary = await cluster.startMember("Mei", relay);
+  await primary.callApi("PUT", "/v1/default-mirrors", { mirror_ids: [relay.userId] });
+  const { code } = await primary.callApi("POST", "/v1/devices/link-codes", {});
+  await primary.stop();
+  const device = await cluster.startNode("--link", code, "--peer", relay.endpoint.listen);
+  const page = await cluster.openApp(device);
+  await followLinks(page, "Chats");
+  await clickButton(page, "New group");
+  await completeDialog(page, { "Group name": "Tea" });
+  const [{ group_id }] = (await device.callApi("GET", "/v1/groups")).groups;
+  await waitForMirrors(device, group_id);
+  await primary.start();
+  await waitForMirrors(device, group_id, relay);
+});

@@ -232,25 +232,26 @@ fn read_state_and_history_reach_a_laptop_that_is_never_on_with_the_phone() {
     let phone = fixture.add_member(LEFT_RELAY);
     let mirror_id = fixture.get_user_id(LEFT_RELAY);
     fixture.call(phone, |app, _| app.set_default_mirrors(&[mirror_id]));
-    fixture.wait_for_texts(phone, &["history"]);
+    fixture.send_message(FOUNDER, "welcome");
+    fixture.wait_for_texts(phone, &["history", "welcome"]);
     fixture.call(phone, App::mark_read);
     let laptop = fixture.link_device(phone, LEFT_RELAY);
     let count_unread = |fixture: &mut Fixture| -> u64 {
         let list = fixture.call(laptop, |app, _| app.list_unread(&PageRequest::default()));
         list.groups.iter().map(|group| group.unread_count).sum()
     };
-    fixture.wait_for_texts(laptop, &["history"]);
+    fixture.wait_for_texts(laptop, &["history", "welcome"]);
     fixture.wait_for_value(0, count_unread);
     fixture.network.disconnect(laptop, LEFT_RELAY);
 
     fixture.send_message(FOUNDER, "read");
-    fixture.wait_for_texts(phone, &["history", "read"]);
+    fixture.wait_for_texts(phone, &["history", "welcome", "read"]);
     fixture.call(phone, App::mark_read);
     fixture.send_message(FOUNDER, "unread");
     fixture.network.run_for(DELIVERY_TIMEOUT);
     fixture.network.disconnect(FOUNDER, LEFT_RELAY);
     swap_online_device(&mut fixture, phone, laptop);
-    fixture.wait_for_texts(laptop, &["history", "read", "unread"]);
+    fixture.wait_for_texts(laptop, &["history", "welcome", "read", "unread"]);
     fixture.wait_for_value(1, count_unread);
     let default = fixture.call(laptop, |app, _| app.get_default_mirrors());
     assert_eq!(default.mirror_ids, [mirror_id]);
