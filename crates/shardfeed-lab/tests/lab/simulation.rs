@@ -67,14 +67,9 @@ fn large_write_during_concurrent_removals_mostly_arrives_within_45_s() {
 }
 
 #[test]
-#[should_panic(expected = "seeds miss the delivery time")]
 fn large_write_during_concurrent_removals_passes_with_every_seed() {
-    let misses_delivery_time = |seed_offset: &u64| run_large_write(*seed_offset).is_none();
-    let failed_count = (0..100)
-        .into_par_iter()
-        .filter(misses_delivery_time)
-        .count();
-    // The open bug affects about one seed in 200. More failures are not expected.
-    assert!(failed_count <= 2, "{failed_count} of 100 seeds fail");
+    let times: Vec<_> = (0..100).into_par_iter().map(run_large_write).collect();
+    println!("convergence times by seed offset: {times:.0?}");
+    let failed_count = times.iter().filter(|time| time.is_none()).count();
     assert_eq!(failed_count, 0, "seeds miss the delivery time");
 }
