@@ -1,6 +1,6 @@
 # A bundle from a mirror of 0.2.0 or 0.3.0 lacks the key after a rekey
 
-**Status:** open; it is a fault of those releases.
+**Status:** fixed in 0.4.0. The changelog says to upgrade a mirror before exporting a bundle from it.
 
 **Found by:** an independent check of the operator's tools at 5727263, by a model that wrote none of the code, as a lead.
 
@@ -11,4 +11,4 @@
 **Fix:** None is possible in the importer, because the file has no read key. After an upgrade, mirrors of both releases export the
 packages that they had stored, and the messages open.
 
-**Test:** `tests/reproductions/open/earlier_mirror_bundle_lacks_key.py`.
+**Test:** None. The script needed a mirror that still ran 0.3.0, and was deleted.

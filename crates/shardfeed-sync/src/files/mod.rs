@@ -27,9 +27,6 @@ const QUERY_LIFETIME: Duration = Duration::from_secs(10);
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(150);
 /// The same after [`FileRouter::retain_route`].
 const RETENTION_TIMEOUT: Duration = Duration::from_secs(3600);
-/// The body of the request that retains a route. It is no valid body otherwise, so an earlier release
-/// forwards it, and closes the route if it is the holder.
-const RETENTION_BODY: &[u8] = &[0xff];
 const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_HOP_COUNT: u8 = 32;
 const MAX_ROUTES: usize = 16_384;
@@ -149,7 +146,7 @@ impl FileRouter {
                 }
             }
             Kind::Offer => self.handle_offer(now, id, source),
-            Kind::Request => self.handle_request(now, id, source, body),
+            Kind::Request | Kind::Retain => self.handle_request(now, id, source, kind, body),
             Kind::Response => self.handle_response(id, source, body),
             Kind::Close => {
                 if self
@@ -208,13 +205,13 @@ impl FileRouter {
 
     /// Sends a request on a route that this node started.
     pub fn send_request(&mut self, now: Instant, id: RouteId, body: &[u8]) {
-        self.handle_request(now, id, Hop::Local, body);
+        self.handle_request(now, id, Hop::Local, Kind::Request, body);
     }
 
     /// Keeps a route that this node started open without requests. [`RouteEvent::Closed`] then reports a
     /// restart of the holder, which closes its links, and any other change of the path.
     pub fn retain_route(&mut self, now: Instant, id: RouteId) {
-        self.handle_request(now, id, Hop::Local, RETENTION_BODY);
+        self.handle_request(now, id, Hop::Local, Kind::Retain, &[]);
     }
 
     /// Sends a response on a route that this node accepted or intercepts.
@@ -303,8 +300,8 @@ impl FileRouter {
         }
     }
 
-    fn handle_request(&mut self, now: Instant, id: RouteId, source: Hop, body: &[u8]) {
-        let is_retention = body == RETENTION_BODY;
+    fn handle_request(&mut self, now: Instant, id: RouteId, source: Hop, kind: Kind, body: &[u8]) {
+        let is_retention = kind == Kind::Retain;
         let timeout = match is_retention && self.can_retain_route(source) {
             true => RETENTION_TIMEOUT,
             false => IDLE_TIMEOUT,
@@ -322,7 +319,7 @@ impl FileRouter {
         match route.holder {
             Some(Hop::Local) if is_retention => {}
             Some(holder) if route.pending_request_count <= MAX_WINDOW => {
-                self.send_message(id, holder, Kind::Request, body)
+                self.send_message(id, holder, kind, body)
             }
             _ => self.close_route(id),
         }

@@ -180,7 +180,7 @@ fn retained_routes_outlast_the_idle_timeout_and_take_half_of_a_link_limit() {
         let query = encode_message(id, create_query(0), &[]);
         router.handle_message(NOW, REQUESTER, &query).unwrap();
         router.accept_query(NOW, id);
-        let retention = encode_message(id, Kind::Request, RETENTION_BODY);
+        let retention = encode_message(id, Kind::Retain, &[]);
         router.handle_message(NOW, REQUESTER, &retention).unwrap();
     }
     router.handle_timeout(NOW + IDLE_TIMEOUT);

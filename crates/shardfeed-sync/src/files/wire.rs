@@ -33,6 +33,7 @@ pub(super) enum Kind {
     Request,
     Response,
     Close,
+    Retain,
 }
 
 pub(super) fn encode_message(route: RouteId, kind: Kind, body: &[u8]) -> Vec<u8> {
@@ -47,7 +48,7 @@ pub(super) fn decode_message(message: &[u8]) -> Result<(RouteId, Kind, &[u8]), D
     let (route, kind) =
         decode_value(reader.read_bytes("file message header length", MAX_HEADER_BYTES)?)?;
     let body_limit = match kind {
-        Kind::Offer | Kind::Close => 0,
+        Kind::Offer | Kind::Close | Kind::Retain => 0,
         Kind::Query { .. } | Kind::Request => MAX_CONTROL_BODY_BYTES,
         Kind::Response => MAX_CONTROL_BODY_BYTES + BLOCK_BYTES,
     };

@@ -112,7 +112,7 @@ impl App {
         Ok(channel_tag.map(Scope::Channel))
     }
 
-    /// Records the `channel_tag` that the reader with `tag` has named. Earlier releases send an empty one.
+    /// Records the `channel_tag` that the reader with `tag` has named. It is empty if the reader has no channel.
     pub(crate) fn save_reader_scope(&mut self, tag: ReaderTag, channel_tag: &[u8]) -> Result<()> {
         if let Ok(channel_tag) = <[u8; 32]>::try_from(channel_tag)
             && self.get_reader_scope(tag)? != Some(Scope::Channel(channel_tag))

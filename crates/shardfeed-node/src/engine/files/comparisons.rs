@@ -43,8 +43,8 @@ const QUEUED_FETCH_COUNT_MAX: usize = 16_384;
 /// all others, so there each comparison counts once per member.
 const READER_INTERVAL_MIN: Duration = Duration::from_secs(30);
 const READER_INTERVAL_PER_TARGET: Duration = Duration::from_secs(5);
-/// A reader that does not answer is sought by broadcast after [`READER_INTERVAL_MIN`], and then at
-/// doubling intervals of up to this.
+/// A reader without a channel that does not answer is sought by broadcast after [`READER_INTERVAL_MIN`],
+/// and then at doubling intervals of up to this.
 const BROADCAST_INTERVAL_MAX: Duration = Duration::from_secs(1920);
 
 /// A user's topic and a relay or reader, or a group and a mirror or member.
@@ -502,16 +502,18 @@ impl Engine {
             }
             query = Query::ReaderInventory(tag);
             // A reader that was restored to before its follow is in no author's scope.
+            let reader_scope = self.app.get_reader_scope(tag)?;
             if comparison.attempt_count > 0
-                && let Some(scope) = self.app.get_reader_scope(tag)?
+                && let Some(scope) = reader_scope
             {
                 let started = self.start_query(Audience::Public, scope, &query, &[])?;
                 (self.files.comparisons).insert_attempt(now, started, target, comparison);
             }
-            // A reader of an earlier release names no scope of its own.
+            // A reader names no scope while it lacks the channel of its user's devices.
             let schedule = (self.files.comparisons.broadcasts.entry(tag))
                 .or_insert(BroadcastSchedule::new(now));
             if comparison.attempt_count > 0
+                && reader_scope.is_none()
                 && !self.connections.list_links().is_empty()
                 && schedule.admit_broadcast(now)
             {

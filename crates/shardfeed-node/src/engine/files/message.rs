@@ -10,9 +10,6 @@ use shardfeed_sync::files::RouteId;
 
 use crate::app::attachments::{Keeper, ReaderTag};
 
-/// Follows the value of the request after [`Query::Keep`], and asks a reader for its channel tag.
-pub(super) const CHANNEL_TAG_REQUEST: &[u8] = &[1];
-
 /// Who can read a route's bodies.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Audience {

@@ -12,7 +12,7 @@ use shardfeed_sync::files::{RouteEvent, RouteId, Scope};
 use shardfeed_sync::{LinkId, LinkKind, PeerInfo};
 
 use super::download::Source;
-use super::message::{Audience, CHANNEL_TAG_REQUEST, Codec, KeepQuery, KeepTarget, Query};
+use super::message::{Audience, Codec, KeepQuery, KeepTarget, Query};
 use super::tasks::{RETRY_DELAY_MIN, Task, TaskKey, Tasks};
 use crate::app::attachments::{Keeper, MAX_REPLICA_BYTES, Reference};
 use crate::engine::Engine;
@@ -298,7 +298,7 @@ impl Engine {
             RouteEvent::Connected(_) => {
                 // The router closes the route if the keeper takes too long; the keeper goes on.
                 *offer_deadline = None;
-                let body = codec.encode_body(&(), CHANNEL_TAG_REQUEST);
+                let body = codec.encode_body(&(), &[]);
                 self.files
                     .routes
                     .router

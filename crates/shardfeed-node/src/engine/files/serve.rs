@@ -7,7 +7,7 @@ use shardfeed_sync::files::{RouteEvent, RouteId, Scope};
 
 use super::comparisons::InventoryScope;
 use super::download::Source;
-use super::message::{Audience, CHANNEL_TAG_REQUEST, Codec, KeepQuery, KeepTarget, Query};
+use super::message::{Audience, Codec, KeepQuery, KeepTarget, Query};
 use crate::Result;
 use crate::app::attachments::{
     EntryAddress, Keeper, LocalCopy, MAX_REPLICA_BYTES, OWN_DEVICE_TAG, ReaderRelation, ReaderTag,
@@ -35,16 +35,7 @@ enum Role {
     /// Offered to keep the file, and waits for the request.
     Candidate(KeepQuery, EntryAddress),
     /// Fetches the file, and responds once it is durable.
-    Keeper(Confirmation),
-}
-
-/// What a keeper's response is to contain.
-#[derive(Clone, Copy)]
-struct Confirmation {
-    topic: Topic,
-    /// Whether the requester accepts a channel tag after the reader's tag, and [`OWN_DEVICE_TAG`].
-    /// Earlier releases do not.
-    include_channel_tag: bool,
+    Keeper(Topic),
 }
 
 impl Engine {
@@ -80,9 +71,7 @@ impl Engine {
         };
         for (route, served) in Vec::from_iter(self.files.served.extract_if(.., is_waiting)) {
             match served.role {
-                Role::Keeper(confirmation) if is_durable => {
-                    self.confirm_copy(route, &served.codec, confirmation)
-                }
+                Role::Keeper(topic) if is_durable => self.confirm_copy(route, &served.codec, topic),
                 _ => self.files.routes.router.close_route(route),
             }
         }
@@ -305,12 +294,7 @@ impl Engine {
                 (block, bytes)
             }
             &Role::Candidate(query, entry) => {
-                let confirmation = Confirmation {
-                    topic: entry.topic,
-                    include_channel_tag: (served.codec.decode_body::<()>(body))
-                        .is_some_and(|((), flags)| flags == CHANNEL_TAG_REQUEST),
-                };
-                let result = self.start_keeping(route, &mut served, &query, entry, confirmation);
+                let result = self.start_keeping(route, &mut served, &query, entry);
                 return result.is_ok_and(|is_started| is_started).then_some(served);
             }
             Role::Keeper(_) => return None,
@@ -326,7 +310,6 @@ impl Engine {
         served: &mut ServedRoute,
         query: &KeepQuery,
         entry: EntryAddress,
-        confirmation: Confirmation,
     ) -> Result<bool> {
         let audience = served.codec.audience;
         let Some(reference) = self.admit_copy(audience, query, entry, &mut served.copy)? else {
@@ -337,7 +320,7 @@ impl Engine {
             Some(size) if size > MAX_REPLICA_BYTES => Some(size),
             _ => served.copy.verify_durable_size(),
         };
-        served.role = Role::Keeper(confirmation);
+        served.role = Role::Keeper(entry.topic);
         if !matches!(audience, Audience::Mirrors(_)) {
             self.app
                 .charge_file(reference.clone(), Some(durable_size.unwrap_or(query.size)))?;
@@ -350,7 +333,7 @@ impl Engine {
             return Ok(true);
         }
         if durable_size.is_some() {
-            self.confirm_copy(route, &served.codec, confirmation);
+            self.confirm_copy(route, &served.codec, entry.topic);
             return Ok(true);
         }
         let author = match entry.topic {
@@ -374,18 +357,15 @@ impl Engine {
         Ok(true)
     }
 
-    fn confirm_copy(&mut self, route: RouteId, codec: &Codec, confirmation: Confirmation) {
+    fn confirm_copy(&mut self, route: RouteId, codec: &Codec, topic: Topic) {
         let mut tags = Vec::new();
-        if let Some(reader_tag) = self.app.get_local_reader_tag(confirmation.topic) {
-            let channel_tag =
-                (self.get_own_channel_tag()).filter(|_| confirmation.include_channel_tag);
+        if let Some(reader_tag) = self.app.get_local_reader_tag(topic) {
+            let channel_tag = self.get_own_channel_tag();
             tags = [&reader_tag[..], channel_tag.as_slice().as_flattened()].concat();
-        } else if confirmation.include_channel_tag
-            && confirmation.topic == Topic::User(self.app.get_user_id())
-        {
+        } else if topic == Topic::User(self.app.get_user_id()) {
             tags = OWN_DEVICE_TAG.to_vec();
         }
-        let keeper = self.app.get_local_keeper(confirmation.topic);
+        let keeper = self.app.get_local_keeper(topic);
         self.send_keeper(route, codec, Some(keeper), &tags);
     }
 
