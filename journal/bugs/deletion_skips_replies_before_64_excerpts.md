@@ -8,6 +8,6 @@
 
 **Cause:** A query named only the newest 64 excerpts.
 
-**Fix:** Beyond 64, adjacent excerpts share a range, so that every one is covered. The deletions in the gaps between them are then fetched too.
+**Fix:** Further queries name the other excerpts. At first adjacent excerpts shared a range, which [delayed deletions](merged_excerpt_ranges_delay_reply_deletion.md).
 
 **Test:** `tests/reproductions/fixed/deletion_skips_replies_before_64_excerpts.py`.

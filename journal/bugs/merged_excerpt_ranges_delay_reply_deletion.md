@@ -1,6 +1,6 @@
 # Deletions between merged excerpts delay that of a reply
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** an independent check of the last batch of fixes at c5d5635, by a model that wrote none of the code.
 
@@ -8,6 +8,6 @@
 
 **Cause:** A regression from the fix of [deletion_skips_replies_before_64_excerpts](deletion_skips_replies_before_64_excerpts.md): a shared range also covers its gaps, whose proofs compete for each answer.
 
-**Fix:** None was tried. That fix stays, because without it the oldest of those replies were never deleted.
+**Fix:** Each excerpt has its own range again. A query names 64 of them, and the next page follows a second later, outside the doubling intervals.
 
-**Test:** None. The finder's script takes five minutes and can pass by chance.
+**Test:** `deletions_between_many_excerpts_do_not_delay_those_of_replies`, with 70 excerpts and 7,000 deletions between them.

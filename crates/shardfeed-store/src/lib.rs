@@ -67,7 +67,6 @@ pub use recovery::{
 };
 pub use replica::{
     DeletionCount, EvictedTopic, ImportError, Insertion, MAX_BRANCHES, MAX_INBOX_ENVELOPES,
-    RangeDeletionCount,
 };
 pub use starts::StartRecord;
 pub use transaction::Savepoint;

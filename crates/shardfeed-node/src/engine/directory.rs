@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use shardfeed_core::Instant;
 use shardfeed_core::codec::{decode_value, encode_value};
-use shardfeed_sync::link::{Features, Protocol};
+use shardfeed_sync::link::Protocol;
 use shardfeed_sync::{LinkId, LinkKind, Priority};
 
 use super::{Engine, log_failure};
@@ -54,16 +54,13 @@ impl Engine {
         if self.app.is_deletion_query_due()
             && let Some(&link) = self.list_uplinks().last()
         {
-            let accepts_entry_query = self.has_peer_feature(link, Features::ENTRY_QUERY);
-            match self.app.take_deletion_query(accepts_entry_query) {
+            match self.app.take_deletion_query() {
                 Ok(Some(query)) => self.send_directory_message(link, &query),
                 result => log_failure("query deletions", result.map(drop)),
             }
-            if accepts_entry_query {
-                match self.app.create_entry_query() {
-                    Ok(Some(query)) => self.send_directory_message(link, &query),
-                    result => log_failure("query entries", result.map(drop)),
-                }
+            match self.app.create_entry_query() {
+                Ok(Some(query)) => self.send_directory_message(link, &query),
+                result => log_failure("query entries", result.map(drop)),
             }
         }
         if !self.app.has_notice_batch() {
@@ -85,16 +82,10 @@ impl Engine {
             Err(error) => return log_failure("query keyring prefixes", Err(error)),
         };
         for link in self.list_uplinks() {
-            if self.has_peer_feature(link, Features::KEYRING_QUERY) {
-                for query in &queries {
-                    self.send_directory_message(link, &DirectoryMessage::KeyringQuery(*query));
-                }
+            for query in &queries {
+                self.send_directory_message(link, &DirectoryMessage::KeyringQuery(*query));
             }
         }
-    }
-
-    fn has_peer_feature(&self, link: LinkId, feature: Features) -> bool {
-        (self.links.get_link(link)).is_some_and(|state| state.get_peer_features().contains(feature))
     }
 
     fn list_uplinks(&self) -> Vec<LinkId> {
@@ -156,10 +147,6 @@ impl Engine {
                 );
             }
             Ok(DirectoryMessage::DeletionQuery(query)) if self.app.config.is_relay => {
-                let answer = self.app.answer_deletion_query(&query);
-                self.send_answer(link, answer);
-            }
-            Ok(DirectoryMessage::RangeDeletionQuery(query)) if self.app.config.is_relay => {
                 let answer = self.app.answer_deletion_query(&query);
                 self.send_answer(link, answer);
             }

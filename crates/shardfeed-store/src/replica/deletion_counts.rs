@@ -12,70 +12,51 @@ use crate::{LogKind, LogRow, Store, StoreError};
 
 /// The most logs of one user that are compared.
 const MAX_COUNTED_LOGS: usize = 32;
-/// The most ranges for the excerpts of one user. Beyond that, adjacent excerpts share a range.
+/// The most excerpts of one user in a page of counts.
 const MAX_COUNTED_EXCERPTS: usize = 64;
 
-/// The number of deletion proofs that a store holds for a prefix of a log.
+/// The number of deletion proofs that a store holds for a range of a log.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct DeletionCount {
     log_id: LogId,
-    sequence: u64,
+    first_sequence: u64,
+    last_sequence: u64,
     proof_count: usize,
 }
 
-/// Like a [`DeletionCount`], for the entries from `first_sequence` on.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub struct RangeDeletionCount {
-    first_sequence: u64,
-    count: DeletionCount,
-}
-
-impl RangeDeletionCount {
-    /// Returns the count if its range is a prefix.
-    pub fn to_prefix_count(self) -> Option<DeletionCount> {
-        (self.first_sequence == 1).then_some(self.count)
-    }
-}
-
-impl From<DeletionCount> for RangeDeletionCount {
-    fn from(count: DeletionCount) -> Self {
-        Self {
-            first_sequence: 1,
-            count,
-        }
-    }
-}
-
 impl Store {
-    /// Counts the deletions in the excerpts, and then in the prefix, of each stored public log of `user_id`.
-    pub fn count_deletions(&self, user_id: UserId) -> Result<Vec<RangeDeletionCount>, StoreError> {
+    /// Counts the deletions in the excerpts on the page `page_index`, and then in the prefix, of each
+    /// stored public log of `user_id`. Also returns whether a further page exists.
+    pub fn count_deletions(
+        &self,
+        user_id: UserId,
+        page_index: usize,
+    ) -> Result<(Vec<DeletionCount>, bool), StoreError> {
         let mut logs = self.list_logs_of_kind(&Topic::User(user_id), LogKind::Public)?;
         logs.truncate(MAX_COUNTED_LOGS);
         let log_ids = Vec::from_iter(logs.iter().map(|log| log.head.log_id));
-        let excerpts = logs.iter().map(|log| self.list_excerpt_ranges(log));
-        let excerpts = excerpts.collect::<Result<Vec<_>, _>>()?;
-        let excerpt_log_count = excerpts.iter().filter(|ranges| !ranges.is_empty()).count();
-        let range_count_max = MAX_COUNTED_EXCERPTS / excerpt_log_count.max(1);
-        let mut counts = Vec::new();
-        for (log, ranges) in logs.iter().zip(excerpts) {
+        let page = page_index * MAX_COUNTED_EXCERPTS..(page_index + 1) * MAX_COUNTED_EXCERPTS;
+        let (mut counts, mut excerpt_count) = (Vec::new(), 0);
+        for log in &logs {
             let tombstones = self.list_proof_tombstones(log, &log_ids)?;
-            let excerpts = (ranges.chunks(ranges.len().div_ceil(range_count_max).max(1)))
-                .map(|chunk| *chunk[chunk.len() - 1].start()..=*chunk[0].end());
-            for range in excerpts.chain([1..=log.head.sequence]) {
+            let mut ranges = self.list_excerpt_ranges(log)?;
+            ranges.retain(|_| {
+                excerpt_count += 1;
+                page.contains(&(excerpt_count - 1))
+            });
+            for range in ranges.into_iter().chain([1..=log.head.sequence]) {
                 let sequences = tombstones.iter().map(|tombstone| tombstone.sequence);
-                counts.push(RangeDeletionCount {
+                counts.push(DeletionCount {
+                    log_id: log.head.log_id,
                     first_sequence: *range.start(),
-                    count: DeletionCount {
-                        log_id: log.head.log_id,
-                        sequence: *range.end(),
-                        proof_count: sequences
-                            .filter(|sequence| range.contains(sequence))
-                            .count(),
-                    },
+                    last_sequence: *range.end(),
+                    proof_count: sequences
+                        .filter(|sequence| range.contains(sequence))
+                        .count(),
                 });
             }
         }
-        Ok(counts)
+        Ok((counts, excerpt_count > page.end))
     }
 
     /// Returns a batch of about `target_bytes` with the proofs for the ranges whose `counts` differ from
@@ -83,14 +64,14 @@ impl Store {
     pub fn export_deletions(
         &self,
         user_id: UserId,
-        counts: &[RangeDeletionCount],
+        counts: &[DeletionCount],
         offset: usize,
         target_bytes: usize,
     ) -> Result<Vec<u8>, StoreError> {
         let counts = &counts[..counts.len().min(MAX_COUNTED_LOGS + MAX_COUNTED_EXCERPTS)];
-        let counts_by_log = counts.chunk_by(|left, right| left.count.log_id == right.count.log_id);
+        let counts_by_log = counts.chunk_by(|left, right| left.log_id == right.log_id);
         let counts_by_log = Vec::from_iter(counts_by_log.take(MAX_COUNTED_LOGS));
-        let log_ids = Vec::from_iter(counts_by_log.iter().map(|ranges| ranges[0].count.log_id));
+        let log_ids = Vec::from_iter(counts_by_log.iter().map(|ranges| ranges[0].log_id));
         let mut writer = BatchWriter::default();
         for (log_id, ranges) in log_ids.iter().zip(counts_by_log) {
             let log = self.get_log(&Topic::User(user_id), log_id)?;
@@ -98,14 +79,10 @@ impl Store {
                 continue;
             };
             let log_tombstones = self.list_proof_tombstones(&log, &log_ids)?;
-            for RangeDeletionCount {
-                first_sequence,
-                count,
-            } in ranges
-            {
+            for count in ranges {
                 let mut tombstones = Vec::from_iter(&log_tombstones);
                 tombstones.retain(|tombstone| {
-                    (*first_sequence..=count.sequence).contains(&tombstone.sequence)
+                    (count.first_sequence..=count.last_sequence).contains(&tombstone.sequence)
                 });
                 let proof_count = tombstones.len();
                 if proof_count <= count.proof_count {

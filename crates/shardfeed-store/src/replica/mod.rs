@@ -42,7 +42,7 @@ mod verify;
 mod withheld;
 
 pub use branches::MAX_BRANCHES;
-pub use deletion_counts::{DeletionCount, RangeDeletionCount};
+pub use deletion_counts::DeletionCount;
 pub use eviction::EvictedTopic;
 pub use import::ImportError;
 pub use inbox::MAX_INBOX_ENVELOPES;

@@ -2,20 +2,22 @@
 //!
 //! Nothing tells this device of them, so it asks its relay for their proofs.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 use shardfeed_core::replica::{Origin, Replica};
 use shardfeed_core::{Instant, Subscription, Topic, UserId};
-use shardfeed_store::RangeDeletionCount;
+use shardfeed_store::DeletionCount;
 
 use super::DirectoryMessage;
 use crate::{App, Result};
 
 /// The interval between queries doubles from the first value to the second.
 const QUERY_INTERVALS: (Duration, Duration) = (Duration::from_secs(4), Duration::from_secs(600));
+/// The delay of the query for the next page of the excerpts of a contact.
+const PAGE_INTERVAL: Duration = Duration::from_secs(1);
 /// A query names this many of the contacts that were unsubscribed last, and random others.
 const RECENT_CONTACT_COUNT: usize = 4;
 const MAX_QUERY_CONTACTS: usize = 16;
@@ -25,6 +27,8 @@ const ANSWER_TARGET_BYTES: usize = 16 << 10;
 #[derive(Default)]
 pub(super) struct DeletionQueries {
     recent_ids: VecDeque<UserId>,
+    /// Maps each contact of the last query that has further excerpts to the index of their page.
+    next_pages: BTreeMap<UserId, usize>,
     interval: Duration,
     /// `None` while a query is due and waits for a relay, or while every contact is subscribed.
     deadline: Option<Instant>,
@@ -63,54 +67,51 @@ impl App {
         self.social.deletion_queries.is_due
     }
 
-    /// Returns the query that is due, unless every contact is subscribed, and schedules the next. It
-    /// covers excerpts if the relay `accepts_ranges`.
-    pub(crate) fn take_deletion_query(
-        &mut self,
-        accepts_ranges: bool,
-    ) -> Result<Option<DirectoryMessage>> {
+    /// Returns the query that is due, unless every contact is subscribed, and schedules the next.
+    pub(crate) fn take_deletion_query(&mut self) -> Result<Option<DirectoryMessage>> {
         let (contacts, queries) = (&self.social.contacts, &mut self.social.deletion_queries);
         queries.is_due = false;
-        let (mut user_ids, other_ids): (Vec<_>, Vec<_>) = (contacts.iter())
-            .filter(|user_id| !contacts.is_subscribed(user_id))
-            .partition(|user_id| queries.recent_ids.contains(user_id));
-        let other_count = MAX_QUERY_CONTACTS - user_ids.len();
-        user_ids.extend(other_ids.into_iter().sample(&mut self.rng, other_count));
-        if user_ids.is_empty() {
-            return Ok(None);
+        let mut pages = std::mem::take(&mut queries.next_pages);
+        if pages.is_empty() {
+            let (mut user_ids, other_ids): (Vec<_>, Vec<_>) = (contacts.iter())
+                .filter(|user_id| !contacts.is_subscribed(user_id))
+                .partition(|user_id| queries.recent_ids.contains(user_id));
+            let other_count = MAX_QUERY_CONTACTS - user_ids.len();
+            user_ids.extend(other_ids.into_iter().sample(&mut self.rng, other_count));
+            if user_ids.is_empty() {
+                return Ok(None);
+            }
+            pages.extend(user_ids.into_iter().map(|user_id| (user_id, 0)));
+            queries.interval = (queries.interval * 2).min(QUERY_INTERVALS.1);
         }
-        queries.interval = (queries.interval * 2).min(QUERY_INTERVALS.1);
+        // The deadline is set first, so that an error of the store does not end the queries.
         queries.deadline = Some(self.now + queries.interval);
         self.schedule_social_timer();
-        let counts = (user_ids.into_iter())
-            .map(|user_id| Ok((user_id, self.store.count_deletions(user_id)?)));
-        let counts: Vec<_> = counts.collect::<Result<_>>()?;
-        if accepts_ranges {
-            return Ok(Some(DirectoryMessage::RangeDeletionQuery(counts)));
+        let mut query = Vec::new();
+        for (user_id, page_index) in pages {
+            let (counts, has_next_page) = self.store.count_deletions(user_id, page_index)?;
+            if has_next_page {
+                let queries = &mut self.social.deletion_queries;
+                queries.next_pages.insert(user_id, page_index + 1);
+                queries.deadline = Some(self.now + PAGE_INTERVAL);
+                self.schedule_social_timer();
+            }
+            query.push((user_id, counts));
         }
-        let prefix_counts = counts.into_iter().map(|(user_id, ranges)| {
-            let prefixes = ranges
-                .into_iter()
-                .filter_map(RangeDeletionCount::to_prefix_count);
-            (user_id, prefixes.collect())
-        });
-        Ok(Some(DirectoryMessage::DeletionQuery(
-            prefix_counts.collect(),
-        )))
+        Ok(Some(DirectoryMessage::DeletionQuery(query)))
     }
 
     /// Returns a relay's answer, or `None` if the device lacks no proof.
     pub(crate) fn answer_deletion_query(
         &mut self,
-        query: &[(UserId, Vec<impl Into<RangeDeletionCount> + Copy>)],
+        query: &[(UserId, Vec<DeletionCount>)],
     ) -> Result<Option<DirectoryMessage>> {
         let (mut batches, mut free_bytes) = (Vec::new(), ANSWER_TARGET_BYTES);
         for (user_id, counts) in query.iter().take(MAX_QUERY_CONTACTS) {
             let offset = self.rng.random::<u32>() as usize;
-            let counts = Vec::from_iter(counts.iter().map(|count| (*count).into()));
             let batch = self
                 .store
-                .export_deletions(*user_id, &counts, offset, free_bytes)?;
+                .export_deletions(*user_id, counts, offset, free_bytes)?;
             free_bytes = free_bytes.saturating_sub(batch.len());
             batches.extend((!batch.is_empty()).then_some((*user_id, batch)));
         }

@@ -70,13 +70,9 @@ pub(crate) enum DirectoryMessage {
     /// A batch of deletion proofs for each of those contacts of which the relay has more, or one
     /// with an excerpt for each position of an entry query.
     Deletions(Vec<(UserId, Vec<u8>)>),
-    /// Sent only to a relay that announces [`shardfeed_sync::link::Features::KEYRING_QUERY`].
     KeyringQuery(KeyringQuery),
     KeyringPrefixes(KeyringPrefixes),
-    /// Sent only to a relay that announces [`shardfeed_sync::link::Features::ENTRY_QUERY`].
     EntryQuery(Vec<super::positions::EntryPosition>),
-    /// Replaces a deletion query for such a relay, and also covers excerpts.
-    RangeDeletionQuery(Vec<(UserId, Vec<shardfeed_store::RangeDeletionCount>)>),
 }
 
 struct IndexedProfile {

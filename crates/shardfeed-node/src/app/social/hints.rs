@@ -3,7 +3,7 @@
 //! A reply concerns the author of its thread's first post, which this device may lack. It then fetches
 //! the missing posts one after another, and sends a hint for each.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use shardfeed_core::{Hash, Topic, UserId};
@@ -45,18 +45,18 @@ impl App {
         contents: &[impl AsRef<[u8]>],
         published: &[PublishedEntry],
     ) -> Result<()> {
-        let mut reactions = BTreeMap::new();
+        let mut reactions = BTreeMap::<_, Vec<usize>>::new();
         for (index, content) in contents.iter().enumerate() {
             if let Ok(content) = serde_json::from_slice(content.as_ref())
                 && let Some(reaction) = read_reaction(Some(purpose), &content)
             {
-                reactions.entry(reaction).or_insert(index);
+                reactions.entry(reaction).or_default().push(index);
             }
         }
         // Each lookup of a target would scan all entries that are not indexed.
         while reactions.len() > MAX_UNINDEXED_LOOKUPS && !self.update_search_index()? {}
-        let mut hints = BTreeMap::new();
-        for ((kind, target_id, author), index) in reactions {
+        let mut hints = BTreeMap::<_, BTreeSet<usize>>::new();
+        for ((kind, target_id, author), indices) in reactions {
             let is_reply = kind == NotificationKind::Reply;
             let chain = match is_reply {
                 true => self.list_ancestors(target_id, author)?,
@@ -65,8 +65,7 @@ impl App {
             if let (Some(parent), Some(first)) = (chain.first(), chain.last()) {
                 let thread = is_reply.then(|| compute_thread_tag(&first.entry_id));
                 for recipient in [parent.author, first.author] {
-                    let first_index = hints.entry((recipient, thread)).or_insert(index);
-                    *first_index = index.min(*first_index);
+                    (hints.entry((recipient, thread)).or_default()).extend(&indices);
                 }
                 if is_reply {
                     self.fetch_missing_ancestor(first)?;
@@ -76,20 +75,23 @@ impl App {
         self.send_hint_notices(hints, published)
     }
 
-    /// `hints` maps each recipient and thread to the index in `published` of the first entry that concerns it.
+    /// `hints` maps each recipient and thread to the indices in `published` of the entries that concern it.
     fn send_hint_notices(
         &mut self,
-        hints: BTreeMap<(UserId, Option<ThreadTag>), usize>,
+        hints: BTreeMap<(UserId, Option<ThreadTag>), BTreeSet<usize>>,
         published: &[PublishedEntry],
     ) -> Result<()> {
         let user_id = self.get_user_id();
         // Long logs use up the allowance of an earlier hint, which ends the subscription.
         let is_unique = !hints.is_empty()
             && (self.store).exceeds_size(&Topic::User(user_id), contacts::ALLOWANCE_BYTES / 2)?;
-        for ((recipient, thread), index) in hints {
+        for ((recipient, thread), indices) in hints {
             let mut hint = Hint::new(user_id, thread, self.wall_clock_ms, is_unique);
-            if let Some(entry) = published.get(index).filter(|_| is_unique) {
-                hint.set_position(&entry.log_id, entry.sequence);
+            let entries = Vec::from_iter(indices.iter().filter_map(|index| published.get(*index)));
+            if let Some(first) = entries.first().filter(|_| is_unique) {
+                let entries = entries.iter().filter(|entry| entry.log_id == first.log_id);
+                let sequences = Vec::from_iter(entries.map(|entry| entry.sequence));
+                hint.set_positions(&first.log_id, &sequences);
             }
             if recipient != user_id {
                 self.send_notice(recipient, hint.encode())?;
@@ -131,7 +133,8 @@ impl App {
                 }
                 [_, .., first] => {
                     let thread = compute_thread_tag(&first.entry_id);
-                    self.send_hint_notices([((first.author, Some(thread)), 0)].into(), &[])?;
+                    let hints = [((first.author, Some(thread)), BTreeSet::new())];
+                    self.send_hint_notices(hints.into(), &[])?;
                     self.fetch_missing_ancestor(first)?;
                 }
                 _ => {}

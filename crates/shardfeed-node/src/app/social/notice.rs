@@ -2,13 +2,14 @@
 
 use serde::{Deserialize, Serialize};
 use shardfeed_core::batch::LOSS_NOTICE_TAGS;
-use shardfeed_core::codec::{decode_value, encode_value};
+use shardfeed_core::codec::{decode_prefix, decode_value, encode_value};
 use shardfeed_core::crypto::{DecryptionKey, EncryptionKey, compute_hash};
 use shardfeed_core::group::{open_envelope, seal_envelope};
 use shardfeed_core::tree::AuthorityProof;
 use shardfeed_core::{Hash, LogId, SeededRng, UserId};
 
 use crate::app::attachments::FileLossNotice;
+use crate::app::feed::MAX_BATCH_ENTRY_COUNT;
 
 /// The first bytes of the kinds. Invitations use values below 0x80.
 const HINT_TAG: u8 = 0x80;
@@ -21,6 +22,7 @@ const DAY_MS: u64 = 86_400_000;
 /// Marks a hint's period as a position: 16 bits of a log id, followed by [`SEQUENCE_BIT_COUNT`] of a sequence.
 const POSITION_FLAG: u64 = 1 << 62;
 const SEQUENCE_BIT_COUNT: u32 = 40;
+const MAX_BITMAP_BYTES: usize = MAX_BATCH_ENTRY_COUNT.div_ceil(8);
 
 /// An envelope on its way to an inbox.
 #[derive(Debug, Serialize, Deserialize)]
@@ -68,13 +70,16 @@ pub(super) fn compute_thread_tag(entry_id: &Hash) -> ThreadTag {
 
 /// An unsigned statement that `author` replied to or liked a post. It only causes a subscription:
 /// what is shown comes from the author's verified logs.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Hint {
     pub(super) author: UserId,
     /// `None` for a like.
     pub(super) thread: Option<ThreadTag>,
     /// Equal hints take one slot of the inbox, and only the first has an effect.
     period: u64,
+    /// Bit `i` names the entry `i + 1` after the position. It follows the other fields without a length.
+    #[serde(skip)]
+    bitmap: Vec<u8>,
 }
 
 impl Hint {
@@ -89,18 +94,33 @@ impl Hint {
             author,
             thread,
             period: wall_clock_ms / if is_unique { 1 } else { DAY_MS },
+            bitmap: Vec::new(),
         }
     }
 
-    /// Makes the hint unique by naming the entry at `sequence` of `log_id`.
-    pub(super) fn set_position(&mut self, log_id: &LogId, sequence: u64) {
-        self.period = encode_position(log_id, sequence);
+    /// Makes the hint unique by naming the entries of `log_id` at `sequences`, which ascend and
+    /// belong to one batch.
+    pub(super) fn set_positions(&mut self, log_id: &LogId, sequences: &[u64]) {
+        let Some((&first, others)) = sequences.split_first() else {
+            return;
+        };
+        self.period = encode_position(log_id, first);
+        for bit_index in others.iter().map(|other| (other - first - 1) as usize) {
+            self.bitmap.resize(bit_index / 8 + 1, 0);
+            self.bitmap[bit_index / 8] |= 1 << (bit_index % 8);
+        }
     }
 
-    /// Returns the sequence that the hint names, if it may be one of `log_id`.
-    pub(super) fn find_sequence(&self, log_id: &LogId) -> Option<u64> {
-        (self.period == encode_position(log_id, self.period))
-            .then_some(self.period % (1 << SEQUENCE_BIT_COUNT))
+    /// Lists the sequences that the hint names, if they may be those of `log_id`.
+    pub(super) fn list_sequences(&self, log_id: &LogId) -> Vec<u64> {
+        if self.period != encode_position(log_id, self.period) {
+            return Vec::new();
+        }
+        let first = self.period % (1 << SEQUENCE_BIT_COUNT);
+        let others = (0..self.bitmap.len() * 8)
+            .filter(|bit_index| self.bitmap[bit_index / 8] & (1 << (bit_index % 8)) != 0)
+            .map(|bit_index| first + 1 + bit_index as u64);
+        std::iter::once(first).chain(others).collect()
     }
 
     pub(super) fn has_position(&self) -> bool {
@@ -108,11 +128,13 @@ impl Hint {
     }
 
     pub(super) fn encode(&self) -> Vec<u8> {
-        encode_value(&(HINT_TAG, self))
+        [&encode_value(&(HINT_TAG, self))[..], &self.bitmap].concat()
     }
 
     pub(super) fn decode(envelope: &[u8]) -> Option<Self> {
-        decode_value(envelope.strip_prefix(&[HINT_TAG])?).ok()
+        let (hint, bitmap) = decode_prefix::<Self>(envelope.strip_prefix(&[HINT_TAG])?).ok()?;
+        let bitmap = bitmap[..bitmap.len().min(MAX_BITMAP_BYTES)].to_vec();
+        Some(Self { bitmap, ..hint })
     }
 }
 

@@ -1,9 +1,11 @@
 //! The replies and likes of a contact whose logs exceed the allowance.
 //!
 //! The recipient of a hint gets only the start and the end of such logs. Such a hint names the
-//! entry, and the recipient asks its relay for it.
+//! entries, and the recipient asks its relay for them.
 
-use rand::seq::IteratorRandom;
+use std::collections::BTreeMap;
+
+use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use shardfeed_core::{LogId, Topic, UserId};
 use shardfeed_store::LogKind;
@@ -41,27 +43,34 @@ impl App {
 
     /// Returns a query for entries that hints name and that no subscription will bring.
     pub(crate) fn create_entry_query(&mut self) -> Result<Option<DirectoryMessage>> {
-        let (contacts, mut positions) = (&self.social.contacts, Vec::new());
+        let (contacts, mut named) = (&self.social.contacts, BTreeMap::new());
         for hint in self.list_position_hints()? {
             let author = hint.author;
             if !contacts.may_query_entries(&author) {
                 continue;
             }
             for log in (self.store).list_logs_of_kind(&Topic::User(author), LogKind::Public)? {
-                let log_id = log.head.log_id;
-                if let Some(sequence) = hint.find_sequence(&log_id)
-                    && sequence > log.head.sequence
-                    && self.store.get_entry(log.key, sequence)?.is_none()
-                {
-                    positions.push(EntryPosition {
-                        author,
-                        log_id,
-                        sequence,
-                    });
-                }
+                let sequences = hint.list_sequences(&log.head.log_id).into_iter();
+                let sequences = sequences.filter(|sequence| *sequence > log.head.sequence);
+                named.extend(
+                    sequences.map(|sequence| ((log.head.log_id, sequence), (author, log.key))),
+                );
             }
         }
-        let positions = (positions.into_iter()).sample(&mut self.rng, MAX_QUERY_POSITIONS);
+        // A relay answers nothing for a deleted entry, so a fixed order could repeat only those.
+        let (mut named, mut positions) = (Vec::from_iter(named), Vec::new());
+        named.shuffle(&mut self.rng);
+        for ((log_id, sequence), (author, log_key)) in named {
+            if positions.len() < MAX_QUERY_POSITIONS
+                && self.store.get_entry(log_key, sequence)?.is_none()
+            {
+                positions.push(EntryPosition {
+                    author,
+                    log_id,
+                    sequence,
+                });
+            }
+        }
         Ok((!positions.is_empty()).then_some(DirectoryMessage::EntryQuery(positions)))
     }
 
