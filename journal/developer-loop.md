@@ -54,9 +54,8 @@ Incremental Clippy takes 31 and 34 instead of 61 CPU s, but needs 1.3 GB and run
 | Rust tests, 12 at a time | 62 | 329 | 1,412 |
 
 That is 329 s at a load average of 90. One test is the whole critical path: `long_root_costs_a_new_follower_at_most_4_kib_more` took 265 s there, and 172 s in
-another run at that load. The next longest takes 75 s. It links 5,000 devices one by one, which is 170 of the 172 s. Four of five stack samples were in `check_revocations`, which gets all of the user's devices at each change of the root.
-nextest starts it first.
-Splitting it gains nothing, since that one case dominates. Checking only the changed devices would, and was not tried.
+another run at that load. The next longest takes 75 s. It links 5,000 devices one by one, which is 170 of the 172 s. Four of five stack samples were in `check_revocations`, which got all of the user's devices at each change of the root.
+It now gets only the devices that some branch shows as not live, and the test takes 5 s at a load average of about 50.
 
 ## CI
 

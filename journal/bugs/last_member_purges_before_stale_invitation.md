@@ -20,5 +20,5 @@ test of groups failed; the other leaver's still lacked it. That pass is itself t
 obtains messages that it never received by inviting a second account. It was not kept.
 
 **Test:** `last_member_keeps_its_messages_for_the_invitee_of_a_stale_device`, its variant for a mirrored group, and
-`last_members_devices_serve_an_invitee_without_having_been_online_together`. Expected to fail: `invitee_of_a_stale_device_gets_a_message_that_only_the_mirror_holds`
-and `invitee_of_a_stale_device_gets_a_message_that_only_another_leaver_holds`.
+`last_members_devices_serve_an_invitee_without_having_been_online_together`. Expected to fail: `invitee_of_a_stale_device_is_told_that_a_group_without_a_mirror_had_ended`.
+Its variant for a mirrored group passes.

@@ -1,6 +1,6 @@
 # A removed party keeps some authority
 
-**Status:** fixed for a revoked device and for high cut-offs. Open for a leaver's restored copy and for low cut-offs.
+**Status:** fixed for a revoked device and for high cut-offs. A post from a leaver's restored copy is marked `late`, and the invitees that low cut-offs void are `unconfirmed`.
 
 **Found by** an independent check of the known issues at fc745e9, by a model that wrote none of the code.
 
@@ -23,6 +23,10 @@ so it was withdrawn. The two histories are the same graph of operations, and so 
 
 High cut-offs were thought to equal announced heads that have not arrived. That was wrong, because an announced head has a hash: [roster rules](../roster-rules.md).
 
-**Test.** `invitee_of_a_device_that_is_revoked_without_cut_offs_gets_no_key` in `crates/shardfeed-node/tests/node/groups/stale_revocations.rs`; `leaver_cannot_post_with_a_copy_of_its_store`
-in `stale_departures.rs` beside it is expected to fail. In `crates/shardfeed-core/src/group/tests/conflicts.rs`,
-`departure_without_cut_offs_keeps_an_acknowledged_addition` is expected to fail, `departure_with_a_high_cut_off_covers_no_later_operation` passes, and `member_cannot_restore_the_authority_of_an_admin_that_left` shows why the attempt was withdrawn.
+**What the user sees.** A message beyond its author's departure is `late` for every member, also an honest one from another device or a copy. The mark limits nothing, so it cannot lose a message.
+A departure that names no message log marks none, or [a purge](departure_after_purge_marks_history_late.md) would mark the whole history. A modified client can use that, or a high cut-off, to avoid the mark; hiding the author works regardless.
+One call admits all unconfirmed users that the admin was shown.
+
+**Test.** `invitee_of_a_device_that_is_revoked_without_cut_offs_gets_no_key` in `crates/shardfeed-node/tests/node/groups/stale_revocations.rs`; `post_from_a_leavers_restored_store_is_late_and_an_admin_can_hide_its_author`
+and `admin_admits_all_invitees_that_a_stale_departure_left_unconfirmed` in `stale_departures.rs` beside it. In `crates/shardfeed-core/src/group/tests/conflicts.rs`,
+`departure_without_cut_offs_leaves_its_invitee_unconfirmed_until_an_admin_adds_it` and `departure_with_a_high_cut_off_covers_no_later_operation`; `member_cannot_restore_the_authority_of_an_admin_that_left` shows why the attempt was withdrawn.

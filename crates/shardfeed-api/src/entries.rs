@@ -9,7 +9,7 @@ use shardfeed_node::{
     Node,
     app::feed::{
         BranchEntryList, EntryList, EntryQuery, ForkList, LogList, LogQuery, NewEntry, PageRequest,
-        PublishedEntry,
+        PublishedEntry, UnverifiedHeadList,
     },
 };
 use utoipa::ToSchema;
@@ -22,6 +22,7 @@ pub(super) fn create_router() -> ApiRouter {
         .routes(routes!(publish_entries))
         .routes(routes!(list_logs))
         .routes(routes!(list_forks))
+        .routes(routes!(list_unverified_heads))
         .routes(routes!(list_branch_entries))
         .routes(routes!(close_log))
 }
@@ -106,6 +107,18 @@ async fn list_forks(
     Query(page): Query<PageRequest>,
 ) -> ApiResult<ForkList> {
     Ok(Json(node.list_forks(page).await?))
+}
+
+/// List the users whose root may have a fork that this device can neither prove nor rule out.
+///
+/// A sync with a relay or with a device of that user removes the head, and flags the fork if there is one.
+#[utoipa::path(get, path = "/v1/forks/unverified", tag = "entries", params(PageRequest),
+    responses((status = OK, body = UnverifiedHeadList)))]
+async fn list_unverified_heads(
+    State(node): State<Node>,
+    Query(page): Query<PageRequest>,
+) -> ApiResult<UnverifiedHeadList> {
+    Ok(Json(node.list_unverified_heads(page).await?))
 }
 
 /// List the entries on the branches of a forked log. Other lists end before the fork.

@@ -14,6 +14,7 @@ use super::{ApiResult, ApiRouter, Empty, Json, Path, Query};
 pub(super) fn create_router() -> ApiRouter {
     ApiRouter::new()
         .routes(routes!(list_undecided_members))
+        .routes(routes!(admit_unconfirmed_members))
         .routes(routes!(lift_suspensions))
         .routes(routes!(list_late_messages))
         .routes(routes!(keep_late_messages))
@@ -68,6 +69,29 @@ async fn list_undecided_members(
     let mut members = node.list_undecided_members(group_id).await?;
     let next = page.retain_page(&mut members, |member| member.user_id)?;
     Ok(Json(UndecidedList { members, next }))
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct UnconfirmedIds {
+    /// Users from `GET /v1/groups/{group_id}/undecided`.
+    #[schema(value_type = Vec<String>)]
+    user_ids: Vec<UserId>,
+}
+
+/// Invite several `unconfirmed` users.
+///
+/// The response lists those who were still unconfirmed and are not blocked. The others are not invited.
+#[utoipa::path(post, path = "/v1/groups/{group_id}/undecided/admit", tag = "groups",
+    params(("group_id" = String, Path)),
+    request_body = UnconfirmedIds, responses((status = OK, body = UnconfirmedIds)))]
+async fn admit_unconfirmed_members(
+    State(node): State<Node>,
+    Path(group_id): Path<GroupId>,
+    Json(request): Json<UnconfirmedIds>,
+) -> ApiResult<UnconfirmedIds> {
+    let user_ids = (node.admit_unconfirmed_members(group_id, request.user_ids)).await?;
+    Ok(Json(UnconfirmedIds { user_ids }))
 }
 
 /// Lift all suspensions by one removed user or revoked device, future ones included.

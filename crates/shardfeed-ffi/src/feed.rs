@@ -4,7 +4,7 @@ use shardfeed_core::{GroupId, Hash, LogId, UserId};
 use shardfeed_node::app::feed::{
     BlockList, Deletion, Entry, EntryList, EntryOrder, EntryQuery, Follow, FollowList, Fork,
     ForkList, ListedUser, NewEntry, PageRequest, Profile, ProfileUpdate, PublishedEntry, Timeline,
-    TimelineEntry, TimelineQuery, UnreadCount, UnreadList,
+    TimelineEntry, TimelineQuery, UnreadCount, UnreadList, UnverifiedHead, UnverifiedHeadList,
 };
 
 use crate::{
@@ -181,6 +181,18 @@ struct ForkList {
 }
 
 #[uniffi::remote(Record)]
+struct UnverifiedHead {
+    author: UserId,
+    sequence: u64,
+}
+
+#[uniffi::remote(Record)]
+struct UnverifiedHeadList {
+    heads: Vec<UnverifiedHead>,
+    next: Option<String>,
+}
+
+#[uniffi::remote(Record)]
 struct UnreadCount {
     group_id: GroupId,
     unread_count: u64,
@@ -237,6 +249,11 @@ impl Node {
     /// Lists forked logs.
     async fn list_forks(&self, page: PageRequest) -> Result<ForkList> {
         Ok(self.0.list_forks(page).await?)
+    }
+
+    /// Lists the users whose root may have a fork that this device can neither prove nor rule out.
+    async fn list_unverified_heads(&self, page: PageRequest) -> Result<UnverifiedHeadList> {
+        Ok(self.0.list_unverified_heads(page).await?)
     }
 
     /// Changes the fields of this user's profile that `update` sets.

@@ -174,6 +174,7 @@ enum GroupEventKind {
     RenamingReverted,
     RestrictionReverted,
     MessageHidden,
+    Ended,
 }
 
 #[uniffi::remote(Record)]
@@ -409,6 +410,15 @@ impl Node {
     /// Dismisses a request to join.
     async fn dismiss_join_request(&self, group_id: GroupId, user_id: UserId) -> Result<()> {
         Ok(self.0.dismiss_join_request(group_id, user_id).await?)
+    }
+
+    /// Invites those of `user_ids` who are unconfirmed and not blocked, and returns them.
+    async fn admit_unconfirmed_members(
+        &self,
+        group_id: GroupId,
+        user_ids: Vec<UserId>,
+    ) -> Result<Vec<UserId>> {
+        Ok(self.0.admit_unconfirmed_members(group_id, user_ids).await?)
     }
 
     /// Invites those of `user_ids` whose request to join is open, and returns them.

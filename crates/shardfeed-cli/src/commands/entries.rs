@@ -56,7 +56,13 @@ pub(super) enum Command {
         page: PageArguments,
     },
     /// List forked logs
-    Forks(PageArguments),
+    Forks {
+        /// List instead the users whose root may have a fork that no connected peer could decide
+        #[arg(long)]
+        unverified: bool,
+        #[command(flatten)]
+        page: PageArguments,
+    },
     /// List the entries on the branches of a forked log
     Branches {
         /// The forked log
@@ -150,7 +156,16 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
                 .post(&format!("/v1/logs/{log_id}/close"), &json!({}))?;
             context.print_field(&response, "successor_log_id")
         }
-        Command::Forks(page) => context.print_table(
+        Command::Forks {
+            unverified: true,
+            page,
+        } => context.print_table(
+            "/v1/forks/unverified",
+            page,
+            "heads",
+            &["author", "sequence"],
+        ),
+        Command::Forks { page, .. } => context.print_table(
             "/v1/forks",
             page,
             "forks",

@@ -75,9 +75,12 @@ pub(super) enum Command {
         group_id: GroupId,
         #[arg(required_unless_present = "all")]
         user_ids: Vec<UserId>,
-        /// Invite everyone whose request is open
+        /// Invite everyone whose request is open, or every unconfirmed user
         #[arg(long, conflicts_with = "user_ids")]
         all: bool,
+        /// Invite unconfirmed users, whose inviter left or was removed, instead of those who asked
+        #[arg(long)]
+        unconfirmed: bool,
     },
     /// Decline a request to join
     Dismiss(Membership),
@@ -313,14 +316,16 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
             group_id,
             user_ids,
             all,
+            unconfirmed,
         } => {
-            let path = format!("/v1/groups/{group_id}/requests");
+            let (list, field) = match unconfirmed {
+                true => ("undecided", "members"),
+                false => ("requests", "requests"),
+            };
+            let path = format!("/v1/groups/{group_id}/{list}");
             let user_ids = if all {
-                let requests = client.list_all(&path, "requests")?;
-                requests
-                    .iter()
-                    .map(|request| request["user_id"].clone())
-                    .collect()
+                let users = client.list_all(&path, field)?;
+                users.iter().map(|user| user["user_id"].clone()).collect()
             } else {
                 json!(user_ids)
             };

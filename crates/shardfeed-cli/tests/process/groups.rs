@@ -464,6 +464,33 @@ fn admin_runs_a_group_from_the_command_line() {
 }
 
 #[test]
+fn admin_admits_all_unconfirmed_users_from_the_command_line() {
+    let relay = TestNode::start_relay(&[]);
+    let [founder, mut admin, first, second] = start_devices(&relay);
+    let group = Group::create(&founder, &[]);
+    let run_command = |name: &str, arguments: &[&str]| {
+        founder.run_text_command(&[&["group", name, &group.id], arguments].concat())
+    };
+    founder.add_member(&group.id, &admin);
+    group.appoint_admin(&founder, &admin);
+    admin.set_arguments(&[]);
+    admin.restart();
+    run_command("exclude", &[&admin.get_user_id()]);
+    for invitee in [&first, &second] {
+        admin.run_text_command(&["group", "invite", &group.id, &invitee.get_user_id()]);
+    }
+    admin.post("/v1/peers", json!({"address": relay.address()}));
+    wait_until("the invitees are unconfirmed", || {
+        run_command("undecided", &[]).matches("unconfirmed").count() == 2
+    });
+    assert!(run_command("admit", &["--unconfirmed", "--all"]).contains("Admitted users: 2"));
+    let view = group.get_view(&founder);
+    assert_eq!([&view["undecided_count"], &view["member_count"]], [0, 3]);
+    let unverified = founder.run_json_command(&["forks", "--unverified"]);
+    assert_eq!(unverified["heads"], json!([]));
+}
+
+#[test]
 fn admin_decides_on_late_messages_from_the_command_line() {
     let relay = TestNode::start_relay(&[]);
     let [admin, mut member] = start_devices(&relay);

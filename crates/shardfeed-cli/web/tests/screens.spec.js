@@ -406,3 +406,12 @@ test("a post gets its date at midnight", async ({ cluster }) => {
   await page.clock.setFixedTime(Date.now() + 86_400_000);
   await expect(time).toHaveText(/[A-Z][a-z]+ \d+/);
 });
+
+test("the network screen names the user of an unverified head", async ({ cluster }) => {
+  const meiNode = await cluster.startMember("Mei");
+  const page = await cluster.openApp(meiNode);
+  const json = { heads: [{ author: meiNode.userId, sequence: 2 }], next: null };
+  await page.route("**/v1/forks/unverified?*", (route) => route.fulfill({ json }));
+  await page.goto("/#/network");
+  await expect(page.locator(".card", { hasText: "Unverified:" })).toContainText("Mei");
+});

@@ -8,7 +8,7 @@ use crate::{
     Node, Result,
     app::feed::{
         BranchEntryList, EntryList, EntryQuery, FollowList, ForkList, LogList, LogQuery, NewEntry,
-        PageRequest, PublishedEntry,
+        PageRequest, PublishedEntry, UnverifiedHeadList,
     },
 };
 
@@ -42,6 +42,11 @@ impl Node {
     /// Lists the logs that are flagged as forked.
     pub async fn list_forks(&self, page: PageRequest) -> Result<ForkList> {
         self.call(move |app| app.list_forks(&page)).await
+    }
+
+    /// Lists the users whose root may have a fork that this device can neither prove nor rule out.
+    pub async fn list_unverified_heads(&self, page: PageRequest) -> Result<UnverifiedHeadList> {
+        self.call(move |app| app.list_unverified_heads(&page)).await
     }
 
     /// Lists the entries on the branches of a forked log.

@@ -236,6 +236,16 @@ impl Node {
         self.call(move |app| app.list_join_requests(group_id)).await
     }
 
+    /// Invites those of `user_ids` who are unconfirmed and not blocked, and returns them.
+    pub async fn admit_unconfirmed_members(
+        &self,
+        group_id: GroupId,
+        user_ids: Vec<UserId>,
+    ) -> Result<Vec<UserId>> {
+        self.call(move |app| app.admit_unconfirmed_members(group_id, &user_ids))
+            .await
+    }
+
     /// Invites those of `user_ids` whose request to join is open, and returns them.
     pub async fn admit_requesters(
         &self,

@@ -150,6 +150,18 @@ impl Store {
             .map(Insertion::from_changed)
     }
 
+    /// Lists each user that has a displaced head with the lowest sequence of those, ordered by user.
+    pub fn list_displaced_heads(&self) -> Result<Vec<(UserId, u64)>, StoreError> {
+        let mut heads = Vec::new();
+        for (_, user_id) in self.list_values::<UserId>(USERS_NAMESPACE, &[])? {
+            let records = self.list_records(get_owner(user_id), RECORD_PREFIX)?;
+            let sequences = (records.iter()).map(|(_, bytes)| Ok(decode_head(bytes)?.sequence));
+            let sequences = sequences.collect::<Result<Vec<_>, StoreError>>()?;
+            heads.extend(sequences.into_iter().min().map(|lowest| (user_id, lowest)));
+        }
+        Ok(heads)
+    }
+
     pub(super) fn build_root_checks(&self) -> Result<Vec<RootCheck>, StoreError> {
         let mut checks = Vec::new();
         for (_, user_id) in self.list_values::<UserId>(USERS_NAMESPACE, &[])? {

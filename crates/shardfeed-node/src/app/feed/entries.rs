@@ -8,6 +8,7 @@ use shardfeed_store::{ContentEntry, EntryFilter};
 use super::content::parse_content;
 use super::paging::encode_cursor;
 use super::{Deletion, EntryOrder, PageRequest};
+use crate::app::groups::departure_cut_offs::is_beyond_departure;
 use crate::{App, Result};
 
 /// Conditions on entries. An entry must satisfy all that are set.
@@ -59,8 +60,8 @@ pub struct Entry {
     /// anything else.
     #[schema(value_type = Object)]
     pub content: Box<RawValue>,
-    /// Whether the entry lies beyond the cut-off that the removal of its author or device named.
-    /// It is shown because it had been accepted before the removal arrived.
+    /// Whether the entry lies beyond the cut-off that its author's departure, or the removal of its author
+    /// or device, named. It may have been written before or after that.
     pub late: bool,
     /// Whether this device lacks earlier entries of the log. The signature is verified.
     pub is_excerpt: bool,
@@ -174,7 +175,8 @@ impl App {
                 .to_owned(),
             is_excerpt: item.is_excerpt(),
             resume: None,
-            late: self.store.is_late(&item.log, item.entry.sequence)?,
+            late: self.store.is_late(&item.log, item.entry.sequence)?
+                || is_beyond_departure(&self.store, &item.log, item.entry.sequence)?,
         }))
     }
 }

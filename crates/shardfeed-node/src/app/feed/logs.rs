@@ -94,6 +94,26 @@ pub struct ForkList {
     pub next: Option<String>,
 }
 
+/// An earlier head of a user's root that this device could not compare with the current one. It is
+/// either stale or on another branch. The first peer that holds the whole root decides that.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, utoipa::ToSchema)]
+pub struct UnverifiedHead {
+    /// The user whose root it is.
+    #[schema(value_type = String)]
+    pub author: UserId,
+    /// The sequence of the user's earliest such head.
+    pub sequence: u64,
+}
+
+/// A page of unverified heads.
+#[derive(Debug, Clone, Serialize, utoipa::ToSchema)]
+pub struct UnverifiedHeadList {
+    /// One head for each user, ordered by `author`.
+    pub heads: Vec<UnverifiedHead>,
+    /// The `after` value of the next page, or null on the last.
+    pub next: Option<String>,
+}
+
 impl App {
     /// Lists the metafeeds and leaf logs on this device.
     pub fn list_logs(&self, query: &LogQuery, page: &PageRequest) -> Result<LogList> {
@@ -114,6 +134,15 @@ impl App {
             logs,
             next: page.next.map(encode_cursor),
         })
+    }
+
+    /// Lists the users whose root may have a fork that this device can neither prove nor rule out.
+    pub fn list_unverified_heads(&self, page: &PageRequest) -> Result<UnverifiedHeadList> {
+        let heads = self.store.list_displaced_heads()?.into_iter();
+        let mut heads =
+            Vec::from_iter(heads.map(|(author, sequence)| UnverifiedHead { author, sequence }));
+        let next = page.retain_page(&mut heads, |head| head.author)?;
+        Ok(UnverifiedHeadList { heads, next })
     }
 
     /// Lists the forked logs on this device.

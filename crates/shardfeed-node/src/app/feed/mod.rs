@@ -46,7 +46,9 @@ pub use self::content::{MAX_CONTENT_BYTES, MAX_CONTENT_DEPTH, Plaintext};
 pub use self::entries::{Entry, EntryList, EntryQuery};
 pub use self::follows::{Follow, FollowList, MAX_FOLLOW_COUNT, MAX_FOLLOW_PURPOSE_COUNT};
 pub use self::late_entries::{LateEntry, LateEntryList};
-pub use self::logs::{Fork, ForkList, Log, LogKind, LogList, LogQuery};
+pub use self::logs::{
+    Fork, ForkList, Log, LogKind, LogList, LogQuery, UnverifiedHead, UnverifiedHeadList,
+};
 pub(crate) use self::paging::encode_cursor;
 pub use self::paging::{DEFAULT_PAGE_LIMIT, EntryOrder, MAX_PAGE_LIMIT, PageRequest};
 pub use self::profile::Profile;

@@ -9,6 +9,7 @@ use shardfeed_core::group::{
 use shardfeed_core::{GroupId, Hash, UserId};
 use utoipa::ToSchema;
 
+use super::commands::check_member_count;
 use crate::app::Action;
 use crate::{App, Error, Event, Reason, Result};
 
@@ -105,6 +106,36 @@ impl App {
     pub(super) fn update_undecided_count(&mut self, group_id: GroupId) -> Result<()> {
         let count = self.collect_undecided_members(group_id)?.len();
         self.update_details(group_id, |details| details.undecided_count = count)
+    }
+
+    /// Invites those of `user_ids` who are [unconfirmed](UndecidedKind::Unconfirmed) and not blocked, and
+    /// returns them in the order of their ids.
+    pub fn admit_unconfirmed_members(
+        &mut self,
+        group_id: GroupId,
+        user_ids: &[UserId],
+    ) -> Result<Vec<UserId>> {
+        self.get_listed_record(group_id)?
+            .require_role(Role::Admin)?;
+        self.require_active_device()?;
+        let (user_ids, mut admitted_ids) = (BTreeSet::from_iter(user_ids), Vec::new());
+        for member in self.collect_undecided_members(group_id)? {
+            let user_id = member.user_id;
+            if member.kind == UndecidedKind::Unconfirmed
+                && user_ids.contains(&user_id)
+                && !self.store.is_blocked(&user_id)?
+            {
+                admitted_ids.push(user_id);
+            }
+        }
+        check_member_count(
+            group_id,
+            self.get_record(group_id)?.member_count + admitted_ids.len(),
+        )?;
+        for &user_id in &admitted_ids {
+            self.invite_member(group_id, user_id)?;
+        }
+        Ok(admitted_ids)
     }
 
     /// Discards all that `author` did beyond the cut-offs of its past removals, demotions and

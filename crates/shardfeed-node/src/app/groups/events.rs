@@ -36,6 +36,9 @@ pub enum GroupEventKind {
     RestrictionReverted,
     /// The author hid a message of the user, which is still hidden. Only that user's devices list it.
     MessageHidden,
+    /// The user left as the last member, and the group continues only because another device of that user
+    /// had invited someone. Earlier messages may be missing.
+    Ended,
 }
 
 /// One change of a group.
@@ -65,8 +68,8 @@ impl GroupEvent {
 }
 
 impl App {
-    /// Lists the joins, departures, exclusions, changes of role, renamings, reverted settings and this
-    /// user's hidden messages, newest first. The changes of mirrors are omitted.
+    /// Lists the joins, departures, exclusions, changes of role, renamings, reverted settings, an end that
+    /// the group outlived and this user's hidden messages, newest first. The changes of mirrors are omitted.
     pub fn list_group_events(&mut self, group_id: GroupId) -> Result<Vec<GroupEvent>> {
         if self.groups.sent_requests.contains(group_id) {
             return Ok(Vec::new());
@@ -75,7 +78,11 @@ impl App {
         let ledger = self.load_ledger(group_id)?;
         let (mut events, mut reported) = (Vec::new(), BTreeSet::new());
         for operation in ledger.roster.iter_valid_operations(&ledger.graph) {
-            for (kind, membership) in self.classify_operation(group_id, operation)? {
+            let mut changes = self.classify_operation(group_id, operation)?;
+            if ledger.final_departure_id == Some(operation.source.id) {
+                changes.push((GroupEventKind::Ended, operation.source.author.membership));
+            }
+            for (kind, membership) in changes {
                 let is_repeatable = kind >= GroupEventKind::Appointed;
                 if ledger.roster.get_role(&membership) < Some(Role::Member)
                     || !(is_repeatable || reported.insert((kind, membership)))

@@ -1,7 +1,7 @@
 //! Reading and appending to a group's membership logs.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use shardfeed_core::group::{
     AdminAction, Attestation, Author, Change, Claim, CutOff, MAX_PREDECESSORS, Membership,
@@ -14,6 +14,7 @@ use shardfeed_core::tree::LeafSpec;
 use shardfeed_core::{DeviceId, GroupId, Hash, Selection, Subscription, Topic, UserId};
 use shardfeed_store::{LogKind, LogRow};
 
+use super::departure_cut_offs::DepartureCutOffs;
 use crate::Result;
 use crate::app::App;
 
@@ -31,9 +32,17 @@ pub(super) struct Ledger {
     pub(super) fingerprint: Hash,
     pub(super) graph: OperationGraph,
     pub(super) roster: Roster,
+    /// If `roster` is the fallback, the departure after which the group had no member.
+    pub(super) final_departure_id: Option<Hash>,
+    departure_cut_offs: OnceLock<DepartureCutOffs>,
 }
 
 impl Ledger {
+    pub(super) fn get_departure_cut_offs(&self) -> &DepartureCutOffs {
+        (self.departure_cut_offs)
+            .get_or_init(|| DepartureCutOffs::compute(&self.graph, &self.roster))
+    }
+
     /// Whether `membership` ended by its own user's choice.
     pub(super) fn has_left(&self, membership: Membership) -> bool {
         self.find_leaver(membership).is_some()
@@ -215,12 +224,7 @@ impl App {
         {
             self.read_operations(group_id, &log, cached, &mut graph)?;
         }
-        let roster = self.compute_roster(group_id, &graph)?;
-        let ledger = Arc::new(Ledger {
-            fingerprint,
-            graph,
-            roster,
-        });
+        let ledger = Arc::new(self.build_ledger(group_id, fingerprint, graph)?);
         self.groups
             .registry
             .set_cached_ledger(group_id, Some(ledger.clone()));
@@ -229,14 +233,23 @@ impl App {
 
     /// Computes the roster of `graph`, or its [fallback](Roster::compute_fallback) if this user's own
     /// departure has voided every addition, or if it has accepted one of the void ones.
-    fn compute_roster(&self, group_id: GroupId, graph: &OperationGraph) -> Result<Roster> {
+    fn build_ledger(
+        &self,
+        group_id: GroupId,
+        fingerprint: Hash,
+        graph: OperationGraph,
+    ) -> Result<Ledger> {
         let record = self.get_record(group_id)?;
-        let (roster, own) = (
-            Roster::compute(&record.descriptor, graph),
-            record.membership,
-        );
+        let mut ledger = Ledger {
+            fingerprint,
+            roster: Roster::compute(&record.descriptor, &graph),
+            graph,
+            final_departure_id: None,
+            departure_cut_offs: OnceLock::new(),
+        };
+        let (Ledger { roster, graph, .. }, own) = (&ledger, record.membership);
         let Some(fallback) = roster.compute_fallback(&record.descriptor, graph) else {
-            return Ok(roster);
+            return Ok(ledger);
         };
         let uses_fallback = if roster.get_role(&own).is_some() {
             let mut additions = roster.iter_void_additions().peekable();
@@ -248,7 +261,14 @@ impl App {
                     .iter()
                     .any(|operation| operation.source.author.membership == own)
         };
-        Ok(if uses_fallback { fallback } else { roster })
+        if uses_fallback {
+            let departure = ledger
+                .iter_departures()
+                .max_by_key(|held| held.source.header.logical_clock);
+            ledger.final_departure_id = departure.map(|departure| departure.source.id);
+            ledger.roster = fallback;
+        }
+        Ok(ledger)
     }
 
     /// Reads the operations of this user's `device_ids`, without loading the roster.
@@ -359,11 +379,7 @@ impl App {
         if let Ok(operation) = VerifiedOperation::verify(&group_id, source, &bytes) {
             graph.insert(operation);
         }
-        Ok(Ledger {
-            fingerprint: Hash::default(),
-            roster: self.compute_roster(group_id, &graph)?,
-            graph,
-        })
+        self.build_ledger(group_id, Hash::default(), graph)
     }
 
     /// Appends an operation that follows every held one. The caller reviews the group afterwards.

@@ -19,6 +19,7 @@ mod control_verdict;
 mod decisions;
 mod declines;
 mod departure;
+pub(crate) mod departure_cut_offs;
 mod departure_waits;
 mod details;
 mod direct;

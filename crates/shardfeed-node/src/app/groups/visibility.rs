@@ -64,7 +64,9 @@ impl App {
         reviewed_sequence: u64,
     ) -> Result<()> {
         let author = self.get_log_author(log)?;
-        let roster = &self.load_ledger(group_id)?.roster;
+        let ledger = self.load_ledger(group_id)?;
+        (ledger.get_departure_cut_offs()).save_cut_off(&mut self.store, &author.membership, log)?;
+        let roster = &ledger.roster;
         let visibility = roster.get_visibility(&author, &log.head.log_id);
         let head = match visibility {
             Visibility::Until(CutOff {

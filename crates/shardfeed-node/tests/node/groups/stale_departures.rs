@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shardfeed_node::App;
-use shardfeed_node::app::groups::{GroupState, MemberRole};
+use shardfeed_node::app::groups::{GroupState, MemberRole, UndecidedKind};
 use shardfeed_node::app::identity::IdentitySource;
 use shardfeed_node::testing::NodeIndex;
 
@@ -282,22 +282,73 @@ fn member_succeeds_an_invitee_whose_appointer_is_no_admin() {
 }
 
 #[test]
-#[should_panic(expected = "a message that follows the departure is listed")]
-fn leaver_cannot_post_with_a_copy_of_its_store() {
-    let mut fixture = Fixture::new(13);
-    let leaver = fixture.add_member(LEFT_RELAY);
-    fixture.network.run_for(DELIVERY_TIMEOUT);
-    let store = copy_store(&mut fixture, leaver);
-    fixture.call(leaver, App::leave_group);
-    fixture.assert_agreement(&[FOUNDER]);
-    fixture.disconnect_nodes(&[leaver]);
-    replace_store(&mut fixture, leaver, store);
-    fixture.send_message(leaver, "after the departure");
-    fixture.reconnect_nodes(&[leaver]);
-    assert!(
-        fixture.list_texts(FOUNDER).is_empty(),
-        "a message that follows the departure is listed"
+fn post_from_a_leavers_restored_store_is_late_and_an_admin_can_hide_its_author() {
+    for is_restore_detected in [false, true] {
+        let mut fixture = Fixture::new(13);
+        let [leaver, member] = [LEFT_RELAY; 2].map(|relay| fixture.add_member(relay));
+        fixture.send_message(leaver, "before");
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        let mut store = copy_store(&mut fixture, leaver);
+        if is_restore_detected {
+            let mut rng = rand::SeedableRng::seed_from_u64(1);
+            store.renew_incarnation(&mut rng).unwrap();
+        }
+        fixture.call(leaver, App::leave_group);
+        fixture.assert_agreement(&[FOUNDER, member]);
+        fixture.disconnect_nodes(&[leaver]);
+        replace_store(&mut fixture, leaver, store);
+        fixture.send_message(leaver, "after");
+        fixture.reconnect_nodes(&[leaver]);
+        let newcomer = fixture.add_member(LEFT_RELAY);
+        for node in [FOUNDER, member, newcomer] {
+            fixture.wait_for_texts(node, &["before", "after"]);
+            assert_eq!(fixture.list_late_texts(node), ["after"]);
+        }
+        let leaver_id = fixture.get_user_id(leaver);
+        fixture.call(FOUNDER, |app, group_id| {
+            app.set_author_hidden(group_id, leaver_id, true)
+        });
+        for node in [FOUNDER, member, newcomer] {
+            fixture.wait_for_texts(node, &[]);
+        }
+    }
+}
+
+#[test]
+fn admin_admits_all_invitees_that_a_stale_departure_left_unconfirmed() {
+    let mut fixture = Fixture::new(18);
+    let admin = fixture.add_admin(RIGHT_RELAY);
+    let laptop = fixture.link_device(FOUNDER, RIGHT_RELAY);
+    fixture.start_partition();
+    let invitees = [LEFT_RELAY; 3].map(|relay| fixture.add_member(relay));
+    fixture.call(laptop, App::leave_group);
+    fixture.assert_agreement(&[admin]);
+    fixture.end_partition();
+    let list_undecided = |fixture: &mut Fixture| {
+        let members = fixture.call(admin, App::list_undecided_members);
+        Vec::from_iter(members.iter().map(|member| (member.user_id, member.kind)))
+    };
+    let mut user_ids = invitees.map(|node| fixture.get_user_id(node));
+    let (blocked_id, stranger_id) = (user_ids[2], fixture.get_user_id(laptop));
+    user_ids.sort();
+    let unconfirmed = user_ids.map(|user_id| (user_id, UndecidedKind::Unconfirmed));
+    fixture.wait_for_value(unconfirmed.to_vec(), list_undecided);
+
+    fixture.call(admin, |app, _| app.block_user(blocked_id));
+    let admitted_ids = fixture.call(admin, |app, group_id| {
+        app.admit_unconfirmed_members(group_id, &[&user_ids[..], &[stranger_id]].concat())
+    });
+    let expected_ids = user_ids.into_iter().filter(|id| *id != blocked_id);
+    assert_eq!(admitted_ids, Vec::from_iter(expected_ids));
+    assert_eq!(
+        list_undecided(&mut fixture),
+        [(blocked_id, UndecidedKind::Unconfirmed)]
     );
+    fixture.send_message(admin, "welcome");
+    for &node in &invitees[..2] {
+        fixture.wait_for_texts(node, &["welcome"]);
+    }
+    assert!(fixture.list_texts(invitees[2]).is_empty());
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use shardfeed_core::UserId;
 use shardfeed_core::replica::{Origin, Replica};
 use shardfeed_node::app::feed::LogKind;
 use shardfeed_node::app::identity::DeviceState;
@@ -169,6 +170,11 @@ fn count_root_checks(fixture: &mut Fixture, node: NodeIndex) -> usize {
     })
 }
 
+fn list_unverified_heads(fixture: &mut Fixture, node: NodeIndex) -> Vec<(UserId, u64)> {
+    let list = fixture.call(node, |app| app.list_unverified_heads(&Default::default()));
+    Vec::from_iter(list.heads.iter().map(|head| (head.author, head.sequence)))
+}
+
 #[test]
 fn two_followers_tell_a_distant_fork_from_a_stale_head() {
     check_distant_forks(false);
@@ -243,8 +249,10 @@ fn stale_heads_of_a_long_root_do_not_replicate_and_end_at_a_relay() {
     );
     for node in [FOLLOWER, later, stale_followers[39]] {
         assert_ne!(count_root_checks(&mut fixture, node), 0);
+        assert_eq!(list_unverified_heads(&mut fixture, node).len(), 1);
         sync_once(&mut fixture, node, RELAY);
         assert_eq!(count_root_checks(&mut fixture, node), 0);
+        assert_eq!(list_unverified_heads(&mut fixture, node), []);
         fixture.assert_view(&[node, RELAY], &[], &[]);
     }
 }
@@ -286,8 +294,7 @@ fn displaced_head_of_an_earlier_release_replicates_and_outlives_a_restart() {
 }
 
 #[test]
-#[should_panic(expected = "the fork is not flagged")]
-fn new_follower_of_a_long_root_flags_a_fork_at_its_start() {
+fn distant_fork_is_listed_as_unverified_until_a_holder_of_the_root_flags_it() {
     let mut fixture = Fixture::new(1);
     fixture.network.disconnect(PRIMARY, RELAY);
     let [forked, later] = [(); 2].map(|()| add_follower(&mut fixture));
@@ -298,6 +305,16 @@ fn new_follower_of_a_long_root_flags_a_fork_at_its_start() {
     append_root_entries(&mut fixture, 100..400);
     sync_once(&mut fixture, later, PRIMARY);
     sync_once(&mut fixture, forked, later);
-    let forks = fixture.call(forked, |app| app.list_forks(&Default::default()));
-    assert!(!forks.forks.is_empty(), "the fork is not flagged");
+    for node in [forked, later] {
+        assert_eq!(
+            list_unverified_heads(&mut fixture, node),
+            [(fixture.author, 2)]
+        );
+    }
+    sync_once(&mut fixture, later, PRIMARY);
+    sync_once(&mut fixture, forked, later);
+    fixture.assert_view(&[forked, later], &[], &[LogKind::Root]);
+    for node in [forked, later] {
+        assert_eq!(list_unverified_heads(&mut fixture, node), []);
+    }
 }

@@ -18,6 +18,9 @@ export default {
   admit: "Admit",
   admitAll: "Admit all ({count})",
   admitAllHint: "The {count} people listed here join the group and can read its earlier messages.",
+  admitUnconfirmed: "Admit all who were invited ({count})",
+  admitUnconfirmedHint:
+    "These {count} people were invited by someone who has left or was removed. They join the group and can read its earlier messages. People whom you have blocked are not admitted.",
   allowPosting: "Let everyone write",
   allowPostingHint: "Every member can write in this group again.",
   appointAdmin: "Make admin",
@@ -187,6 +190,7 @@ export default {
   event_appointed: "{author} made {user} an admin",
   event_declined: "{user} declined the invitation",
   event_demoted: "{user} is no longer an admin",
+  event_ended: "The group had ended; earlier messages may be missing.",
   event_joined: "{user} joined",
   event_left: "{user} left",
   event_message_hidden: "{author} hid one of your messages from everyone",
@@ -287,7 +291,8 @@ export default {
   lateKind_posting_restriction: "Changed who may write in the chat {name}",
   lateKind_unblock: "Unblocked {name}",
   lateKind_unfollow: "Unfollowed {name}",
-  lateMessage: "The sender or their device was removed around the time of this message.",
+  lateMessage:
+    "This may have been written after the sender left, or after they or their device was removed.",
   lateMessages: "Messages from former members",
   lateMessagesHint:
     "These arrived after their author was removed, and may have been written before or after that. No member sees them until an admin keeps them.",
@@ -571,7 +576,8 @@ export default {
   undecidedNotice: "People waiting for an admin’s decision: {count}",
   undecided_suspended:
     "Removed by an admin or device that was itself removed. Gets no messages until you decide",
-  undecided_unconfirmed: "Invited by someone who was removed. Gets no messages until you decide",
+  undecided_unconfirmed:
+    "Invited by someone who left or was removed. Gets no messages until you decide",
   undeliveredExclusion:
     "This device removed {user}, but was revoked before the group heard of that. To remove them, do it again on another device.",
   undo: "Undo",
@@ -592,6 +598,8 @@ export default {
     "This browser cannot play this recording. Download it and open it in another app.",
   unreadDivider: "Unread messages",
   unsupportedContent: "This app cannot display this entry.",
+  unverifiedHead:
+    "Unverified: this person’s list of devices may exist in two versions. This is checked when you next connect to a relay or device that has the whole list.",
   upgradeNewerHosts:
     "Addresses with a newer version of Shardfeed that recently failed to connect: {count}. Update Shardfeed here to sync with them.",
   upgradeOlderHosts:

@@ -19,6 +19,9 @@ const messages = {
   admit: "同意加入",
   admitAll: "全部同意（{count}）",
   admitAllHint: "这里列出的 {count} 人将加入本群，并能看到以前的消息。",
+  admitUnconfirmed: "同意所有受邀者（{count}）",
+  admitUnconfirmedHint:
+    "这 {count} 人的邀请人已退出或被移除。他们将加入本群，并能看到以前的消息。你已屏蔽的人不会加入。",
   allowPosting: "允许所有人发言",
   allowPostingHint: "所有成员都可以重新在本群发言。",
   appointAdmin: "设为管理员",
@@ -161,6 +164,7 @@ const messages = {
   event_appointed: "{author} 将 {user} 设为管理员",
   event_declined: "{user} 拒绝了邀请",
   event_demoted: "{user} 不再是管理员",
+  event_ended: "本群曾经结束，此前的消息可能不完整。",
   event_joined: "{user} 加入了群聊",
   event_left: "{user} 退出了聊天",
   event_message_hidden: "{author} 对所有人隐藏了你的一条消息",
@@ -250,7 +254,7 @@ const messages = {
   lateKind_posting_restriction: "更改了谁可以在聊天{name}中发言",
   lateKind_unblock: "取消屏蔽了{name}",
   lateKind_unfollow: "取消关注了{name}",
-  lateMessage: "发送者或其设备在这条消息前后被移除。",
+  lateMessage: "这条消息可能写于发送者退出之后，或其本人或设备被移除之后。",
   lateMessages: "前成员的消息",
   lateMessagesHint:
     "这些消息在作者被移出之后才送达，可能写于移出之前，也可能写于之后。管理员保留之前，成员都看不到。",
@@ -513,7 +517,7 @@ const messages = {
   unblockHint: "你将重新看到此人的消息、回复和邀请。",
   undecidedNotice: "有 {count} 人在等待管理员处理",
   undecided_suspended: "被一位已遭移除的管理员或设备移出。在你处理之前收不到消息",
-  undecided_unconfirmed: "邀请人已被移除。在你处理之前收不到消息",
+  undecided_unconfirmed: "邀请人已退出或被移除。在你处理之前收不到消息",
   undeliveredExclusion:
     "这台设备移出了 {user}，但群里得知之前它就被吊销了。如仍要移出，请在另一台设备上重新操作。",
   undo: "撤销",
@@ -532,6 +536,8 @@ const messages = {
   unplayableAudio: "这个浏览器无法播放这段录音。请下载后用其他应用打开。",
   unreadDivider: "以下为未读消息",
   unsupportedContent: "本应用无法显示这条内容。",
+  unverifiedHead:
+    "未验证：此人的设备列表可能有两个不同的版本。下次连接到保存着完整列表的中继或设备时会自动核对。",
   upgradeNewerHosts:
     "最近有 {count} 个地址因使用较新版本的 Shardfeed 而无法连接。更新本机的 Shardfeed 后才能与它们同步。",
   upgradeOlderHosts: "最近有 {count} 个地址因使用较旧版本的 Shardfeed 而无法连接，需要对方更新。",

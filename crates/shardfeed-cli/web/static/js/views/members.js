@@ -243,6 +243,14 @@ function Decisions({ path, canModerate }) {
     for (const entryId of lists.hiddenIds)
       await sendChange("DELETE", `${path}/hidden/entries/${entryId}`);
   };
+  const unconfirmedIds = lists.undecided
+    .filter(({ kind }) => kind === "unconfirmed")
+    .map((user) => user.user_id);
+  const admitUnconfirmed = unconfirmedIds.length > 1 && {
+    label: translate("admitUnconfirmed", { count: unconfirmedIds.length }),
+    consequence: translate("admitUnconfirmedHint", { count: unconfirmedIds.length }),
+    action: () => sendChange("POST", `${path}/undecided/admit`, { user_ids: unconfirmedIds }),
+  };
   const sections = [
     lists.requests.map((user) => {
       const action = () => sendChange("DELETE", `${path}/requests/${user.user_id}`);
@@ -258,6 +266,7 @@ function Decisions({ path, canModerate }) {
         renderAdmitButton(user),
       );
     }),
+    renderCommand(admitUnconfirmed, "primary"),
     lists.undecided.map(
       (/** @type {Profile & {kind: "suspended" | "unconfirmed", author: string}} */ user) => {
         const action = () => sendChange("DELETE", `${path}/members/${user.user_id}`);

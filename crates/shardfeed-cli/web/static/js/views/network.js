@@ -34,9 +34,13 @@ async function fetchTraffic() {
   return { sent: readCounter("sent_bytes"), received: readCounter("received_bytes") };
 }
 
-/** @param {number} itemCount */
-async function fetchForks(itemCount) {
-  const page = await fetchList("/v1/forks", "forks", {}, itemCount);
+/**
+ * @param {string} path
+ * @param {string} field
+ * @param {number} itemCount
+ */
+async function fetchForks(path, field, itemCount) {
+  const page = await fetchList(path, field, {}, itemCount);
   return {
     ...page,
     items: await addNames(page.items.map((fork) => ({ ...fork, user_id: fork.author }))),
@@ -75,7 +79,10 @@ export function NetworkView() {
   }));
   /** @type {MirrorOverview | undefined} */
   const overview = useQuery(async () => (status.is_relay ? undefined : fetchJson("/v1/mirrors")));
-  const forks = useList("forks", fetchForks);
+  const forks = useList("forks", (count) => fetchForks("/v1/forks", "forks", count));
+  const unverifiedHeads = useList("unverified heads", (count) =>
+    fetchForks("/v1/forks/unverified", "heads", count),
+  );
   /** @type {[import("../i18n.js").MessageKey, string][]} */
   const statistics = [
     [
@@ -100,6 +107,9 @@ export function NetworkView() {
       ${renderUserLink(user_id, name)}${renderNotice(translate("forkDetail", { sequence }))}
       ${user_id === status.user_id && html`<${BranchEntries} logId=${log_id} />`}
     </div>`;
+  /** @param {{user_id: string, name: string | null}} head */
+  const renderUnverifiedHead = ({ user_id, name }) =>
+    html`<div class="card stack">${renderUserLink(user_id, name)}${renderHint(translate("unverifiedHead"))}</div>`;
   return html`
     <${Screen} title=${translate(status.is_relay ? "relayStatus" : "network")} parentHash=${status.is_relay ? undefined : "#/settings"}>
       <dl class="card statistics">
@@ -116,6 +126,7 @@ export function NetworkView() {
       ${renderList(peers, { getKey: (peer) => peer.address, renderItem: (peer) => renderPeer(peer, overview), empty: translate("emptyPeers") })}
       ${!status.is_relay && html`<${DefaultMirrorCard} />`}
       ${renderList(forks, { getKey: (fork) => fork.log_id, renderItem: renderFork })}
+      ${renderList(unverifiedHeads, { getKey: (head) => head.user_id, renderItem: renderUnverifiedHead })}
     <//>`;
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shardfeed_node::App;
-use shardfeed_node::app::groups::GroupState;
+use shardfeed_node::app::groups::{GroupEventKind, GroupState};
 use shardfeed_node::app::identity::IdentitySource;
 use shardfeed_node::testing::NodeIndex;
 
@@ -215,13 +215,18 @@ fn invitee_of_a_leaver_awaits_no_history_after_the_handover() {
 }
 
 /// Another user's message is only on the mirror, or on that user's device, when the last member leaves.
-fn check_invitee_gets_message_of_other_leaver(has_mirror: bool) {
+/// Neither can tell the invitation from one that the last member signs afterwards for a second account.
+fn check_invitee_is_told_of_the_end(has_mirror: bool) {
     let mut fixture = Fixture::new(8);
     let laptop = fixture.link_device(FOUNDER, RIGHT_RELAY);
     let author = fixture.add_member(LEFT_RELAY);
     if has_mirror {
         fixture.add_left_mirror();
     }
+    let count_ends = |fixture: &mut Fixture, node| {
+        let events = fixture.call(node, App::list_group_events).into_iter();
+        (events.filter(|event| event.kind == GroupEventKind::Ended)).count()
+    };
     fixture.start_partition();
     fixture.disconnect_founder();
     fixture.send_message(author, "last");
@@ -230,28 +235,26 @@ fn check_invitee_gets_message_of_other_leaver(has_mirror: bool) {
     fixture.call(FOUNDER, App::leave_and_delete_group);
     fixture.reconnect_nodes(&[FOUNDER]);
     let newcomer = fixture.add_invitee(laptop, RIGHT_RELAY);
+    assert_eq!(count_ends(&mut fixture, newcomer), 0);
     fixture.end_partition();
-    fixture.network.run_for(DELIVERY_TIMEOUT);
-    assert_eq!(
-        fixture.get_view(newcomer).unwrap().state,
-        GroupState::Member
-    );
-    assert!(
-        fixture.list_texts(newcomer).contains("last"),
-        "the invitee lacks the other leaver's message"
-    );
+    // A leaver of an empty group looks for members only at its removal checks.
+    fixture.network.run_for(Duration::from_hours(2));
+    let state = fixture.get_view(newcomer).unwrap().state;
+    assert_eq!(state, GroupState::Member);
+    let end_count = count_ends(&mut fixture, newcomer);
+    assert_eq!(end_count, 1, "the invitee is not told of the end");
+    assert!(fixture.list_texts(newcomer).is_empty());
 }
 
 #[test]
-#[should_panic(expected = "the invitee lacks the other leaver's message")]
-fn invitee_of_a_stale_device_gets_a_message_that_only_the_mirror_holds() {
-    check_invitee_gets_message_of_other_leaver(true);
+fn invitee_of_a_stale_device_is_told_that_a_mirrored_group_had_ended() {
+    check_invitee_is_told_of_the_end(true);
 }
 
 #[test]
-#[should_panic(expected = "the invitee lacks the other leaver's message")]
-fn invitee_of_a_stale_device_gets_a_message_that_only_another_leaver_holds() {
-    check_invitee_gets_message_of_other_leaver(false);
+#[should_panic(expected = "the invitee is not told of the end")]
+fn invitee_of_a_stale_device_is_told_that_a_group_without_a_mirror_had_ended() {
+    check_invitee_is_told_of_the_end(false);
 }
 
 #[test]
