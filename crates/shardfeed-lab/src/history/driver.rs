@@ -11,7 +11,7 @@ use shardfeed_core::{SeededRng, Topic};
 use shardfeed_store::Store;
 
 use super::calls::RecordingClient;
-use super::layout::{GROUPS, Group, NODES, Node};
+use super::layout::{GROUPS, Group, NODES, Node, REMOVED_NODES};
 use super::network::Network;
 use super::record::{History, Record};
 use super::setup::Manifest;
@@ -161,7 +161,7 @@ impl Driver<'_> {
     /// Injects and heals random faults for `duration`, and returns those that remain.
     fn inject_faults(&mut self, duration: Duration) -> Result<Vec<Fault>> {
         let start = Instant::now();
-        let mut faults = Vec::new();
+        let (lasting_faults, mut faults) = (self.disconnect_removed_nodes(), Vec::new());
         while start.elapsed() < duration {
             let index = self.rng.random_range(0..ACTIVE_FAULT_COUNT_MAX);
             if index < faults.len() {
@@ -174,7 +174,22 @@ impl Driver<'_> {
             ));
             self.history.lock_checker().ensure_valid()?;
         }
+        faults.extend(lasting_faults);
         Ok(faults)
+    }
+
+    /// Disconnects about half of the nodes that this load removes, so that they hold unsent messages.
+    fn disconnect_removed_nodes(&mut self) -> Vec<Fault> {
+        let nodes = REMOVED_NODES.into_iter();
+        let nodes = Vec::from_iter(nodes.filter(|_| self.changes_membership && self.rng.random()));
+        let mut links = self.network.list_links();
+        links.retain(|(dialler, target)| nodes.contains(dialler) || nodes.contains(target));
+        for &ends in &links {
+            self.network.set_link_state(ends, LinkState::Disconnected);
+        }
+        self.fault_count += links.len();
+        tracing::info!(?nodes, "disconnecting");
+        Vec::from_iter((links.into_iter()).map(|ends| Fault::Link(ends, LinkState::Disconnected)))
     }
 
     fn inject_fault(&mut self) -> Result<Fault> {
