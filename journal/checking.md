@@ -368,6 +368,47 @@ until the first audit, notifications have another order, and a group that the us
 
 The exemption for a device whose exclusion every member lost is gone. So is the one for a joining device in a group whose members were all excluded at some time, which hid [recovered_admin_never_joins](bugs/recovered_admin_never_joins.md).
 
+## Retirement and late data
+
+Up to 0.4.0 neither checker retired a device, although retirement had four open bugs. Independent random steps seldom link, retire, recover and revoke in that order,
+so one device change in twelve on a primary now draws the whole sequence, with the linked device cut off and writing.
+
+With the rules of 0.4.0, 29 of the seeds 0 to 499 failed the new checks: 16 `review`, 12 `devices` and 1 `roster`. At least one was a defect of the model, the first below.
+Each known bug was also written as a script:
+
+| Bug | Script | With the rules of 0.4.0 |
+|---|---|---|
+| `revocation_discards_messages_of_earlier_retired_device` | `retired_device_holds_a_message_when_its_retirer_is_revoked` | `devices`; without that check, `review` |
+| `restart_refuses_history_of_retired_device` | `retired_device_holds_the_history_of_a_restarted_group` | The same |
+| `unrelated_revocation_drops_invitee_of_retired_device` | `retired_device_invites_before_an_unrelated_revocation` | `roster` |
+| `device_retired_by_thief_suspends_member` | `device_retired_by_a_thief_excludes_a_member` | `devices` only; the suspension itself did not occur |
+
+The history checker passed its one run with those rules. It has no second primary for the retired device's user, which all four bugs need, and its removed nodes were online and so had
+nothing unsent. About half of them are now offline during their removal. If the admin then keeps nothing, four of five runs fail.
+
+"No effect without a decision" cannot hold for a message that some member accepted first, because P1 forbids withdrawing it. The check therefore records, for each node, whether the
+revocation was in its store before the message. It objects only if that holds for every node that ever stored the message. For operations it requires that every member knew before the call.
+
+With [device trust](device-trust.md) in place, the new checks found these:
+
+| Script | Cause | Fix |
+|---|---|---|
+| `exclusion_voids_a_lifting_that_only_its_target_holds`, an old script | Batches from a non-member are kept if they remove a member. A revoked device got that far with its earlier certificate. | Not from a revoked or suspended device |
+| `revoked_device_excludes_its_neighbour` | The target believed the revoked device's own notice, recorded it, and was then suspended everywhere. | The sender must be on the roster, or prove a later key. Ignoring all such notices would leave a member that is really suspended waiting for a senior admin. |
+| `retirement_on_a_losing_branch` | `SettleFork` made the present primary the linker of a device that a thief had linked and retired. | It is adopted with its linker. |
+| `handover_precedes_the_cut_offs` | Two receivers without cut-offs declined the messages, which completed the handover. The next removal check met only an unknown mirror. | No receipt until the cut-offs arrive |
+| `retired_device_is_revoked_during_its_handover` | A session kept the trust that it had derived from the hello. | It ends. |
+| `sole_member_revokes_before_its_first_sync`, `revoked_primary_links_a_device_that_writes`, `revoked_device_creates_a_group` | Cut-offs waited for a first sync that only the revoked device could give. | A sole member names them when that device hands over. Letting the simulated user write first was tried, and helped only in a restarted group. |
+
+The last fix has a cost: a member whom the revoked device had added unseen is `unconfirmed` if that device hands over first.
+
+| Wrong assumption of the model | Correction |
+|---|---|
+| An operation is void if every other member knew of the revocation. | Also true of a group without other members, long before any revocation. Somebody must have known. |
+| A message has arrived when it is committed. | An excerpt arrives earlier. |
+
+Not covered: direct conversations, dismissing late messages, late messages of a user who both left and was excluded, and a revoked device that lies about its state instead of lacking the news.
+
 ## Open failures
 
 No sweep of 20,000 fresh seeds has passed yet. These are all that followed the 23 failures among the seeds 1100000 to 1119999 at `f61ea3e`, from seed 3000000 on.
@@ -393,8 +434,8 @@ No sweep of 20,000 fresh seeds has passed yet. These are all that followed the 2
 | `9f83b5f` | 7100000 | 13,000 | 7101997, 7103689, 7103998, 7104672, 7105989, 7107666, 7110747, 7111817, 7111881, 7112348, 7112686 |
 | `592f0b0` | 7113000 | 7,000 | 7115753, in which a device stays `joining`; not reduced |
 | `592f0b0` | 8000000 | 5,500 | 8001788, 8002615 and 8003856, [recovered admins](bugs/recovered_admin_never_joins.md); 8002552, a [defect of the simulation](bugs/simulated_user_skips_late_deletion.md) |
-| `5a5bebb`, with a rule for recovered admins that was then undone | 8100000 | 11,500 | 8104197, fixed; 8107272, [open](bugs/restored_revoker_omits_mirror.md) |
-| `c5d5635` | 8300000 | 4,500 | 8303384, in which a device stays `joining`, and 8303658, in which a node misses a public entry; neither is reduced or traced |
+| `5a5bebb`, with a rule for recovered admins that was then undone | 8100000 | 11,500 | 8104197, fixed; 8107272, [fixed later](bugs/restored_revoker_omits_mirror.md) |
+| `c5d5635` | 8300000 | 4,500 | 8303384, in which a device stays `joining`, and 8303658, in which a node misses a public entry; both [fixed](bugs/recovered_admin_never_joins.md) [later](bugs/both_ends_wait_after_a_refusal.md) |
 
 Of the row of `9f83b5f`, 7103689, 7104672 and 7111881 pass at `592f0b0`, which [fixed](bugs/simulated_relay_misses_public_entry.md) the reduced scripts of the first two. 7112348 is
 [fixed](bugs/simulated_device_misses_group_message.md). The other seven reduce to [an admin that excludes the only other member and loses its disk](bugs/recovered_admin_never_joins.md).
