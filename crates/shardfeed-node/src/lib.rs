@@ -10,6 +10,7 @@ pub mod handle;
 mod reason;
 #[cfg(not(target_family = "wasm"))]
 pub mod runtime;
+mod tables;
 #[cfg(feature = "testing")]
 pub mod testing;
 

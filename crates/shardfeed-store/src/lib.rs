@@ -31,11 +31,12 @@ mod records;
 mod recovery;
 mod replica;
 mod starts;
+mod table;
+mod tables;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod topics;
 mod transaction;
-mod value_ranges;
 mod wal;
 
 pub use authors::AuthorUsage;
@@ -63,12 +64,13 @@ pub use query::{
 pub use records::{KeyValue, RecordOwner};
 pub use recovery::{
     DamageReport, IDENTITY_KEY, IDENTITY_NAMESPACE, IncompleteLog, UnsignedEntries,
-    VOLATILE_NAMESPACE_PREFIX,
 };
 pub use replica::{
     DeletionCount, EvictedTopic, ImportError, Insertion, MAX_BRANCHES, MAX_INBOX_ENVELOPES,
 };
 pub use starts::StartRecord;
+pub use table::{Durability, FixedKey, PrefixedKey, Table, TableInfo, TableKey, TableOwner};
+pub use tables::iter_store_tables;
 pub use transaction::Savepoint;
 
 /// One node's database.

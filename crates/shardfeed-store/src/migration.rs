@@ -13,6 +13,11 @@ use shardfeed_core::UserId;
 use crate::open::{CHECKED_ON_OPEN_BYTES_MAX, SCHEMA_VERSION};
 use crate::{Store, StoreError, UserList};
 
+crate::define_tables! {
+    /// The result of [`Store::take_migrated_blocks`].
+    const MIGRATED_BLOCKS: Table<(), Vec<UserId>> = ("volatile/migrated blocks", Derived, User);
+}
+
 const ADD_COLUMNS: &str = "
     ALTER TABLE logs ADD first_sequence INTEGER;
     ALTER TABLE logs ADD first_sequence_check INTEGER;
@@ -23,9 +28,6 @@ const ADD_COLUMNS: &str = "
     ALTER TABLE timeline RENAME TO timeline_v1;
     UPDATE metadata SET timeline_position = 0, search_position = 0;
 ";
-
-/// Its only value is the result of [`Store::take_migrated_blocks`].
-const MIGRATED_BLOCKS_NAMESPACE: &str = "volatile/migrated blocks";
 
 const ADDITIONS: &str = include_str!("additions.sql");
 
@@ -152,7 +154,7 @@ impl Store {
         }
         let blocked_ids = self.list_users(UserList::Blocked)?;
         if !blocked_ids.is_empty() {
-            self.put_value(MIGRATED_BLOCKS_NAMESPACE, &[], &blocked_ids)?;
+            self.put_row(MIGRATED_BLOCKS, &(), &blocked_ids)?;
         }
         Ok(())
     }
@@ -160,10 +162,10 @@ impl Store {
     /// Returns, once, the users who were blocked before version 4. Each needs a call of
     /// [`Store::record_block_position`].
     pub fn take_migrated_blocks(&mut self) -> Result<Vec<UserId>, StoreError> {
-        let Some(user_ids) = self.get_value(MIGRATED_BLOCKS_NAMESPACE, &[])? else {
+        let Some(user_ids) = self.get_row(MIGRATED_BLOCKS, &())? else {
             return Ok(Vec::new());
         };
-        self.delete_value(MIGRATED_BLOCKS_NAMESPACE, &[])?;
+        self.delete_row(MIGRATED_BLOCKS, &())?;
         Ok(user_ids)
     }
 

@@ -8,8 +8,11 @@ use shardfeed_core::{GroupId, LogId, Topic};
 use crate::authors::ROW_OVERHEAD_BYTES;
 use crate::{RecordOwner, Store, StoreError};
 
-/// Maps a group id to its [`GroupSize`].
-const SIZE_NAMESPACE: &str = "volatile/mirrored group sizes";
+crate::define_tables! {
+    /// Maps a group id to its [`GroupSize`].
+    const GROUP_SIZES: Table<GroupId, GroupSize> =
+        ("volatile/mirrored group sizes", Derived, Machine);
+}
 
 /// The bytes that a mirror holds of a group.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -97,7 +100,7 @@ impl Store {
             file_bytes,
         };
         self.mirrored_groups.unflushed.remove(&group_id);
-        self.put_value(SIZE_NAMESPACE, &group_id.0, &size)?;
+        self.put_row(GROUP_SIZES, &group_id, &size)?;
         Ok(size)
     }
 
@@ -106,7 +109,7 @@ impl Store {
         self.mirrored_groups.capacities.remove(&group_id);
         self.mirrored_groups.unflushed.remove(&group_id);
         self.mirrored_groups.resized_ids.remove(&group_id);
-        self.delete_value(SIZE_NAMESPACE, &group_id.0).map(drop)
+        self.delete_row(GROUP_SIZES, &group_id).map(drop)
     }
 
     /// Adds `byte_count`, which is negative for a deletion, to the `file_bytes` of a mirrored group.
@@ -119,10 +122,7 @@ impl Store {
     /// Returns the size of every mirrored group.
     pub fn list_group_sizes(&mut self) -> Result<BTreeMap<GroupId, GroupSize>, StoreError> {
         self.flush_group_sizes()?;
-        let values = self.list_values(SIZE_NAMESPACE, &[])?.into_iter();
-        Ok(values
-            .filter_map(|(key, size)| Some((GroupId(key.try_into().ok()?), size)))
-            .collect())
+        Ok(self.list_rows(GROUP_SIZES)?.into_iter().collect())
     }
 
     /// Returns the mirrored groups whose size has changed since the last call.
@@ -168,16 +168,14 @@ impl Store {
         while let Some((&group_id, _)) = self.mirrored_groups.unflushed.first_key_value() {
             let size = self.read_group_size(group_id)?;
             self.mirrored_groups.unflushed.remove(&group_id);
-            self.put_value(SIZE_NAMESPACE, &group_id.0, &size)?;
+            self.put_row(GROUP_SIZES, &group_id, &size)?;
         }
         Ok(())
     }
 
     /// Returns the size of the mirrored group `group_id`.
     pub fn read_group_size(&self, group_id: GroupId) -> Result<GroupSize, StoreError> {
-        let saved: GroupSize = self
-            .get_value(SIZE_NAMESPACE, &group_id.0)?
-            .unwrap_or_default();
+        let saved: GroupSize = self.get_row(GROUP_SIZES, &group_id)?.unwrap_or_default();
         let change = self.mirrored_groups.unflushed.get(&group_id);
         let (log_bytes, file_bytes) = change.copied().unwrap_or_default();
         Ok(GroupSize {

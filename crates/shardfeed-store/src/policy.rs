@@ -6,7 +6,13 @@ use std::collections::HashSet;
 use shardfeed_core::{DeviceId, Topic, UserId};
 
 use crate::authors::AuthorRow;
-use crate::{AuthorUsage, Store, StoreError};
+use crate::{AuthorUsage, Store, StoreError, Table};
+
+crate::define_tables! {
+    /// A second copy of the flags in the SQL table `authors`.
+    const BLOCKED_USERS: Table<UserId, UserId> = ("storage/blocked users", Copied, Machine);
+    const ADMITTED_USERS: Table<UserId, UserId> = ("storage/admitted users", Copied, Machine);
+}
 
 /// The number of authors from which a new one must be admitted. Each author's topics take memory
 /// in the topic cache and in sessions between relays.
@@ -118,10 +124,10 @@ impl UserList {
     pub(crate) const ALL: [Self; 2] = [Self::Blocked, Self::Admitted];
 
     /// Returns the namespace of the checksummed copy of the list, which a rebuild restores.
-    pub(crate) fn get_namespace(self) -> &'static str {
+    pub(crate) fn get_table(self) -> Table<UserId, UserId> {
         match self {
-            Self::Blocked => "storage/blocked users",
-            Self::Admitted => "storage/admitted users",
+            Self::Blocked => BLOCKED_USERS,
+            Self::Admitted => ADMITTED_USERS,
         }
     }
 
@@ -301,8 +307,8 @@ impl Store {
             self.handle_block_change(user_id, is_listed)?;
         }
         match is_listed {
-            true => self.put_value(list.get_namespace(), &user_id.0, user_id)?,
-            false => _ = self.delete_value(list.get_namespace(), &user_id.0)?,
+            true => self.put_row(list.get_table(), user_id, user_id)?,
+            false => _ = self.delete_row(list.get_table(), user_id)?,
         }
         let sql = format!("UPDATE authors SET {} = ? WHERE key = ?", list.get_column());
         self.database
@@ -322,7 +328,7 @@ impl Store {
 
     /// Like [`Store::list_users`], from the checksummed copy of `list`.
     pub(crate) fn list_copied_users(&self, list: UserList) -> Result<Vec<UserId>, StoreError> {
-        let values = self.list_values(list.get_namespace(), &[])?;
+        let values = self.list_rows(list.get_table())?;
         Ok(values.into_iter().map(|(_, user_id)| user_id).collect())
     }
 

@@ -1,15 +1,13 @@
-//! Opaque values: certificates, records attached to other rows, and the key-value table.
+//! Opaque values: certificates, records attached to other rows, and the encoded rows of tables.
 
 use rusqlite::Row;
-use serde::{Serialize, de::DeserializeOwned};
-use shardfeed_core::codec::{decode_value, encode_value};
 use shardfeed_core::{Topic, UserId};
 
 use crate::database::{compute_checksum, verify_checksum};
 use crate::{LogKey, LogRow, Store, StoreError};
 
-/// A key or record name, and its value.
-pub type KeyValue<Value = Vec<u8>> = (Vec<u8>, Value);
+/// The name and the value of a record.
+pub type KeyValue = (Vec<u8>, Vec<u8>);
 
 /// The row that a record is attached to and deleted with.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -23,17 +21,6 @@ pub enum RecordOwner {
 }
 
 impl Store {
-    /// Returns the value at `key` in `namespace`.
-    pub fn get_value<T: DeserializeOwned>(
-        &self,
-        namespace: &str,
-        key: &[u8],
-    ) -> Result<Option<T>, StoreError> {
-        (self.get_encoded_value(namespace, key)?)
-            .map(|bytes| Ok(decode_value(&bytes)?))
-            .transpose()
-    }
-
     pub(crate) fn get_encoded_value(
         &self,
         namespace: &str,
@@ -46,16 +33,6 @@ impl Store {
         )
     }
 
-    /// Stores `value`, encoded with postcard, at `key` in `namespace`.
-    pub fn put_value<T: Serialize + ?Sized>(
-        &mut self,
-        namespace: &str,
-        key: &[u8],
-        value: &T,
-    ) -> Result<(), StoreError> {
-        self.put_encoded_value(namespace, key, &encode_value(value))
-    }
-
     pub(crate) fn put_encoded_value(
         &mut self,
         namespace: &str,
@@ -63,7 +40,6 @@ impl Store {
         value: &[u8],
     ) -> Result<(), StoreError> {
         self.invalidate_key_copy(namespace);
-        self.track_value_change(namespace, key, false);
         let parameters = (
             namespace,
             key,
@@ -74,50 +50,6 @@ impl Store {
         self.database
             .execute("REPLACE INTO key_values VALUES (?, ?, ?, ?, ?)", parameters)
             .map(drop)
-    }
-
-    /// Deletes the value at `key` in `namespace` and returns whether it existed.
-    pub fn delete_value(&mut self, namespace: &str, key: &[u8]) -> Result<bool, StoreError> {
-        self.invalidate_key_copy(namespace);
-        let sql = "DELETE FROM key_values WHERE namespace = ? AND name = ?";
-        let has_existed = self.database.execute(sql, (namespace, key))? > 0;
-        if has_existed {
-            self.track_value_change(namespace, key, true);
-        }
-        Ok(has_existed)
-    }
-
-    /// Deletes the values of every namespace that starts with none of `retained_prefixes`.
-    pub fn delete_other_values(&mut self, retained_prefixes: &[&str]) -> Result<(), StoreError> {
-        let sql = "SELECT DISTINCT namespace FROM key_values";
-        for namespace in self
-            .database
-            .query_rows(sql, [], |row| Ok(row.get::<_, String>(0)?))?
-        {
-            if !retained_prefixes
-                .iter()
-                .any(|prefix| namespace.starts_with(prefix))
-            {
-                self.invalidate_key_copy(&namespace);
-                self.database
-                    .execute("DELETE FROM key_values WHERE namespace = ?", [namespace])?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Lists the values in `namespace` whose key starts with `prefix`, ordered by key.
-    pub fn list_values<T: DeserializeOwned>(
-        &self,
-        namespace: &str,
-        prefix: &[u8],
-    ) -> Result<Vec<KeyValue<T>>, StoreError> {
-        let sql = "SELECT value, checksum, name FROM key_values
-                   WHERE namespace = ? AND name >= ? ORDER BY name";
-        self.scan_prefix(sql, namespace, prefix)?
-            .into_iter()
-            .map(|(key, bytes)| Ok((key, decode_value(&bytes)?)))
-            .collect()
     }
 
     /// Returns the certificate of `log`; empty if it has none.
@@ -233,7 +165,18 @@ impl Store {
     ) -> Result<Vec<KeyValue>, StoreError> {
         let sql =
             "SELECT value, checksum, name FROM records WHERE owner = ? AND name >= ? ORDER BY name";
-        self.scan_prefix(sql, self.find_owner_key(owner)?, prefix)
+        let mut values = Vec::new();
+        self.database
+            .visit_rows(sql, (self.find_owner_key(owner)?, prefix), |row| {
+                let name: Vec<u8> = row.get(2)?;
+                if !name.starts_with(prefix) {
+                    return Ok(std::ops::ControlFlow::Break(()));
+                }
+                let value = decode_checked(row, &name)?;
+                values.push((name, value));
+                Ok(std::ops::ControlFlow::Continue(()))
+            })?;
+        Ok(values)
     }
 
     /// Whether `owner` has a record whose name starts with `prefix`.
@@ -255,25 +198,6 @@ impl Store {
             RecordOwner::Topic(topic) => Ok(self.find_topic_key(&topic)?.map(|key| key << 32)),
             RecordOwner::Log(log) => Ok(Some(log.0)),
         }
-    }
-
-    fn scan_prefix(
-        &self,
-        sql: &str,
-        owner: impl rusqlite::ToSql,
-        prefix: &[u8],
-    ) -> Result<Vec<KeyValue>, StoreError> {
-        let mut values = Vec::new();
-        self.database.visit_rows(sql, (owner, prefix), |row| {
-            let name: Vec<u8> = row.get(2)?;
-            if !name.starts_with(prefix) {
-                return Ok(std::ops::ControlFlow::Break(()));
-            }
-            let value = decode_checked(row, &name)?;
-            values.push((name, value));
-            Ok(std::ops::ControlFlow::Continue(()))
-        })?;
-        Ok(values)
     }
 }
 

@@ -7,20 +7,20 @@ use shardfeed_store::Store;
 
 use crate::Result;
 
-/// Its empty key holds the store version to which the values were migrated. It is absent up to version 4.
-/// The prefix `storage` keeps it when the device discards its user.
-const NAMESPACE: &str = "storage/migrated version";
+shardfeed_store::define_tables! {
+    pub(super) const MIGRATED_VERSION: Table<(), u32> = ("storage/migrated version", Copied, Machine);
+}
 
 /// Whether the migrations from store version 4 must run. The result is `true` from the first start on
 /// such a store until the end of the first `App::start_modules` whose transaction is committed.
 pub(crate) fn is_upgrade_pending(store: &Store) -> Result<bool> {
-    Ok(store.get_value::<u32>(NAMESPACE, &[])?.is_none())
+    Ok(!store.has_row(MIGRATED_VERSION, &())?)
 }
 
 /// Records that the values of `store` are current.
 pub(super) fn finish_upgrade(store: &mut Store) -> Result<()> {
     if is_upgrade_pending(store)? {
-        store.put_value(NAMESPACE, &[], &Store::SCHEMA_VERSION)?;
+        store.put_row(MIGRATED_VERSION, &(), &Store::SCHEMA_VERSION)?;
     }
     Ok(())
 }

@@ -12,8 +12,11 @@ use crate::app::groups::BundleSeal;
 use crate::engine::Engine;
 use crate::{App, Error, Node, Result};
 
-/// Maps a bundle id to the store's cursor at the start of its export.
-const CURSOR_NAMESPACE: &str = "bundles/v1";
+shardfeed_store::define_tables! {
+    /// Maps a bundle id to the store's cursor at the start of its export.
+    const BUNDLE_CURSORS: Table<Hash, Cursor> = ("bundles/v1", Copied, User);
+}
+
 /// The output of one step, and the size of its batches.
 const STEP_BYTES: usize = 256 * 1024;
 
@@ -56,11 +59,8 @@ impl Node {
             ))
         };
         let (state, bundle_id, cursor) = self.call(start_export).await?;
-        let save_cursor = move |app: &mut App| {
-            Ok(app
-                .store
-                .put_value(CURSOR_NAMESPACE, &bundle_id.0, &cursor)?)
-        };
+        let save_cursor =
+            move |app: &mut App| Ok(app.store.put_row(BUNDLE_CURSORS, &bundle_id, &cursor)?);
         match self.call(save_cursor).await {
             // Only a later export with `after` needs the cursor.
             Err(error) if error.is_disk_full() => {}
@@ -135,7 +135,7 @@ impl BundleOptions {
         };
         let cursor: Cursor = app
             .store
-            .get_value(CURSOR_NAMESPACE, &bundle_id.0)?
+            .get_row(BUNDLE_CURSORS, &bundle_id)?
             .ok_or_else(|| {
                 Error::NotFound(format!(
                     "this node did not export bundle {bundle_id}, or its disk was full at the time"

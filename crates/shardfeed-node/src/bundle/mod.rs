@@ -3,7 +3,7 @@
 //! A bundle holds the batches of a sync, so an import verifies them in the same way. Private
 //! topics are sealed in blocks of one size, which only members can attribute to a group.
 
-mod export;
+pub(crate) mod export;
 mod format;
 mod import;
 

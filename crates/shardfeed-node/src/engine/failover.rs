@@ -1,6 +1,6 @@
 //! Dials the other addresses of a relay's info while the relay cannot be reached.
 
-mod moves;
+pub(crate) mod moves;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -6,7 +6,10 @@ use shardfeed_sync::router::OVERDRAFT_BYTES;
 use super::Engine;
 use crate::Result;
 
-const NAMESPACE: &str = "volatile/forwarding usage";
+shardfeed_store::define_tables! {
+    const FORWARDING_USAGE: Table<(), Usage> = ("volatile/forwarding usage", Derived, User);
+}
+
 /// The usage is saved whenever this many further bytes have been forwarded.
 const SAVE_INTERVAL_BYTES: u64 = 32 << 10;
 const MS_PER_HOUR: u64 = 3_600_000;
@@ -38,7 +41,7 @@ impl Engine {
         self.forwarding_limit.usage = self
             .app
             .store
-            .get_value(NAMESPACE, &[])?
+            .get_row(FORWARDING_USAGE, &())?
             .unwrap_or_default();
         Ok(())
     }
@@ -85,7 +88,7 @@ impl Engine {
             if !self.disk_probe.is_disk_full() {
                 self.app
                     .store
-                    .put_value(NAMESPACE, &[], &self.forwarding_limit.usage)?;
+                    .put_row(FORWARDING_USAGE, &(), &self.forwarding_limit.usage)?;
             }
         }
         Ok(())

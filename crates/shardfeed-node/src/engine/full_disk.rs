@@ -10,8 +10,11 @@ use shardfeed_store::{Store, StoreError};
 use super::{Engine, LinkId, log_failure};
 use crate::app::Service;
 
-/// Holds the value of a probe until its second commit.
-const NAMESPACE: &str = "volatile/disk probe";
+shardfeed_store::define_tables! {
+    /// Holds the value of a probe until its second commit.
+    const DISK_PROBE: Table<(), Vec<u8>> = ("volatile/disk probe", Derived, User);
+}
+
 const PROBE_INTERVAL: Duration = Duration::from_secs(5);
 const MIN_PROBE_BYTES: usize = 64 << 10;
 const MAX_PROBE_BYTES: usize = 4 << 20;
@@ -121,8 +124,8 @@ impl Engine {
 
 fn write_probe(store: &mut Store, byte_count: usize) -> Result<(), StoreError> {
     // The commit also consumes the failure of a statement.
-    let result = store.put_value(NAMESPACE, &[], &vec![0_u8; byte_count]);
+    let result = store.put_row(DISK_PROBE, &(), &vec![0_u8; byte_count]);
     store.commit().and(result)?;
-    let result = store.delete_value(NAMESPACE, &[]);
+    let result = store.delete_row(DISK_PROBE, &());
     store.commit().and(result).map(drop)
 }

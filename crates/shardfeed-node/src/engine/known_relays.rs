@@ -8,8 +8,11 @@ use shardfeed_core::UserId;
 use super::{AddressKind, Engine};
 use crate::Result;
 
-/// One value: the current relays, then the former ones from the most recent.
-const NAMESPACE: &str = "known relays/v1";
+shardfeed_store::define_tables! {
+    /// The current relays, then the former ones from the most recent.
+    const KNOWN_RELAYS: Table<(), Vec<KnownRelay>> = ("known relays/v1", Copied, User);
+}
+
 const MAX_KNOWN_RELAYS: usize = 128;
 
 /// A relay that the user chose, or a sibling of one.
@@ -70,7 +73,7 @@ impl Engine {
         let KnownRelays { current, former } = self.load_known_relays()?;
         let relays = Vec::from_iter(current.into_iter().chain(former).take(MAX_KNOWN_RELAYS));
         if relays != self.read_saved_relays()? {
-            self.app.store.put_value(NAMESPACE, &[], &relays)?;
+            self.app.store.put_row(KNOWN_RELAYS, &(), &relays)?;
         }
         Ok(())
     }
@@ -79,7 +82,7 @@ impl Engine {
         Ok(self
             .app
             .store
-            .get_value(NAMESPACE, &[])?
+            .get_row(KNOWN_RELAYS, &())?
             .unwrap_or_default())
     }
 

@@ -12,11 +12,14 @@ use super::relay_info::RelayInfo;
 use super::{AddressKind, Engine, Output, PeerAddress, PeerSource, Suspension, log_failure};
 use crate::{Error, Event, Result};
 
+shardfeed_store::define_tables! {
+    const PEERS: Table<String, PeerRecord> = ("peers", Copied, Machine);
+    /// The addresses that the user of a browser device has removed. It has no configuration file to edit.
+    const REMOVED_PEERS: Table<String, ()> = ("removed peers", Copied, Machine);
+}
+
 /// The largest number of peers that one node dials.
 pub const MAX_PEERS: usize = 256;
-const NAMESPACE: &str = "peers";
-/// The addresses that the user of a browser device has removed. It has no configuration file to edit.
-const REMOVED_NAMESPACE: &str = "removed peers";
 
 impl Engine {
     /// Starts dialling a peer. Adding an address as [`PeerSource::Saved`] resets its pin.
@@ -34,11 +37,7 @@ impl Engine {
                 "cannot add peer {address}: a node dials at most {MAX_PEERS} peers"
             )));
         }
-        let stored: PeerRecord = self
-            .app
-            .store
-            .get_value(NAMESPACE, address.as_bytes())?
-            .unwrap_or_default();
+        let stored: PeerRecord = self.app.store.get_row(PEERS, &address)?.unwrap_or_default();
         // Every start adds the configured peers again, which must not weaken what the user saved.
         let is_configured = source == PeerSource::Configured;
         let record = PeerRecord {
@@ -53,7 +52,7 @@ impl Engine {
             None => None,
         };
         if source == PeerSource::Saved {
-            (self.app.store).delete_value(REMOVED_NAMESPACE, address.as_bytes())?;
+            self.app.store.delete_row(REMOVED_PEERS, &address)?;
             self.record_peer_change(&address);
         }
         let previous = self.stop_dialling(&address);
@@ -66,9 +65,7 @@ impl Engine {
         peer.moved_address = moved_address;
         if source.is_chosen_by_user() {
             if peer.record != stored {
-                self.app
-                    .store
-                    .put_value(NAMESPACE, address.as_bytes(), &peer.record)?;
+                self.app.store.put_row(PEERS, &address, &peer.record)?;
             }
             if let Some(key) = peer.record.pinned_key {
                 peer.relay_info = RelayInfo::load(&self.app.store, key)?;
@@ -92,9 +89,9 @@ impl Engine {
         })?;
         self.outputs.push_back(Output::Event(Event::Peers));
         if peer.source.is_chosen_by_user() {
-            self.app.store.delete_value(NAMESPACE, address.as_bytes())?;
+            self.app.store.delete_row(PEERS, address)?;
             if self.dial_config.address_kind == AddressKind::Web {
-                (self.app.store).put_value(REMOVED_NAMESPACE, address.as_bytes(), &())?;
+                self.app.store.put_row(REMOVED_PEERS, address, &())?;
             }
             self.save_moved_address(address, None)?;
             if let Some(key) = peer
@@ -167,8 +164,7 @@ impl Engine {
     /// Adds those of the configured `addresses` that the user has not removed.
     pub(super) fn add_configured_peers(&mut self, addresses: Vec<PeerAddress>) -> Result<()> {
         for peer in addresses {
-            let removal =
-                (self.app.store).get_value::<()>(REMOVED_NAMESPACE, peer.address.as_bytes())?;
+            let removal = self.app.store.get_row(REMOVED_PEERS, &peer.address)?;
             if removal.is_none() {
                 self.add_peer(peer, PeerSource::Configured)?;
             }
@@ -177,9 +173,8 @@ impl Engine {
     }
 
     pub(super) fn load_saved_peers(&mut self) -> Result<()> {
-        for (address, record) in self.app.store.list_values::<PeerRecord>(NAMESPACE, &[])? {
+        for (address, record) in self.app.store.list_rows(PEERS)? {
             if record.is_saved {
-                let address = String::from_utf8_lossy(&address).into_owned();
                 let key = record.pinned_key.filter(|_| record.is_key_required);
                 self.add_peer(
                     PeerAddress {
@@ -334,9 +329,7 @@ impl Engine {
             peer.record.pinned_key = Some(key);
             log_failure(
                 "pin a peer key",
-                self.app
-                    .store
-                    .put_value(NAMESPACE, address.as_bytes(), &peer.record),
+                self.app.store.put_row(PEERS, address, &peer.record),
             );
             self.reapply_relay_info(key);
         }

@@ -17,10 +17,14 @@ use super::{AddressKind, Engine, Output, PeerAddress, PeerCode, log_failure};
 use crate::app::groups::StartHint;
 use crate::{Event, Result};
 
-/// Relay infos by the key of their relay.
-const NAMESPACE: &str = "relay info/v2";
-/// The same in release 0.2.0: a user id, and pairs of a key and a TCP address.
-const LEGACY_NAMESPACE: &str = "relay info";
+shardfeed_store::define_tables! {
+    /// Relay infos by the key of their relay.
+    const RELAY_INFOS: Table<PeerKey, RelayInfo> = ("relay info/v2", Copied, User);
+    /// The same in release 0.2.0: a user id, and pairs of a key and a TCP address.
+    const LEGACY_RELAY_INFOS: Table<PeerKey, (UserId, Vec<(PeerKey, String)>)> =
+        ("relay info", Copied, User);
+}
+
 /// The largest number of addresses in a relay info.
 const MAX_ADDRESS_COUNT: usize = 32;
 /// A relay reports no shorter outage of another relay, because each report goes to every device.
@@ -28,9 +32,8 @@ const MIN_REPORTED_OUTAGE: Duration = Duration::from_secs(20);
 
 /// Whether `store` has the info of a relay, which shows that this node has reached one that it dials.
 pub(crate) fn has_relay_info(store: &Store) -> Result<bool> {
-    type LegacyRelayInfo = (UserId, Vec<(PeerKey, String)>);
-    Ok(!store.list_values::<RelayInfo>(NAMESPACE, &[])?.is_empty()
-        || !(store.list_values::<LegacyRelayInfo>(LEGACY_NAMESPACE, &[])?).is_empty())
+    Ok(!store.list_rows(RELAY_INFOS)?.is_empty()
+        || !(store.list_rows(LEGACY_RELAY_INFOS)?).is_empty())
 }
 
 /// One port of a relay.
@@ -66,10 +69,10 @@ impl RelayInfo {
     }
 
     pub(super) fn load(store: &Store, key: PeerKey) -> Result<Option<Self>> {
-        if let Some(relay_info) = store.get_value(NAMESPACE, &key.0)? {
+        if let Some(relay_info) = store.get_row(RELAY_INFOS, &key)? {
             return Ok(Some(relay_info));
         }
-        let legacy: Option<(UserId, Vec<_>)> = store.get_value(LEGACY_NAMESPACE, &key.0)?;
+        let legacy: Option<(UserId, Vec<_>)> = store.get_row(LEGACY_RELAY_INFOS, &key)?;
         let convert_address = |(key, address)| RelayAddress {
             key,
             user_id: None,
@@ -83,9 +86,8 @@ impl RelayInfo {
     }
 
     pub(super) fn delete(store: &mut Store, key: PeerKey) -> Result<()> {
-        for namespace in [NAMESPACE, LEGACY_NAMESPACE] {
-            store.delete_value(namespace, &key.0)?;
-        }
+        store.delete_row(RELAY_INFOS, &key)?;
+        store.delete_row(LEGACY_RELAY_INFOS, &key)?;
         Ok(())
     }
 
@@ -277,7 +279,7 @@ impl Engine {
             if peer.relay_info.as_ref() != Some(&updated) {
                 log_failure(
                     "save a relay info",
-                    self.app.store.put_value(NAMESPACE, &key.0, &updated),
+                    self.app.store.put_row(RELAY_INFOS, &key, &updated),
                 );
                 peer.relay_info = Some(updated);
                 self.are_peers_modified = true;

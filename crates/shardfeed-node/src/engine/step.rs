@@ -200,11 +200,14 @@ mod tests {
 
     use super::super::failure::LinkFailure;
     use super::*;
+    use shardfeed_store::{Durability, Table, TableOwner};
+
     use crate::app::feed::{Audience, NewEntry};
     use crate::app::groups::NewGroup;
     use crate::testing::Network;
 
-    const NAMESPACE: &str = "test";
+    const TEST_TABLE: Table<String, Vec<u8>> =
+        Table::declare("test", Durability::Copied, TableOwner::User);
 
     #[test]
     fn a_closed_link_leaves_the_router_before_its_queued_messages_are_stored() {
@@ -250,20 +253,18 @@ mod tests {
         let result = network.call_engine(relay, |engine| {
             let input = SessionInput::Disconnected(LinkFailure::new(&"closed"));
             engine.session_inputs.push_item(LinkId(1), false, 0, input);
-            engine.call(|app| Ok(app.store.put_value(NAMESPACE, b"small", &())?))?;
+            engine.call(|app| Ok(app.store.put_row(TEST_TABLE, "small", &Vec::new())?))?;
             let result = engine.call(|app| {
                 app.store.set_size_limit(Some(0))?;
                 Ok(app
                     .store
-                    .put_value(NAMESPACE, b"large", &vec![0_u8; 1 << 20])?)
+                    .put_row(TEST_TABLE, "large", &vec![0_u8; 1 << 20])?)
             });
             result.unwrap_err();
             Ok(engine.run_step())
         });
         assert!(result.unwrap().is_err());
-        let stored = network.call(relay, |app| {
-            Ok(app.store.get_value::<()>(NAMESPACE, b"small")?)
-        });
+        let stored = network.call(relay, |app| Ok(app.store.get_row(TEST_TABLE, "small")?));
         assert_eq!(stored.unwrap(), None);
     }
 }

@@ -433,3 +433,10 @@ impl Network {
 pub fn format_address(node: NodeIndex) -> String {
     format!("simulated-{}:1", node.0)
 }
+
+/// Returns the node's table in `namespace` with the types `K` and `V`, for a test that reads or damages it.
+pub fn declare_table<K, V>(namespace: &str) -> shardfeed_store::Table<K, V> {
+    let table = (crate::tables::iter_node_tables().find(|table| table.namespace == namespace))
+        .unwrap_or_else(|| panic!("no table has the namespace {namespace:?}"));
+    shardfeed_store::Table::declare(table.namespace, table.durability, table.owner)
+}

@@ -6,7 +6,7 @@ use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 
 use serde::{Serialize, de::DeserializeOwned};
-use shardfeed_core::codec::encode_value;
+use shardfeed_core::codec::{decode_value, encode_value};
 
 use crate::blobs::DirectoryStorage;
 use crate::directory::WAL_FILE_NAME;
@@ -26,9 +26,10 @@ impl Store {
     pub fn list_retained_identities<T: DeserializeOwned>(&self) -> Result<Vec<T>, StoreError> {
         let identities = self.map_retained_directories(|directory| {
             let store = Self::open_damaged(&directory.join(DATABASE_FILE_NAME))?;
-            Ok(store
-                .get_value(IDENTITY_NAMESPACE, IDENTITY_KEY)
-                .unwrap_or_default())
+            let value = store.get_encoded_value(IDENTITY_NAMESPACE, IDENTITY_KEY);
+            Ok(value
+                .unwrap_or_default()
+                .and_then(|bytes| decode_value(&bytes).ok()))
         })?;
         Ok(identities.into_iter().flatten().collect())
     }

@@ -16,12 +16,15 @@ use super::{
 use crate::database::INTEGER_MAX;
 use crate::{LogKey, LogRow, RecordOwner, Store, StoreError};
 
+crate::define_tables! {
+    /// Maps the id of an entry that an admin hid to the last position before that.
+    const HIDDEN_ENTRIES: Table<Hash, u64> = ("volatile/hidden entries", Derived, User);
+}
+
 /// A log's record of the longest prefix that was visible before a part of it was hidden.
 const SHOWN_LENGTH_RECORD: &[u8] = b"shown length";
 /// A log's record of the sequences within that prefix that a cursor passed while they were hidden.
 const PASSED_RECORD: &[u8] = b"passed sequences";
-/// Maps the id of an entry that an admin hid to the last position before that.
-const HIDDEN_NAMESPACE: &str = "volatile/hidden entries";
 /// The number of delayed entries that one page examines.
 const SCANNED_ENTRY_COUNT_MAX: usize = 8_192;
 /// The smallest page in which [`Store::record_passed_entries`] reads.
@@ -89,8 +92,8 @@ impl Store {
     /// Makes the hidden `item` count as never visible.
     fn record_unread_entry(&mut self, item: &ContentEntry) -> Result<(), StoreError> {
         let (entry, position) = (&item.entry, item.cursor.position);
-        if self.get_value::<u64>(HIDDEN_NAMESPACE, &entry.hash.0)? >= Some(position) {
-            self.put_value(HIDDEN_NAMESPACE, &entry.hash.0, &(position - 1))?;
+        if self.get_row(HIDDEN_ENTRIES, &entry.hash)? >= Some(position) {
+            self.put_row(HIDDEN_ENTRIES, &entry.hash, &(position - 1))?;
         }
         let (log, shown_length) = (item.log.key, self.read_shown_length(item.log.key)?);
         if shown_length < entry.sequence {
@@ -178,15 +181,15 @@ impl Store {
     pub fn set_entry_hidden(&mut self, entry_id: &Hash, is_hidden: bool) -> Result<(), StoreError> {
         if is_hidden {
             let position = self.committed_position;
-            return self.put_value(HIDDEN_NAMESPACE, &entry_id.0, &position);
+            return self.put_row(HIDDEN_ENTRIES, entry_id, &position);
         }
-        if let Some(position) = self.get_value::<u64>(HIDDEN_NAMESPACE, &entry_id.0)?
+        if let Some(position) = self.get_row(HIDDEN_ENTRIES, entry_id)?
             && let Some(item) = self.find_stored_entry(entry_id)?
             && self.read_visible_position(&item)? > position
         {
             self.delay_entry(item.log.key, item.entry.sequence)?;
         }
-        self.delete_value(HIDDEN_NAMESPACE, &entry_id.0).map(drop)
+        self.delete_row(HIDDEN_ENTRIES, entry_id).map(drop)
     }
 
     fn find_stored_entry(&self, entry_id: &Hash) -> Result<Option<ContentEntry>, StoreError> {

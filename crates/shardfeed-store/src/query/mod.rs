@@ -4,18 +4,18 @@
 //! an import writes only one index.
 
 mod arrivals;
-mod delayed;
+pub(crate) mod delayed;
 mod deletions;
 mod gaps;
 mod log_list;
 mod postings;
 mod relations;
-mod removed;
+pub(crate) mod removed;
 mod search;
-mod terms;
+pub(crate) mod terms;
 mod timeline;
 mod unread;
-mod wrong_clocks;
+pub(crate) mod wrong_clocks;
 
 use std::collections::hash_map::{Entry, HashMap};
 use std::ops::ControlFlow;

@@ -8,8 +8,11 @@ use shardfeed_core::{Hash, LogId};
 
 use crate::{LogKey, LogRow, Store, StoreError};
 
-/// Maps the result of [`Store::compute_removal_key`] to a [`RemovedEntries`].
-const NAMESPACE: &str = "volatile/removed entries";
+crate::define_tables! {
+    /// Maps the result of [`Store::compute_removal_key`] to a [`RemovedEntries`].
+    const REMOVED_ENTRIES: Table<Vec<u8>, RemovedEntries> =
+        ("volatile/removed entries", Derived, User);
+}
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct RemovedEntries {
@@ -46,7 +49,7 @@ impl Store {
             return Ok(());
         };
         let key = self.compute_removal_key(&log.head.log_id);
-        let earlier = self.get_value::<RemovedEntries>(NAMESPACE, &key)?;
+        let earlier = self.get_row(REMOVED_ENTRIES, &key)?;
         let removed = RemovedEntries {
             last_sequence: earlier
                 .map_or(0, |earlier| earlier.last_sequence)
@@ -56,7 +59,7 @@ impl Store {
                 .min(position - 1),
             end_position: earlier.map_or(self.counters.position, |earlier| earlier.end_position),
         };
-        self.put_value(NAMESPACE, &key, &removed)
+        self.put_row(REMOVED_ENTRIES, &key, &removed)
     }
 
     /// If the entry at the visible `position` was removed and stored again, returns a position that
@@ -69,10 +72,8 @@ impl Store {
         })?;
         if let Some((key, sequence)) = address
             && let Some(log) = self.get_log_by_key(key)?
-            && let Some(removed) = self.get_value::<RemovedEntries>(
-                NAMESPACE,
-                &self.compute_removal_key(&log.head.log_id),
-            )?
+            && let Some(removed) =
+                self.get_row(REMOVED_ENTRIES, &self.compute_removal_key(&log.head.log_id))?
             && sequence <= removed.last_sequence
             && position > removed.end_position
         {
@@ -87,10 +88,8 @@ impl Store {
         for log in self.select_logs("fork_sequence IS NOT NULL", [])? {
             for branch in self.list_branches(&log)? {
                 if self.database.query_value(sql, (branch.key.0, entry_id.0))? == Some(true) {
-                    let removed = self.get_value::<RemovedEntries>(
-                        NAMESPACE,
-                        &self.compute_removal_key(&log.head.log_id),
-                    )?;
+                    let removed =
+                        self.get_row(REMOVED_ENTRIES, &self.compute_removal_key(&log.head.log_id))?;
                     return Ok(match removed {
                         Some(removed) => Some(removed.start_position),
                         None => self

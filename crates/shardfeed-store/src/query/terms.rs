@@ -15,6 +15,13 @@ use super::{
 };
 use crate::{LogKey, Store, StoreError};
 
+crate::define_tables! {
+    /// Holds the last arrival position whose terms may follow the rules of store versions 2 and 3.
+    const OUTDATED_TERMS: Table<(), u64> = ("outdated terms/v1", Copied, User);
+    /// Has a value once the terms that composed single Korean letters are marked as outdated too.
+    const TERM_RULES_MARK: Table<(), ()> = ("volatile/term rules", Derived, User);
+}
+
 /// The bits of a text term that hash the following character.
 const SUFFIX_BITS: u32 = 6;
 /// The bits of a text term or an entry id's term. They select the shards below [`GROUP_SHARD`].
@@ -24,10 +31,6 @@ const GROUP_SHARD: u32 = 1 << (TEXT_TERM_BITS - TERM_BITS);
 const AUTHOR_SHARD: u32 = GROUP_SHARD + 1;
 /// The number of text terms that select candidates. More would rarely narrow the result.
 const QUERY_TERM_COUNT_MAX: usize = 16;
-/// Holds the last arrival position whose terms may follow the rules of store versions 2 and 3.
-const OUTDATED_NAMESPACE: &str = "outdated terms/v1";
-/// Has a value once the terms that composed single Korean letters are marked as outdated too.
-const RULES_NAMESPACE: &str = "volatile/term rules";
 
 /// What the index needs of an entry's content. The caller extracts it, because only it can
 /// decrypt group messages.
@@ -160,11 +163,11 @@ impl Store {
     /// Returns up to `limit` of the entries that were indexed under earlier rules,
     /// in arrival order. Each is returned once.
     pub fn take_outdated_entries(&mut self, limit: usize) -> Result<Vec<ContentEntry>, StoreError> {
-        if self.get_value::<()>(RULES_NAMESPACE, &[])?.is_none() {
+        if !self.has_row(TERM_RULES_MARK, &())? {
             self.mark_terms_outdated()?;
-            self.put_value(RULES_NAMESPACE, &[], &())?;
+            self.put_row(TERM_RULES_MARK, &(), &())?;
         }
-        let Some(position) = self.get_value::<u64>(OUTDATED_NAMESPACE, &[])? else {
+        let Some(position) = self.get_row(OUTDATED_TERMS, &())? else {
             return Ok(Vec::new());
         };
         let mut items = self.list_content_entries(
@@ -179,8 +182,8 @@ impl Store {
 
     fn set_outdated_position(&mut self, position: u64) -> Result<(), StoreError> {
         match position {
-            0 => self.delete_value(OUTDATED_NAMESPACE, &[]).map(drop),
-            _ => self.put_value(OUTDATED_NAMESPACE, &[], &position),
+            0 => self.delete_row(OUTDATED_TERMS, &()).map(drop),
+            _ => self.put_row(OUTDATED_TERMS, &(), &position),
         }
     }
 

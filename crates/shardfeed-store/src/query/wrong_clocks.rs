@@ -13,8 +13,12 @@ use super::IndexedLog;
 use crate::database::INTEGER_MAX;
 use crate::{LogKey, LogKind, LogRow, Store, StoreError};
 
-/// Maps a log to its first entry whose order time is far from the signed one.
-const NAMESPACE: &str = "volatile/displaced_entries";
+crate::define_tables! {
+    /// Maps a log to its first entry whose order time is far from the signed one.
+    const DISPLACED_ENTRIES: Table<LogKey, (LogKey, u64)> =
+        ("volatile/displaced_entries", Derived, User);
+}
+
 /// A smaller difference between two clocks is not corrected.
 const TOLERANCE_MS: u64 = 10 * 60 * 1000;
 /// If more authors than this agree on a future time, this device's clock is the wrong one.
@@ -112,14 +116,13 @@ impl Store {
     }
 
     fn get_mark(&self, log: LogKey) -> Result<Option<(LogKey, u64)>, StoreError> {
-        self.get_value(NAMESPACE, &log.0.to_be_bytes())
+        self.get_row(DISPLACED_ENTRIES, &log)
     }
 
     fn mark_log(&mut self, log: LogKey, sequence: u64) -> Result<(), StoreError> {
-        let key = log.0.to_be_bytes();
         let marked = self.get_mark(log)?;
         if marked.is_none_or(|(_, first_sequence)| sequence < first_sequence) {
-            self.put_value(NAMESPACE, &key, &(log, sequence))?;
+            self.put_row(DISPLACED_ENTRIES, &log, &(log, sequence))?;
         }
         let unreviewed_key = &mut self.wall_clock.unreviewed_key;
         *unreviewed_key = Some(unreviewed_key.map_or(log, |key| key.min(log)));
@@ -179,7 +182,7 @@ impl Store {
         let Some(first_key) = self.wall_clock.unreviewed_key.take() else {
             return Ok(());
         };
-        let marks = self.list_values::<(LogKey, u64)>(NAMESPACE, &[])?;
+        let marks = self.list_rows(DISPLACED_ENTRIES)?;
         let marks = BTreeMap::from_iter(marks.into_iter().map(|(_, mark)| mark));
         let believed_times = match self.wall_clock.believed_times.take() {
             Some(times) => times,
@@ -206,7 +209,7 @@ impl Store {
                         &entries,
                     )?;
                 }
-                None => _ = self.delete_value(NAMESPACE, &key.0.to_be_bytes())?,
+                None => _ = self.delete_row(DISPLACED_ENTRIES, &key)?,
             }
         }
         Ok(())
@@ -401,13 +404,13 @@ impl Store {
         }
         // Only an entry that is still in the future can move again.
         let (key, mark) = (
-            log.key.0.to_be_bytes(),
+            log.key,
             first_early_sequence.map(|sequence| (log.key, sequence)),
         );
-        if self.get_value(NAMESPACE, &key)? != mark {
+        if self.get_row(DISPLACED_ENTRIES, &key)? != mark {
             match mark {
-                Some(mark) => self.put_value(NAMESPACE, &key, &mark)?,
-                None => _ = self.delete_value(NAMESPACE, &key)?,
+                Some(mark) => self.put_row(DISPLACED_ENTRIES, &key, &mark)?,
+                None => _ = self.delete_row(DISPLACED_ENTRIES, &key)?,
             }
         }
         Ok(())

@@ -12,15 +12,19 @@ use serde::{Deserialize, Serialize};
 use shardfeed_core::codec::{decode_prefix, encode_value};
 use shardfeed_core::replica::Origin;
 
-use super::key_copy::{VOLATILE_NAMESPACE_PREFIX, ValueKey, is_salvaged};
+use super::key_copy::ValueKey;
 use crate::database::compute_checksum;
 use crate::directory::{open_private_file, sync_directory};
+use crate::table::is_copied;
 use crate::wal::{WalMark, compute_wal_length, decode_mark, exclude_unsynced_padding};
-use crate::{HostFiles, Store, StoreError};
+use crate::{Durability, HostFiles, Store, StoreError, TableInfo};
+
+crate::define_tables! {
+    /// The number of commits with a local write that assigned no arrival position.
+    const COMMIT_COUNT: Table<(), u64> = ("volatile/commits without arrivals", Derived, User);
+}
 
 pub(super) const FILE_NAME: &str = "store.commit";
-/// Its empty key holds the number of commits with a local write that assigned no arrival position.
-const COMMIT_COUNT_NAMESPACE: &str = "volatile/commits without arrivals";
 
 type KeyHash = [u8; 12];
 
@@ -175,11 +179,11 @@ impl Store {
         self.commit_recorder.is_sync_requested = true;
     }
 
-    /// Called when the value at `key` in `namespace` is stored, or removed if `is_deletion`.
-    pub(crate) fn track_value_change(&mut self, namespace: &str, key: &[u8], is_deletion: bool) {
-        let recorder = &mut self.commit_recorder;
+    /// Called when the value at `key` in `table` is stored, or removed if `is_deletion`.
+    pub(crate) fn track_value_change(&mut self, table: TableInfo, key: &[u8], is_deletion: bool) {
+        let (recorder, namespace) = (&mut self.commit_recorder, table.namespace);
         if recorder.location.is_some()
-            && is_salvaged(namespace)
+            && table.durability != Durability::Derived
             && (is_deletion || recorder.record.is_deleted(namespace, key))
         {
             recorder.changed_keys.insert((namespace.into(), key.into()));
@@ -204,7 +208,7 @@ impl Store {
     }
 
     fn read_commit_count(&self) -> Result<u64, StoreError> {
-        Ok(self.get_value(COMMIT_COUNT_NAMESPACE, &[])?.unwrap_or(0))
+        Ok(self.get_row(COMMIT_COUNT, &())?.unwrap_or(0))
     }
 
     /// Called before a clean close, whose checkpoint leaves no WAL that could lose a commit.
@@ -226,7 +230,7 @@ impl Store {
             || (self.changes.iter()).any(|change| change.origin == Origin::Local);
         if is_local && !self.has_uncommitted_arrivals() {
             let commit_count = self.read_commit_count()? + 1;
-            self.put_value(COMMIT_COUNT_NAMESPACE, &[], &commit_count)?;
+            self.put_row(COMMIT_COUNT, &(), &commit_count)?;
         }
         let progress = self.read_progress()?;
         let (connection, pragma) = (&self.database.connection, "wal_autocheckpoint");
@@ -264,7 +268,7 @@ impl Store {
         for (namespace, key) in std::mem::take(&mut self.commit_recorder.changed_keys) {
             // A rollback may have undone the change.
             let is_deleted = matches!(self.get_encoded_value(&namespace, &key), Ok(None));
-            let is_volatile = namespace.starts_with(VOLATILE_NAMESPACE_PREFIX);
+            let is_volatile = !is_copied(&namespace);
             let (recorder, hash) = (
                 &mut self.commit_recorder,
                 compute_key_hash(&namespace, &key),

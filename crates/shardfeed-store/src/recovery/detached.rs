@@ -6,17 +6,19 @@ use std::ops::ControlFlow;
 use serde::{Deserialize, Serialize};
 use shardfeed_core::batch::BatchWriter;
 use shardfeed_core::replica::{Origin, Replica};
-use shardfeed_core::{LogId, Subscription, Topic};
+use shardfeed_core::{Hash, LogId, Subscription, Topic};
 
 use crate::replica::build_run;
 use crate::{EntryRow, LogRow, Store, StoreError};
 
-/// Maps a log id to a [`DetachedRange`].
-pub(super) const LOG_NAMESPACE: &str = "volatile/detached logs";
-/// Maps a log id and a sequence to the other fields of an [`EntryRow`].
-pub(super) const ENTRY_NAMESPACE: &str = "volatile/detached entries";
+crate::define_tables! {
+    const DETACHED_LOGS: Table<LogId, DetachedRange> = ("volatile/detached logs", Salvaged, User);
+    /// Keyed by log and sequence.
+    const DETACHED_ENTRIES: Table<(LogId, u64), DetachedEntry> =
+        ("volatile/detached entries", Salvaged, User);
+}
 
-/// The sequences of a log that may have a value in [`ENTRY_NAMESPACE`].
+/// The sequences of a log that may have a value in [`DETACHED_ENTRIES`].
 #[derive(Serialize, Deserialize)]
 struct DetachedRange {
     topic: Topic,
@@ -25,9 +27,8 @@ struct DetachedRange {
     last_sequence: u64,
 }
 
-fn encode_entry_key(log_id: &LogId, sequence: u64) -> Vec<u8> {
-    [&log_id.0[..], &sequence.to_be_bytes()].concat()
-}
+/// The `hash`, `signature`, `payload` and `is_erased` of an [`EntryRow`].
+type DetachedEntry = (Hash, Option<Vec<u8>>, Vec<u8>, bool);
 
 impl Store {
     /// Saves the entries of `log` in the damaged `source` that are above the head in this store.
@@ -52,11 +53,7 @@ impl Store {
                     entry.payload,
                     entry.is_erased,
                 );
-                result = self.put_value(
-                    ENTRY_NAMESPACE,
-                    &encode_entry_key(&log_id, last_sequence),
-                    &fields,
-                );
+                result = self.put_row(DETACHED_ENTRIES, &(log_id, last_sequence), &fields);
                 match result {
                     Ok(()) => ControlFlow::Continue(()),
                     Err(_) => ControlFlow::Break(()),
@@ -70,14 +67,14 @@ impl Store {
         if last_sequence == salvaged.head.sequence {
             return Ok(());
         }
-        let earlier = self.get_value::<DetachedRange>(LOG_NAMESPACE, &log_id.0)?;
+        let earlier = self.get_row(DETACHED_LOGS, &log_id)?;
         let range = DetachedRange {
             topic,
             log_id,
             first_sequence: salvaged.head.sequence + 1,
             last_sequence: last_sequence.max(earlier.map_or(0, |range| range.last_sequence)),
         };
-        self.put_value(LOG_NAMESPACE, &log_id.0, &range)
+        self.put_row(DETACHED_LOGS, &log_id, &range)
     }
 
     /// Imports the entries that [`Store::rebuild_hosted`] found after a gap which has since been filled.
@@ -85,7 +82,7 @@ impl Store {
         if !self.is_hosted {
             return Ok(());
         }
-        for (key, mut range) in self.list_values::<DetachedRange>(LOG_NAMESPACE, &[])? {
+        for (key, mut range) in self.list_rows(DETACHED_LOGS)? {
             while range.first_sequence <= range.last_sequence {
                 // The entries of a purged log are deleted too.
                 let log = self.get_log(&range.topic, &range.log_id)?;
@@ -95,15 +92,15 @@ impl Store {
                     break;
                 }
                 for sequence in range.first_sequence..=head_sequence {
-                    self.delete_value(ENTRY_NAMESPACE, &encode_entry_key(&range.log_id, sequence))?;
+                    self.delete_row(DETACHED_ENTRIES, &(range.log_id, sequence))?;
                 }
                 range.first_sequence = head_sequence + 1;
                 match log.filter(|_| head_sequence < range.last_sequence) {
                     Some(log) => {
-                        self.put_value(LOG_NAMESPACE, &key, &range)?;
+                        self.put_row(DETACHED_LOGS, &key, &range)?;
                         self.import_detached_run(&log)?;
                     }
-                    None => drop(self.delete_value(LOG_NAMESPACE, &key)?),
+                    None => drop(self.delete_row(DETACHED_LOGS, &key)?),
                 }
             }
         }
@@ -116,9 +113,9 @@ impl Store {
         let mut rows = Vec::<EntryRow>::new();
         while rows.last().is_none_or(|row| row.signature.is_none()) {
             let sequence = first_sequence + rows.len() as u64;
-            let key = encode_entry_key(&log.head.log_id, sequence);
+            let key = (log.head.log_id, sequence);
             let Some((hash, signature, payload, is_erased)) =
-                self.get_value::<(_, Option<Vec<u8>>, _, _)>(ENTRY_NAMESPACE, &key)?
+                self.get_row(DETACHED_ENTRIES, &key)?
             else {
                 return Ok(());
             };

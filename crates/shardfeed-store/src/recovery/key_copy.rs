@@ -16,35 +16,15 @@ use crate::database::{compute_checksum, verify_checksum};
 use crate::directory::replace_file;
 use crate::hosted::{read_hosted_key_copy, write_hosted_key_copy};
 use crate::records::decode_checked;
+use crate::table::is_copied;
 use crate::wal::{PageVersion, Wal, WalMark, WalState};
-use crate::{Store, StoreError};
+use crate::{Durability, Store, StoreError, iter_store_tables};
 
 /// The namespace of the device's keys. A commit that changes it also updates the copy.
 pub const IDENTITY_NAMESPACE: &str = "identity";
 /// The key of the device's own keys in that namespace. It names the version of the value's format.
 /// The value starts with the id of the user, whose logs a rebuild salvages first.
 pub const IDENTITY_KEY: &[u8] = b"record v1";
-/// Starts the namespaces that the copy omits. A rebuild drops them, because they refer to arrival
-/// positions or log keys, or are derived again. `SALVAGED_VOLATILE_NAMESPACES` has the exceptions.
-pub const VOLATILE_NAMESPACE_PREFIX: &str = "volatile/";
-/// These change too often for the copy, but cannot be derived again.
-const SALVAGED_VOLATILE_NAMESPACES: &[&str] = &[
-    "volatile/chat arrivals",
-    super::detached::ENTRY_NAMESPACE,
-    super::detached::LOG_NAMESPACE,
-    "volatile/files/blobs",
-    "volatile/files/damaged",
-    "volatile/files/deleted copies",
-    "volatile/files/losses",
-    "volatile/files/references",
-    "volatile/files/releases",
-    "volatile/files/uploads",
-    "volatile/idempotent publications",
-    "volatile/mirror damage ids",
-    "volatile/read marks",
-    "volatile/receipt relay stores",
-    "volatile/receipt removals",
-];
 pub(crate) const FILE_NAME: &str = "store.keys";
 const FORMAT_VERSION: u8 = 1;
 
@@ -100,7 +80,7 @@ impl Store {
             self.key_copy = KeyCopyState::IdentityStale;
             // The replaced value may be a recovery phrase.
             self.needs_checkpoint = true;
-        } else if !namespace.starts_with(VOLATILE_NAMESPACE_PREFIX) {
+        } else if is_copied(namespace) {
             self.key_copy = self.key_copy.max(KeyCopyState::Stale);
         }
     }
@@ -161,7 +141,7 @@ impl Store {
         self.visit_values(|_, _, _| {})
     }
 
-    /// Checks every value, and calls `visit` with the namespace, key and value of those that are not volatile.
+    /// Checks every value, and calls `visit` with the namespace, key and value of those that are copied.
     fn visit_values(
         &self,
         mut visit: impl FnMut(String, Vec<u8>, Vec<u8>),
@@ -177,7 +157,7 @@ impl Store {
                     compute_checksum(&[namespace.as_bytes()]),
                 )?;
                 let value = decode_checked(row, &key)?;
-                if !namespace.starts_with(VOLATILE_NAMESPACE_PREFIX) {
+                if is_copied(&namespace) {
                     visit(namespace, key, value);
                 }
                 Ok(ControlFlow::Continue(()))
@@ -196,7 +176,9 @@ pub(super) fn salvage_values(
     are_complete: bool,
     directory: Option<&Path>,
 ) -> Result<Values, StoreError> {
-    values.retain(|(namespace, _), _| is_salvaged(namespace));
+    for table in iter_store_tables().filter(|table| table.durability == Durability::Derived) {
+        values.retain(|(namespace, _), _| namespace != table.namespace);
+    }
     if !are_complete || find_owner(&values).is_none() {
         values = (read_key_copy(directory).unwrap_or_default().0.into_iter())
             .filter(|(key, _)| !complete_ranges.iter().any(|range| range.contains(key)))
@@ -218,12 +200,6 @@ pub(super) fn salvage_values(
         )));
     }
     Ok(values)
-}
-
-/// Whether a rebuild keeps the values of `namespace`.
-pub(super) fn is_salvaged(namespace: &str) -> bool {
-    !namespace.starts_with(VOLATILE_NAMESPACE_PREFIX)
-        || SALVAGED_VOLATILE_NAMESPACES.contains(&namespace)
 }
 
 /// Returns the id of the device's user.

@@ -4,12 +4,12 @@
 //! moves the database into it and builds a new one from what still verifies. The last step renames
 //! it to `damaged-N`, so a rebuild that is interrupted starts again.
 
-mod commit_record;
+pub(crate) mod commit_record;
 mod damage_report;
-mod detached;
+pub(crate) mod detached;
 mod integrity;
 mod key_copy;
-mod own_shards;
+pub(crate) mod own_shards;
 mod pages;
 mod rebuild;
 mod redaction;
@@ -18,7 +18,7 @@ mod rows;
 mod salvage;
 mod source;
 mod unreadable_wal;
-mod unsigned;
+pub(crate) mod unsigned;
 mod version_copy;
 
 use std::fs;
@@ -32,7 +32,7 @@ use shardfeed_core::SeededRng;
 pub(crate) use self::commit_record::{CommitRecord, CommitRecorder, RecordLocation};
 pub use self::damage_report::{DamageReport, IncompleteLog};
 pub(crate) use self::key_copy::{FILE_NAME as KEY_COPY_FILE_NAME, KeyCopyState};
-pub use self::key_copy::{IDENTITY_KEY, IDENTITY_NAMESPACE, VOLATILE_NAMESPACE_PREFIX};
+pub use self::key_copy::{IDENTITY_KEY, IDENTITY_NAMESPACE};
 pub(crate) use self::redaction::Redaction;
 pub(crate) use self::source::DamagedEntries;
 pub(crate) use self::unreadable_wal::read_wal_past_errors;
@@ -44,18 +44,22 @@ use crate::directory::{LockedDirectory, restrict_permissions};
 use crate::disk::remove_disk_reserve;
 use crate::{DATABASE_FILE_NAME, Store, StoreError};
 
+crate::define_tables! {
+    const REBUILD_MARK: Table<(), ()> = ("volatile/rebuilt", Derived, User);
+}
+
 pub(crate) const DAMAGED_DIRECTORY_NAME: &str = "damaged";
-const REBUILD_NAMESPACE: &str = "volatile/rebuilt";
 
 impl Store {
-    /// Returns whether the store was rebuilt since the last call, which lost its volatile values.
+    /// Returns whether the store was rebuilt since the last call. A rebuild empties only the store's
+    /// own [derived](crate::Durability::Derived) tables, so the caller must first clear those that it declares.
     pub fn take_rebuild_mark(&mut self) -> Result<bool, StoreError> {
-        Ok(self.has_rebuild_mark()? && self.delete_value(REBUILD_NAMESPACE, &[])?)
+        Ok(self.has_rebuild_mark()? && self.delete_row(REBUILD_MARK, &())?)
     }
 
     /// Returns the next result of [`Store::take_rebuild_mark`].
     pub fn has_rebuild_mark(&self) -> Result<bool, StoreError> {
-        Ok(self.get_value::<()>(REBUILD_NAMESPACE, &[])?.is_some())
+        self.has_row(REBUILD_MARK, &())
     }
 
     /// Closes and reopens the database, which rebuilds it if a read returned

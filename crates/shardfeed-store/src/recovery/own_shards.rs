@@ -5,12 +5,14 @@
 
 use shardfeed_core::codec::Reader;
 use shardfeed_core::tree::{MetafeedEntry, Record, ShardDescriptor, ShardEntry, ShardIndex};
-use shardfeed_core::{Topic, UserId};
+use shardfeed_core::{DeviceId, Topic, UserId};
 
 use crate::{EntryRow, LogKind, Store, StoreError};
 
-/// Maps a device id and a generation to the encoded descriptor of one shard with those.
-const NAMESPACE: &str = "own shards/v1";
+crate::define_tables! {
+    /// Maps a device id and a generation to the encoded descriptor of one shard with those.
+    const OWN_SHARDS: Table<(DeviceId, u64), Vec<u8>> = ("own shards/v1", Copied, User);
+}
 
 impl Store {
     /// Saves the second copy for each stored shard of `user_id` that has none.
@@ -27,9 +29,9 @@ impl Store {
         &mut self,
         shard: &ShardDescriptor,
     ) -> Result<(), StoreError> {
-        let key = [&shard.device_id.0[..], &shard.generation.to_be_bytes()].concat();
-        if self.get_value::<Vec<u8>>(NAMESPACE, &key)?.is_none() {
-            self.put_value(NAMESPACE, &key, &shard.to_bytes())?;
+        let key = (shard.device_id, shard.generation);
+        if !self.has_row(OWN_SHARDS, &key)? {
+            self.put_row(OWN_SHARDS, &key, &shard.to_bytes())?;
         }
         Ok(())
     }
@@ -40,7 +42,7 @@ impl Store {
         topic: Topic,
         entry: &EntryRow,
     ) -> Result<Option<ShardDescriptor>, StoreError> {
-        for (_, bytes) in self.list_values::<Vec<u8>>(NAMESPACE, &[])? {
+        for (_, bytes) in self.list_rows(OWN_SHARDS)? {
             let copy = ShardDescriptor::from_bytes(&bytes)?;
             let mut shards = (0..=u8::MAX)
                 .map_while(|index| ShardIndex::try_from(index).ok())

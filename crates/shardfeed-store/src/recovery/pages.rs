@@ -477,7 +477,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let mut store =
             Store::open_for_relay(directory.path(), &mut SeededRng::seed_from_u64(1)).unwrap();
-        store.put_value("test", b"key", &1).unwrap();
+        store.put_encoded_value("test", b"key", &[2]).unwrap();
         store.commit().unwrap();
         drop(store);
         // The second half of a further page looks like a smaller page with many cells.

@@ -13,7 +13,7 @@ use super::key_copy::{ValueFilter, Values, find_owner, salvage_values};
 use super::pages::PageReader;
 use super::source::DamagedDatabase;
 use super::{
-    CommitRecorder, DAMAGED_DIRECTORY_NAME, REBUILD_NAMESPACE, RecordLocation, read_wal_past_errors,
+    CommitRecorder, DAMAGED_DIRECTORY_NAME, REBUILD_MARK, RecordLocation, read_wal_past_errors,
 };
 use crate::database::Database;
 use crate::directory::{
@@ -157,7 +157,7 @@ impl Store {
         for (list, user_id) in listed_users {
             self.set_listed(list, &user_id, true)?;
         }
-        self.put_value(REBUILD_NAMESPACE, &[], &())?;
+        self.put_row(REBUILD_MARK, &(), &())?;
         self.commit()?;
         if let Some(directory) = directory {
             self.write_key_copy(directory)?;

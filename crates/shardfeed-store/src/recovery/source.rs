@@ -10,7 +10,7 @@ use shardfeed_core::replica::Head;
 use shardfeed_core::tree::{Record, RootEntry, ShardDescriptor, compute_root_id};
 use shardfeed_core::{Hash, Topic, UserId};
 
-use super::key_copy::{VOLATILE_NAMESPACE_PREFIX, ValueFilter, ValueKey, Values};
+use super::key_copy::{ValueFilter, ValueKey, Values};
 use super::pages::PageReader;
 use super::replaced::{ReplacedRows, list_rows};
 use super::rows::Row;
@@ -18,6 +18,7 @@ use crate::database::Database;
 use crate::log_row::encode_head;
 use crate::open::SCHEMA;
 use crate::replica::LogIdentity;
+use crate::table::is_copied;
 use crate::{EntryRow, LogKey, LogKind, LogRow, Scope, Store, StoreError, UserList};
 
 /// Ids have no checksum, but are stored twice: in a table and in its index. This selects one if they differ.
@@ -167,11 +168,12 @@ impl DamagedDatabase {
                 // The key copy has the lists too.
                 if let Row::Author { user_id, lists, .. } = &mut row {
                     lists.retain(|list| {
-                        is_recent != Some(false) && !is_deleted(list.get_namespace(), &user_id.0)
+                        is_recent != Some(false)
+                            && !is_deleted(list.get_table().get_info().namespace, &user_id.0)
                     });
                 }
                 if let Row::Value { namespace, key, .. } = &row {
-                    let is_copied = !namespace.starts_with(VOLATILE_NAMESPACE_PREFIX);
+                    let is_copied = is_copied(namespace);
                     has_values |= is_copied;
                     if is_copied && !is_recent.unwrap_or(!is_replaced) || is_deleted(namespace, key)
                     {

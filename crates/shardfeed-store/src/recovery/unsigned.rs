@@ -8,7 +8,10 @@ use shardfeed_core::{Hash, LogId, Topic};
 
 use crate::{LogRow, Store, StoreError};
 
-const NAMESPACE: &str = "volatile/unsigned entries";
+crate::define_tables! {
+    const UNSIGNED_ENTRIES: Table<LogId, UnsignedEntries> =
+        ("volatile/unsigned entries", Derived, User);
+}
 
 /// The entries that follow the salvaged head of a leaf log.
 #[derive(Debug, Serialize, Deserialize)]
@@ -26,8 +29,8 @@ pub struct UnsignedEntries {
 impl Store {
     /// Returns and deletes what the last rebuild left to be signed.
     pub fn take_unsigned_entries(&mut self) -> Result<Vec<UnsignedEntries>, StoreError> {
-        (self.list_values(NAMESPACE, &[])?.into_iter())
-            .map(|(key, entries)| self.delete_value(NAMESPACE, &key).map(|_| entries))
+        (self.list_rows(UNSIGNED_ENTRIES)?.into_iter())
+            .map(|(key, entries)| self.delete_row(UNSIGNED_ENTRIES, &key).map(|_| entries))
             .collect()
     }
 
@@ -56,7 +59,7 @@ impl Store {
         })?;
         match entries.payloads.is_empty() {
             true => Ok(()),
-            false => self.put_value(NAMESPACE, &head.log_id.0, &entries),
+            false => self.put_row(UNSIGNED_ENTRIES, &head.log_id, &entries),
         }
     }
 }

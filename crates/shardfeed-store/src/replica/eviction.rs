@@ -3,7 +3,6 @@
 use std::ops::ControlFlow;
 
 use serde::{Deserialize, Serialize};
-use shardfeed_core::codec::encode_value;
 use shardfeed_core::replica::Origin;
 use shardfeed_core::{Topic, UserId};
 
@@ -12,7 +11,9 @@ use super::deletion_proofs::DELETION_PREFIXES;
 use crate::authors::ROW_OVERHEAD_BYTES;
 use crate::{LogKind, LogRow, Store, StoreError};
 
-const NAMESPACE: &str = "volatile/evicted";
+crate::define_tables! {
+    const EVICTED_TOPICS: Table<Topic, EvictedTopic> = ("volatile/evicted", Derived, User);
+}
 
 /// A public topic that was deleted to free space, and is refused until it is restored.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,13 +90,13 @@ impl Store {
             self.counters.horizon_ms = self.wall_clock.now_ms.max(1);
         }
         self.needs_maintenance = true;
-        self.put_value(NAMESPACE, &encode_value(&evicted.topic), &evicted)
+        self.put_row(EVICTED_TOPICS, &evicted.topic, &evicted)
     }
 
     /// Accepts the data of the evicted `topics` again.
     pub fn restore_topics(&mut self, topics: &[Topic]) -> Result<(), StoreError> {
         for topic in topics {
-            self.delete_value(NAMESPACE, &encode_value(topic))?;
+            self.delete_row(EVICTED_TOPICS, topic)?;
         }
         if self.counters.horizon_ms > 0 && self.list_evicted_topics()?.is_empty() {
             self.database.begin_transaction()?;
@@ -106,7 +107,7 @@ impl Store {
 
     /// Lists the topics that are evicted now.
     pub fn list_evicted_topics(&self) -> Result<Vec<EvictedTopic>, StoreError> {
-        let values = self.list_values(NAMESPACE, &[])?;
+        let values = self.list_rows(EVICTED_TOPICS)?;
         Ok(values.into_iter().map(|(_, evicted)| evicted).collect())
     }
 
@@ -116,12 +117,9 @@ impl Store {
         last_user_id: Option<UserId>,
         count: usize,
     ) -> Result<Vec<(UserId, u64)>, StoreError> {
-        let (first_key, mut users) = (
-            encode_value(&Topic::User(last_user_id.unwrap_or_default())),
-            Vec::new(),
-        );
-        self.visit_values_from(
-            NAMESPACE,
+        let (first_key, mut users) = (Topic::User(last_user_id.unwrap_or_default()), Vec::new());
+        self.visit_rows_from(
+            EVICTED_TOPICS,
             &first_key,
             |_, EvictedTopic { topic, byte_count }| {
                 Ok(match topic {
@@ -141,7 +139,7 @@ impl Store {
     /// Replaces the recorded size of the topic, if it is evicted.
     pub fn update_evicted_topic(&mut self, evicted: EvictedTopic) -> Result<(), StoreError> {
         if self.is_evicted(&evicted.topic)? {
-            self.put_value(NAMESPACE, &encode_value(&evicted.topic), &evicted)?;
+            self.put_row(EVICTED_TOPICS, &evicted.topic, &evicted)?;
         }
         Ok(())
     }
@@ -153,8 +151,7 @@ impl Store {
 
     /// Whether `topic` is evicted now.
     pub fn is_evicted(&self, topic: &Topic) -> Result<bool, StoreError> {
-        Ok(self.counters.horizon_ms > 0
-            && (self.get_value::<EvictedTopic>(NAMESPACE, &encode_value(topic))?).is_some())
+        Ok(self.counters.horizon_ms > 0 && self.has_row(EVICTED_TOPICS, topic)?)
     }
 
     fn clear_log(&mut self, log: &mut LogRow) -> Result<(), StoreError> {

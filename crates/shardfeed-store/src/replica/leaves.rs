@@ -16,8 +16,11 @@ use super::log_identity::compute_log_kind;
 use super::{Insertion, build_empty_head};
 use crate::{LogKind, LogRow, NewLog, RecordOwner, Scope, Store, StoreError};
 
-/// In the key-value table, so that the keys survive the rebuild of a damaged store.
-pub(super) const ANNOUNCEMENT_KEY_NAMESPACE: &str = "announcement_keys";
+crate::define_tables! {
+    /// Not a record of the topic, so that the keys survive the rebuild of a damaged store.
+    pub(super) const ANNOUNCEMENT_KEYS: Table<GroupId, Secret> =
+        ("announcement_keys", Copied, User);
+}
 
 pub(super) fn is_leaf(log: &LogRow) -> bool {
     matches!(
@@ -64,14 +67,14 @@ impl Store {
         if self.get_announcement_key(group_id)?.as_ref() == Some(announcement_key) {
             return Ok(());
         }
-        self.put_value(ANNOUNCEMENT_KEY_NAMESPACE, &group_id.0, announcement_key)
+        self.put_row(ANNOUNCEMENT_KEYS, &group_id, announcement_key)
     }
 
     pub(super) fn get_announcement_key(
         &self,
         group_id: GroupId,
     ) -> Result<Option<Secret>, StoreError> {
-        self.get_value(ANNOUNCEMENT_KEY_NAMESPACE, &group_id.0)
+        self.get_row(ANNOUNCEMENT_KEYS, &group_id)
     }
 
     /// Creates the group log `leaf`, which `entry` announces, without the rest of its shard.

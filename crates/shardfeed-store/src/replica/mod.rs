@@ -9,7 +9,7 @@ mod cutoffs;
 mod deletion_counts;
 mod deletion_proofs;
 mod devices;
-mod eviction;
+pub(crate) mod eviction;
 mod excerpts;
 mod export;
 mod export_excerpts;
@@ -20,7 +20,7 @@ mod full_mirror;
 mod import;
 mod import_runs;
 mod inbox;
-mod leaves;
+pub(crate) mod leaves;
 mod log_identity;
 mod markers;
 pub(crate) mod new_topics;
@@ -30,7 +30,7 @@ mod refusals;
 mod removal;
 mod root_branches;
 mod root_chain;
-mod root_displaced;
+pub(crate) mod root_displaced;
 mod root_head;
 mod runs;
 mod settled_forks;
@@ -60,6 +60,11 @@ use shardfeed_core::replica::{
 use shardfeed_core::{GroupId, Hash, LogId, PeerKey, Subscription, Topic, UserId};
 
 use crate::{LogRow, Store, StoreError};
+
+crate::define_tables! {
+    const TOPIC_STATES: Table<Topic, EncodedTopicState> =
+        ("volatile/checkpoints", Derived, Machine);
+}
 
 /// What became of one verified record.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -145,7 +150,8 @@ impl Store {
     }
 }
 
-const TOPIC_STATE_NAMESPACE: &str = "volatile/checkpoints";
+/// Bytes that the sync protocol has encoded, which are stored as they are.
+enum EncodedTopicState {}
 
 impl Replica for Store {
     fn get_read_row_count(&self) -> usize {
@@ -294,10 +300,7 @@ impl Replica for Store {
     }
 
     fn load_topic_state(&self, topic: &Topic) -> Result<Option<Vec<u8>>, ReplicaError> {
-        Ok(self.get_encoded_value(
-            TOPIC_STATE_NAMESPACE,
-            &shardfeed_core::codec::encode_value(topic),
-        )?)
+        Ok(self.get_encoded_row(TOPIC_STATES, topic)?)
     }
 
     fn save_topic_state(
@@ -305,10 +308,9 @@ impl Replica for Store {
         topic: &Topic,
         state: Option<&[u8]>,
     ) -> Result<(), ReplicaError> {
-        let key = shardfeed_core::codec::encode_value(topic);
         Ok(match state {
-            Some(state) => self.put_encoded_value(TOPIC_STATE_NAMESPACE, &key, state),
-            None => self.delete_value(TOPIC_STATE_NAMESPACE, &key).map(drop),
+            Some(state) => self.put_encoded_row(TOPIC_STATES, topic, state),
+            None => self.delete_row(TOPIC_STATES, topic).map(drop),
         }?)
     }
 

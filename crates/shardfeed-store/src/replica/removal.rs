@@ -2,7 +2,7 @@
 
 use shardfeed_core::{Selection, Subscription, Topic};
 
-use super::leaves::ANNOUNCEMENT_KEY_NAMESPACE;
+use super::leaves::ANNOUNCEMENT_KEYS;
 use crate::maintenance::SLICE_ENTRY_COUNT;
 use crate::{LogKind, RecordOwner, ScopeFilter, Store, StoreError};
 
@@ -45,7 +45,7 @@ impl Store {
         }
         if selection.is_none() {
             if let Topic::Group(group_id) = topic {
-                self.delete_value(ANNOUNCEMENT_KEY_NAMESPACE, &group_id.0)?;
+                self.delete_row(ANNOUNCEMENT_KEYS, group_id)?;
             }
             if let Topic::User(user_id) = topic {
                 self.delete_displaced_heads(*user_id)?;

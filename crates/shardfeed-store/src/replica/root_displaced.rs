@@ -15,10 +15,13 @@ use super::markers::{Marker, MarkerOwner};
 use super::root_head::{find_ancestor, find_root_conflict, verify_history};
 use crate::{RecordOwner, Store, StoreError};
 
+crate::define_tables! {
+    /// Its keys are the users that have such records.
+    const DISPLACED_USERS: Table<UserId, UserId> = ("displaced heads/users/v1", Copied, User);
+}
+
 /// A [`HeadSource`] and the big-endian rank follow it in a record's name.
 const RECORD_PREFIX: &[u8] = b"undecided";
-/// Its keys are the users that have such records.
-const USERS_NAMESPACE: &str = "displaced heads/users/v1";
 /// Limits the heads of [`HeadSource::Peer`] per user. The peer keeps one that is refused.
 const MAX_RECEIVED_HEAD_COUNT: usize = 32;
 /// The number of one user's heads that a neighbour is offered before it answers any.
@@ -153,7 +156,7 @@ impl Store {
     /// Lists each user that has a displaced head with the lowest sequence of those, ordered by user.
     pub fn list_displaced_heads(&self) -> Result<Vec<(UserId, u64)>, StoreError> {
         let mut heads = Vec::new();
-        for (_, user_id) in self.list_values::<UserId>(USERS_NAMESPACE, &[])? {
+        for (_, user_id) in self.list_rows(DISPLACED_USERS)? {
             let records = self.list_records(get_owner(user_id), RECORD_PREFIX)?;
             let sequences = (records.iter()).map(|(_, bytes)| Ok(decode_head(bytes)?.sequence));
             let sequences = sequences.collect::<Result<Vec<_>, StoreError>>()?;
@@ -164,7 +167,7 @@ impl Store {
 
     pub(super) fn build_root_checks(&self) -> Result<Vec<RootCheck>, StoreError> {
         let mut checks = Vec::new();
-        for (_, user_id) in self.list_values::<UserId>(USERS_NAMESPACE, &[])? {
+        for (_, user_id) in self.list_rows(DISPLACED_USERS)? {
             let records = self.list_records(get_owner(user_id), RECORD_PREFIX)?;
             for (_, bytes) in records.iter().rev().take(MAX_OFFERED_HEAD_COUNT) {
                 let (entry, mut writer) = (decode_head(bytes)?, BatchWriter::default());
@@ -261,13 +264,13 @@ impl Store {
         }
         let name = build_record_name(source, entry.rank());
         self.put_record(get_owner(user_id), &name, &entry.to_bytes())?;
-        self.put_value(USERS_NAMESPACE, &user_id.0, &user_id)
+        self.put_row(DISPLACED_USERS, &user_id, &user_id)
     }
 
     fn delete_displaced_head(&mut self, user_id: UserId, name: &[u8]) -> Result<(), StoreError> {
         self.delete_record(get_owner(user_id), name)?;
         if !self.has_record_with_prefix(get_owner(user_id), RECORD_PREFIX)? {
-            self.delete_value(USERS_NAMESPACE, &user_id.0)?;
+            self.delete_row(DISPLACED_USERS, &user_id)?;
         }
         Ok(())
     }

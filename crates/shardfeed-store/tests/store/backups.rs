@@ -4,7 +4,7 @@ use std::io::Read;
 use std::path::Path;
 
 use shardfeed_core::BlobId;
-use shardfeed_store::{BlobArea, Store, StoreError, extract_backup};
+use shardfeed_store::{BlobArea, Durability, Store, StoreError, Table, TableOwner, extract_backup};
 use tempfile::tempdir;
 
 use crate::fixtures::create_rng;
@@ -19,6 +19,9 @@ fn has_file(directory: &Path, blob_id: BlobId) -> bool {
     let store = Store::open(directory, &mut create_rng(2)).unwrap();
     store.get_blobs().contains((BlobArea::Own, blob_id))
 }
+
+const TEST_TABLE: Table<Vec<u8>, Vec<u8>> =
+    Table::declare("volatile/test", Durability::Derived, TableOwner::User);
 
 #[test]
 fn backup_has_exactly_the_files_of_its_snapshot() {
@@ -105,7 +108,7 @@ fn checkpoints_during_a_backup_bound_the_wal_and_preserve_the_snapshot() {
     let write_values = |store: &mut Store, byte: u8| {
         for key in 0..10 {
             store
-                .put_value("volatile/test", &[key], &vec![byte; 1 << 20])
+                .put_row(TEST_TABLE, &[key], &vec![byte; 1 << 20])
                 .unwrap();
             store.commit().unwrap();
         }
@@ -131,7 +134,7 @@ fn checkpoints_during_a_backup_bound_the_wal_and_preserve_the_snapshot() {
         assert!(read_file_size("store.sqlite-wal") < 8 << 20);
     }
     for key in 0..10 {
-        store.delete_value("volatile/test", &[key]).unwrap();
+        store.delete_row(TEST_TABLE, &[key]).unwrap();
     }
     while store.needs_maintenance() {
         store.run_maintenance().unwrap();
@@ -139,7 +142,7 @@ fn checkpoints_during_a_backup_bound_the_wal_and_preserve_the_snapshot() {
     store.commit().unwrap();
     for byte in 0..6_u8 {
         store
-            .put_value("volatile/test", &[], &vec![byte; 1 << 20])
+            .put_row(TEST_TABLE, &[], &vec![byte; 1 << 20])
             .unwrap();
         store.commit().unwrap();
     }

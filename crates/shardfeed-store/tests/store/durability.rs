@@ -4,11 +4,15 @@ use shardfeed_core::PeerKey;
 use shardfeed_core::replica::Replica;
 use shardfeed_core::replica::{HeadChange, PeerStateKind};
 use shardfeed_store::testing::UnverifiedWrites;
-use shardfeed_store::{DATABASE_FILE_NAME, Store, StoreError};
+use shardfeed_store::{DATABASE_FILE_NAME, Durability, Store, StoreError, Table, TableOwner};
 use tempfile::tempdir;
 
 use crate::fixtures::*;
 use crate::queries::index_texts;
+
+fn declare_table<V>(namespace: &'static str) -> Table<Vec<u8>, V> {
+    Table::declare(namespace, Durability::Copied, TableOwner::User)
+}
 
 #[test]
 fn reopening_keeps_exactly_the_committed_writes() {
@@ -109,7 +113,7 @@ fn full_disk_fails_the_whole_commit_and_recovers() {
         try_append(&mut store, &mut lost_log, 2, &[0; 50_000]),
         Err(StoreError::DiskFull)
     ));
-    assert!(store.put_value("test", b"key", &1).is_err());
+    assert!(store.put_row(declare_table("test"), b"key", &1).is_err());
     assert!(matches!(store.commit(), Err(StoreError::DiskFull)));
     assert!(store.is_disk_full());
     assert_eq!(store.read_fingerprint(&TOPIC.into()).unwrap(), fingerprint);
@@ -182,14 +186,24 @@ fn values_are_listed_by_namespace_and_prefix() {
         ("a", "y", 3),
         ("b", "x3", 4),
     ] {
-        store.put_value(namespace, key.as_bytes(), &value).unwrap();
+        store
+            .put_row(declare_table(namespace), key.as_bytes(), &value)
+            .unwrap();
     }
     assert_eq!(
-        store.list_values::<i32>("a", b"x").unwrap(),
+        store
+            .list_prefixed_rows(declare_table::<i32>("a"), b"x")
+            .unwrap(),
         [(b"x1".to_vec(), 1), (b"x2".to_vec(), 2)]
     );
-    assert!(store.delete_value("a", b"x1").unwrap());
-    assert_eq!(store.list_values::<i32>("a", b"").unwrap().len(), 2);
+    assert!(store.delete_row(declare_table::<i32>("a"), b"x1").unwrap());
+    assert_eq!(
+        store
+            .list_prefixed_rows(declare_table::<i32>("a"), b"")
+            .unwrap()
+            .len(),
+        2
+    );
 }
 
 #[test]
@@ -238,7 +252,9 @@ fn changed_unsigned_column_or_missing_row_is_detected() {
         append_entry(&mut store, &mut log, 1);
         store.update_timeline(1).unwrap();
         index_texts(&mut store, |_| "text".into());
-        store.put_value("settings", b"key", &1).unwrap();
+        store
+            .put_row(declare_table("settings"), b"key", &1)
+            .unwrap();
         store.set_visible_limit(&mut log, Some(2)).unwrap();
         store.commit().unwrap();
         store.check_integrity().unwrap();
@@ -261,7 +277,9 @@ fn start_detects_that_the_wal_lacks_a_local_write_without_an_entry() {
         let paths =
             [DATABASE_FILE_NAME, "store.sqlite-wal"].map(|name| directory.path().join(name));
         let contents = [1_u8, 2].map(|value| {
-            store.put_value("settings", b"key", &value).unwrap();
+            store
+                .put_row(declare_table("settings"), b"key", &value)
+                .unwrap();
             store.mark_local_write();
             store.commit().unwrap();
             paths.each_ref().map(|path| fs::read(path).unwrap())

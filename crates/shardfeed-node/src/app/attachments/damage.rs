@@ -9,8 +9,12 @@ use shardfeed_store::{BlobArea, BlobPath};
 use super::{LocalCopy, Reference};
 use crate::{App, Result};
 
-/// Maps the id of a damaged file to that id and an invalid block, which each start reads again.
-const NAMESPACE: &str = "volatile/files/damaged";
+shardfeed_store::define_tables! {
+    /// Maps the id of a damaged file to that id and an invalid block, which each start reads again.
+    const DAMAGED_FILES: Table<BlobId, (BlobId, Block)> =
+        ("volatile/files/damaged", Salvaged, User);
+}
+
 /// The check after a start reads this many references at each interval.
 const CHECK_REFERENCE_COUNT: usize = 1_024;
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -28,7 +32,7 @@ pub(super) struct ReferenceCheck {
 impl App {
     pub(super) fn start_file_checks(&mut self) -> Result<()> {
         self.attachments.check.due_at = Some(self.now + CHECK_DELAY);
-        for (_, (blob_id, block)) in self.store.list_values(NAMESPACE, &[])? {
+        for (_, (blob_id, block)) in self.store.list_rows(DAMAGED_FILES)? {
             for area in BlobArea::DURABLE {
                 self.store.get_blobs().report_damage((area, blob_id), block);
             }
@@ -98,7 +102,7 @@ impl App {
             return Ok(());
         }
         self.store
-            .put_value(NAMESPACE, &blob_id.0, &(blob_id, block))?;
+            .put_row(DAMAGED_FILES, &blob_id, &(blob_id, block))?;
         let mut kept = references
             .iter()
             .filter(|reference| reference.kept_bytes > 0);
@@ -107,7 +111,7 @@ impl App {
 
     /// Returns the invalid block that was last found in the durable copy of `blob_id`.
     pub(crate) fn get_damaged_block(&self, blob_id: BlobId) -> Result<Option<Block>> {
-        let record: Option<(BlobId, Block)> = self.store.get_value(NAMESPACE, &blob_id.0)?;
+        let record: Option<(BlobId, Block)> = self.store.get_row(DAMAGED_FILES, &blob_id)?;
         Ok(record.map(|(_, block)| block))
     }
 
@@ -162,13 +166,13 @@ impl App {
 
     fn forget_repaired_files(&mut self) -> Result<()> {
         let blobs = self.store.get_blobs().clone();
-        for (key, (blob_id, _)) in self.store.list_values::<(BlobId, Block)>(NAMESPACE, &[])? {
+        for (key, (blob_id, _)) in self.store.list_rows(DAMAGED_FILES)? {
             let paths = BlobArea::DURABLE.map(|area| (area, blob_id));
             if paths
                 .iter()
                 .all(|path| blobs.contains(*path) == blobs.is_intact(*path))
             {
-                self.store.delete_value(NAMESPACE, &key)?;
+                self.store.delete_row(DAMAGED_FILES, &key)?;
             }
         }
         Ok(())

@@ -12,8 +12,11 @@ use shardfeed_core::{Instant, LogId, Topic, UserId};
 use super::{Keeper, Reference};
 use crate::{App, Result};
 
-/// The [`Loss`] values that no notice has reported yet.
-const NAMESPACE: &str = "volatile/files/losses";
+shardfeed_store::define_tables! {
+    /// The losses that no notice has reported yet, each under its own encoding.
+    const UNREPORTED_LOSSES: Table<Vec<u8>, Loss> = ("volatile/files/losses", Salvaged, User);
+}
+
 /// Losses wait at least this long, and notices are this far apart, so that one covers many.
 const NOTICE_DELAY: Duration = Duration::from_millis(500);
 const NOTICE_INTERVAL: Duration = Duration::from_secs(5);
@@ -74,7 +77,7 @@ impl App {
         self.schedule_loss_notices();
         Ok(self
             .store
-            .put_value(NAMESPACE, &encode_value(&loss), &loss)?)
+            .put_row(UNREPORTED_LOSSES, &encode_value(&loss), &loss)?)
     }
 
     pub(super) fn schedule_loss_notices(&mut self) {
@@ -93,14 +96,12 @@ impl App {
             return Ok(());
         }
         let mut losses = BTreeMap::<_, Vec<_>>::new();
-        for (key, (author, topic, log_id, sequence)) in
-            self.store.list_values::<Loss>(NAMESPACE, &[])?
-        {
+        for (key, (author, topic, log_id, sequence)) in self.store.list_rows(UNREPORTED_LOSSES)? {
             losses
                 .entry((author, topic))
                 .or_default()
                 .push((log_id, sequence));
-            self.store.delete_value(NAMESPACE, &key)?;
+            self.store.delete_row(UNREPORTED_LOSSES, &key)?;
         }
         for ((author, topic), entries) in losses {
             let is_named = entries.len() <= NOTICE_ENTRY_COUNT_MAX;

@@ -3,17 +3,17 @@
 
 mod conversion;
 mod copy;
-mod damage;
+pub(crate) mod damage;
 mod eviction;
 mod forwarded;
-mod losses;
+pub(crate) mod losses;
 mod mirrored;
-mod own_files;
+pub(crate) mod own_files;
 mod quota;
-mod readers;
-mod reference;
-mod release;
-mod scan;
+pub(crate) mod readers;
+pub(crate) mod reference;
+pub(crate) mod release;
+pub(crate) mod scan;
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -8,14 +8,16 @@ use super::reference::parse_attachments;
 use super::release::Release;
 use crate::{App, Error, Reason, Result};
 
-/// The ids of the uploads that no entry has named since.
-const UPLOAD_NAMESPACE: &str = "volatile/files/uploads";
-/// The ids of the attachments that the user deleted from this device, which it does not fetch again.
-const DELETED_NAMESPACE: &str = "volatile/files/deleted copies";
+shardfeed_store::define_tables! {
+    /// The ids of the uploads that no entry has named since.
+    const UPLOADS: Table<BlobId, BlobId> = ("volatile/files/uploads", Salvaged, User);
+    /// The ids of the attachments that the user deleted from this device, which it does not fetch again.
+    const DELETED_COPIES: Table<BlobId, BlobId> = ("volatile/files/deleted copies", Salvaged, User);
+}
 
 impl App {
     pub(super) fn load_uploads(&mut self) -> Result<()> {
-        for (_, blob_id) in self.store.list_values(UPLOAD_NAMESPACE, &[])? {
+        for (_, blob_id) in self.store.list_rows(UPLOADS)? {
             self.store.get_blobs().set_unattached(blob_id, true);
         }
         Ok(())
@@ -29,21 +31,15 @@ impl App {
             )));
         }
         self.store.get_blobs().set_unattached(blob_id, true);
-        self.store.delete_value(DELETED_NAMESPACE, &blob_id.0)?;
+        self.store.delete_row(DELETED_COPIES, &blob_id)?;
         self.queue_own_references(blob_id)?;
-        Ok(self
-            .store
-            .put_value(UPLOAD_NAMESPACE, &blob_id.0, &blob_id)?)
+        Ok(self.store.put_row(UPLOADS, &blob_id, &blob_id)?)
     }
 
     /// Removes the file of an upload that could not be recorded, if it `is_new` and no entry or
     /// concurrent upload has the same one. It needs no write, because the disk may be full.
     pub(crate) fn remove_refused_upload(&mut self, blob_id: BlobId, is_new: bool) -> Result<()> {
-        if (self
-            .store
-            .get_value::<BlobId>(UPLOAD_NAMESPACE, &blob_id.0)?)
-        .is_none()
-        {
+        if !self.store.has_row(UPLOADS, &blob_id)? {
             self.store.get_blobs().set_unattached(blob_id, false);
             if is_new && self.list_blob_references(blob_id)?.is_empty() {
                 self.store
@@ -79,9 +75,9 @@ impl App {
 
     /// Records that a new entry of this user names `blob_id`.
     pub(super) fn mark_attached(&mut self, blob_id: BlobId) -> Result<()> {
-        self.store.delete_value(DELETED_NAMESPACE, &blob_id.0)?;
+        self.store.delete_row(DELETED_COPIES, &blob_id)?;
         if self.store.get_blobs().is_unattached_upload(blob_id) {
-            self.store.delete_value(UPLOAD_NAMESPACE, &blob_id.0)?;
+            self.store.delete_row(UPLOADS, &blob_id)?;
             self.store.get_blobs().set_unattached(blob_id, false);
         }
         Ok(())
@@ -108,8 +104,7 @@ impl App {
         self.mark_attached(blob_id)?;
         for reference in self.list_blob_references(blob_id)? {
             if reference.is_own {
-                self.store
-                    .put_value(DELETED_NAMESPACE, &blob_id.0, &blob_id)?;
+                self.store.put_row(DELETED_COPIES, &blob_id, &blob_id)?;
             }
             if reference.kept_bytes > 0 {
                 self.record_file_loss(&reference)?;
@@ -121,14 +116,14 @@ impl App {
 
     /// Deletes the records of uploads that are gone, and of deleted copies that no entry names.
     pub(super) fn forget_released_files(&mut self) -> Result<()> {
-        for (_, blob_id) in self.store.list_values(UPLOAD_NAMESPACE, &[])? {
+        for (_, blob_id) in self.store.list_rows(UPLOADS)? {
             if !self.store.get_blobs().contains((BlobArea::Own, blob_id)) {
                 self.mark_attached(blob_id)?;
             }
         }
-        for (key, blob_id) in self.store.list_values(DELETED_NAMESPACE, &[])? {
+        for (key, blob_id) in self.store.list_rows(DELETED_COPIES)? {
             if self.list_blob_references(blob_id)?.is_empty() {
-                self.store.delete_value(DELETED_NAMESPACE, &key)?;
+                self.store.delete_row(DELETED_COPIES, &key)?;
             }
         }
         Ok(())
@@ -139,10 +134,7 @@ impl App {
         let blob_id = reference.blob_id;
         Ok(reference.is_own
             && !self.store.get_blobs().is_intact((BlobArea::Own, blob_id))
-            && (self
-                .store
-                .get_value::<BlobId>(DELETED_NAMESPACE, &blob_id.0)?)
-            .is_none())
+            && !self.store.has_row(DELETED_COPIES, &blob_id)?)
     }
 
     /// Moves `blob_id`, which an entry of this user names, out of the files that can be evicted.

@@ -12,10 +12,13 @@ use super::{Keeper, Reference, compute_tag};
 use crate::app::identity::DeviceState;
 use crate::{App, Result};
 
-/// Keyed by a [`ReaderTag`] and the key of a reference that this reader has confirmed.
-const NAMESPACE: &str = "volatile/files/readers";
-/// Maps a [`ReaderTag`] to the tag of a channel to which that reader subscribes, whomever it follows.
-const CHANNEL_NAMESPACE: &str = "volatile/files/reader channels";
+shardfeed_store::define_tables! {
+    /// Keyed by a [`ReaderTag`] and the key of a reference that this reader has confirmed.
+    const READERS: Table<(ReaderTag, Vec<u8>), ()> = ("volatile/files/readers", Derived, User);
+    /// Maps a [`ReaderTag`] to the tag of a channel to which that reader subscribes, whomever it follows.
+    const READER_CHANNELS: Table<ReaderTag, [u8; 32]> =
+        ("volatile/files/reader channels", Derived, User);
+}
 
 /// Names one device of another user toward one author: a nonce of 4 bytes, and a hash of that and the device.
 pub(crate) type ReaderTag = [u8; 8];
@@ -94,21 +97,20 @@ impl App {
     /// Records that the reader with `tag` has confirmed the file of the reference at `key`.
     pub(crate) fn add_reader(&mut self, key: &[u8], tag: ReaderTag) -> Result<()> {
         if self.get_reference(key)?.is_some() {
-            self.store
-                .put_value(NAMESPACE, &[&tag, key].concat(), &())?;
+            self.store.put_row(READERS, &(tag, key.to_vec()), &())?;
         }
         self.add_keeper(key, Keeper::Device)
     }
 
     /// Records that the reader with `tag` lacks the file of the reference at `key`.
     pub(crate) fn remove_reader(&mut self, key: &[u8], tag: ReaderTag) -> Result<()> {
-        self.store.delete_value(NAMESPACE, &[&tag, key].concat())?;
+        self.store.delete_row(READERS, &(tag, key.to_vec()))?;
         self.handle_lost_copy(key, Keeper::Device)
     }
 
     /// Returns the scope that reaches the reader with `tag` also after it has lost its follow.
     pub(crate) fn get_reader_scope(&self, tag: ReaderTag) -> Result<Option<Scope>> {
-        let channel_tag = self.store.get_value(CHANNEL_NAMESPACE, &tag)?;
+        let channel_tag = self.store.get_row(READER_CHANNELS, &tag)?;
         Ok(channel_tag.map(Scope::Channel))
     }
 
@@ -117,8 +119,7 @@ impl App {
         if let Ok(channel_tag) = <[u8; 32]>::try_from(channel_tag)
             && self.get_reader_scope(tag)? != Some(Scope::Channel(channel_tag))
         {
-            self.store
-                .put_value(CHANNEL_NAMESPACE, &tag, &channel_tag)?;
+            self.store.put_row(READER_CHANNELS, &tag, &channel_tag)?;
         }
         Ok(())
     }
@@ -129,10 +130,9 @@ impl App {
         if self.store.is_disk_nearly_full() {
             return Ok(());
         }
-        let records = self.store.list_values::<()>(NAMESPACE, &[])?;
-        let tagged_keys = BTreeSet::from_iter(
-            (records.iter()).filter_map(|(key, ())| key.get(size_of::<ReaderTag>()..)),
-        );
+        let records = self.store.list_rows(READERS)?;
+        let tagged_keys =
+            BTreeSet::from_iter((records.iter()).map(|((_, key), ())| key.as_slice()));
         for reference in self.list_topic_references(true, None)? {
             if reference.keepers.contains(&Keeper::Device)
                 && let key = reference.encode_key()
@@ -145,18 +145,15 @@ impl App {
     }
 
     pub(crate) fn list_reader_tags(&self) -> Result<BTreeSet<ReaderTag>> {
-        let values = self.store.list_values::<()>(NAMESPACE, &[])?;
-        Ok((values
-            .iter()
-            .filter_map(|(key, ())| key.first_chunk().copied()))
-        .collect())
+        let values = self.store.list_rows(READERS)?;
+        Ok(values.iter().map(|((tag, _), ())| *tag).collect())
     }
 
     /// Lists the references that the reader with `tag` has confirmed, and deletes its obsolete records.
     pub(crate) fn review_reader_references(&mut self, tag: ReaderTag) -> Result<Vec<Reference>> {
         let (mut references, mut obsolete_keys) = (Vec::new(), Vec::new());
-        for (key, ()) in self.store.list_values(NAMESPACE, &tag)? {
-            match self.get_reference(&key[tag.len()..])? {
+        for (key, ()) in self.store.list_prefixed_rows(READERS, &tag)? {
+            match self.get_reference(&key.1)? {
                 Some(reference) if reference.keepers.contains(&Keeper::Device) => {
                     references.push(reference)
                 }
@@ -167,10 +164,10 @@ impl App {
             return Ok(references);
         }
         for key in obsolete_keys {
-            self.store.delete_value(NAMESPACE, &key)?;
+            self.store.delete_row(READERS, &key)?;
         }
         if references.is_empty() && self.get_reader_scope(tag)?.is_some() {
-            self.store.delete_value(CHANNEL_NAMESPACE, &tag)?;
+            self.store.delete_row(READER_CHANNELS, &tag)?;
         }
         Ok(references)
     }

@@ -12,10 +12,13 @@ use shardfeed_store::{ContentEntry, EntryCursor, RecordOwner, Store, StoreError}
 use crate::app::Action;
 use crate::{App, Event, Result};
 
-/// Keyed by [`Reference::encode_key`].
-const REFERENCE_NAMESPACE: &str = "volatile/files/references";
-/// Keyed by the blob id and then the reference's key, which is also the value.
-const BLOB_NAMESPACE: &str = "volatile/files/blobs";
+shardfeed_store::define_tables! {
+    /// Keyed by [`Reference::encode_key`].
+    const REFERENCES: Table<Vec<u8>, Reference> = ("volatile/files/references", Salvaged, User);
+    /// Keyed by the blob id and then the reference's key, which is also the value.
+    const BLOB_REFERENCES: Table<Vec<u8>, Vec<u8>> = ("volatile/files/blobs", Salvaged, User);
+}
+
 /// Starts the name of the group's record with a mirror's second copy of a reference. A mirror cannot read
 /// which files a message names, so a rebuild that lost the reference would keep the file after a deletion.
 const COPY_RECORD_PREFIX: &[u8] = b"file reference";
@@ -92,9 +95,9 @@ impl Reference {
 
     fn write_values(&self, store: &mut Store) -> Result<()> {
         let key = self.encode_key();
-        store.put_value(REFERENCE_NAMESPACE, &key, self)?;
+        store.put_row(REFERENCES, &key, self)?;
         let blob_key = [&self.blob_id.0[..], &key].concat();
-        Ok(store.put_value(BLOB_NAMESPACE, &blob_key, &key)?)
+        Ok(store.put_row(BLOB_REFERENCES, &blob_key, &key)?)
     }
 }
 
@@ -193,7 +196,7 @@ impl App {
     }
 
     pub(crate) fn get_reference(&self, key: &[u8]) -> Result<Option<Reference>> {
-        Ok(self.store.get_value(REFERENCE_NAMESPACE, key)?)
+        Ok(self.store.get_row(REFERENCES, key)?)
     }
 
     pub(crate) fn save_reference(&mut self, reference: &Reference) -> Result<()> {
@@ -238,7 +241,7 @@ impl App {
             self.record_file_loss(reference)?;
         }
         let key = reference.encode_key();
-        self.store.delete_value(REFERENCE_NAMESPACE, &key)?;
+        self.store.delete_row(REFERENCES, &key)?;
         (self.store).delete_record(
             RecordOwner::Topic(entry.topic),
             &reference.encode_copy_name(),
@@ -246,7 +249,7 @@ impl App {
         let blob_key = [&reference.blob_id.0[..], &key].concat();
         Ok(self
             .store
-            .delete_value(BLOB_NAMESPACE, &blob_key)
+            .delete_row(BLOB_REFERENCES, &blob_key)
             .map(drop)?)
     }
 
@@ -257,7 +260,7 @@ impl App {
 
     /// Lists the references to the files whose id starts with `prefix`.
     pub(crate) fn list_references_by_id_prefix(&self, prefix: &[u8]) -> Result<Vec<Reference>> {
-        let keys = self.store.list_values::<Vec<u8>>(BLOB_NAMESPACE, prefix)?;
+        let keys = self.store.list_prefixed_rows(BLOB_REFERENCES, prefix)?;
         keys.iter()
             .filter_map(|(_, key)| self.get_reference(key).transpose())
             .collect()
@@ -272,14 +275,12 @@ impl App {
     ) -> Result<u64> {
         let (blob_id, own_key, mut shared_bytes) = (reference.blob_id, reference.encode_key(), 0);
         self.store
-            .visit_values_from(BLOB_NAMESPACE, &blob_id.0, |name, key: Vec<u8>| {
+            .visit_rows_from(BLOB_REFERENCES, blob_id.as_ref(), |name, key: Vec<u8>| {
                 if !name.starts_with(&blob_id.0) || shared_bytes >= sufficient_bytes {
                     return Ok(ControlFlow::Break(()));
                 }
                 if key != own_key
-                    && let Some(other) = self
-                        .store
-                        .get_value::<Reference>(REFERENCE_NAMESPACE, &key)?
+                    && let Some(other) = self.store.get_row(REFERENCES, &key)?
                 {
                     shared_bytes = shared_bytes.max(other.kept_bytes);
                 }
@@ -295,17 +296,14 @@ impl App {
         count: usize,
     ) -> Result<Vec<Reference>> {
         let mut references = Vec::new();
-        self.store.visit_values_from(
-            REFERENCE_NAMESPACE,
-            &[last_key, &[0]].concat(),
-            |_, reference| {
+        self.store
+            .visit_rows_from(REFERENCES, &[last_key, &[0]].concat(), |_, reference| {
                 references.push(reference);
                 Ok(match references.len() < count {
                     true => ControlFlow::Continue(()),
                     false => ControlFlow::Break(()),
                 })
-            },
-        )?;
+            })?;
         Ok(references)
     }
 
@@ -347,7 +345,7 @@ impl App {
     ) -> Result<Vec<Reference>> {
         let values = self
             .store
-            .list_values(REFERENCE_NAMESPACE, &encode_value(leading_fields))?;
+            .list_prefixed_rows(REFERENCES, &encode_value(leading_fields))?;
         Ok(values.into_iter().map(|(_, reference)| reference).collect())
     }
 }

@@ -12,7 +12,10 @@ use super::reference::parse_attachments;
 use crate::app::Action;
 use crate::{App, Event, Result};
 
-const NAMESPACE: &str = "volatile/files/releases";
+shardfeed_store::define_tables! {
+    /// The pending releases, each under its own encoding.
+    const RELEASES: Table<Vec<u8>, Release> = ("volatile/files/releases", Salvaged, User);
+}
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum Release {
@@ -28,7 +31,7 @@ pub(super) enum Release {
 
 impl App {
     pub(super) fn load_releases(&mut self) -> Result<()> {
-        let saved = self.store.list_values(NAMESPACE, &[])?;
+        let saved = self.store.list_rows(RELEASES)?;
         self.attachments.releases = saved.into_iter().map(|(_, release)| release).collect();
         for group_id in self.list_known_group_ids() {
             self.release_group_if_purged(group_id)?;
@@ -112,7 +115,7 @@ impl App {
         self.attachments.releases.insert(release);
         Ok(self
             .store
-            .put_value(NAMESPACE, &encode_value(&release), &release)?)
+            .put_row(RELEASES, &encode_value(&release), &release)?)
     }
 
     /// Deletes all files of the group if the user has left it. A restart repeats this.
@@ -215,8 +218,7 @@ impl App {
                     if has_other_user {
                         self.store.delete_retained_stores()?;
                     }
-                    self.store
-                        .delete_value(NAMESPACE, &encode_value(&release))?;
+                    self.store.delete_row(RELEASES, &encode_value(&release))?;
                 }
                 Release::Upload(blob_id) | Release::Copy(blob_id) => {
                     let references = self.list_blob_references(blob_id)?;
@@ -239,8 +241,7 @@ impl App {
                         )?;
                         unused_ids.push(blob_id);
                     }
-                    self.store
-                        .delete_value(NAMESPACE, &encode_value(&release))?;
+                    self.store.delete_row(RELEASES, &encode_value(&release))?;
                 }
             }
         }

@@ -11,7 +11,11 @@ use shardfeed_core::{BlobId, GroupId, Instant, UserId};
 
 use crate::{App, Result};
 
-const NAMESPACE: &str = "volatile/files/scans";
+shardfeed_store::define_tables! {
+    /// The scan of one author's entries, and that of all entries.
+    const SCANS: Table<Option<UserId>, Scan> = ("volatile/files/scans", Derived, User);
+}
+
 /// New entries wait this long for the background scan, so that one slice covers many commits.
 const SCAN_DELAY: Duration = Duration::from_millis(500);
 /// A scan that finds nothing is saved only after this many positions, which a restart repeats.
@@ -37,7 +41,7 @@ struct Scan {
 
 impl App {
     pub(super) fn load_scans(&mut self) -> Result<()> {
-        let load_scan = |author| self.store.get_value(NAMESPACE, get_scan_key(&author));
+        let load_scan = |author| self.store.get_row(SCANS, &author);
         let (own, all) = (load_scan(Some(self.get_user_id()))?, load_scan(None)?);
         self.attachments.scans = Scans {
             own: own.unwrap_or_default(),
@@ -181,13 +185,8 @@ impl App {
         scan.position = end;
         if has_written || end.abs_diff(scan.saved_position) >= UNSAVED_POSITION_COUNT_MAX {
             scan.saved_position = end;
-            self.store
-                .put_value(NAMESPACE, get_scan_key(&author), &scan)?;
+            self.store.put_row(SCANS, &author, &scan)?;
         }
         Ok(scan)
     }
-}
-
-fn get_scan_key(author: &Option<UserId>) -> &[u8] {
-    author.as_ref().map_or(&[], |author| &author.0)
 }

@@ -11,8 +11,12 @@ use super::timeline::create_missing_error;
 use crate::Result;
 use crate::app::upgrade::is_upgrade_pending;
 
-/// Its only value is the [`ArrivalOrder`].
-const ORDER_NAMESPACE: &str = "volatile/arrival order";
+shardfeed_store::define_tables! {
+    const ARRIVAL_ORDER: Table<(), ArrivalOrder> = ("volatile/arrival order", Derived, User);
+    /// Release 0.4.0 rewound entry ids with these two. Their values are never decoded.
+    const LEGACY_CURSORS: Table<Vec<u8>, (u64, u8)> = ("volatile/arrival cursors", Derived, User);
+    const LEGACY_REFILL: Table<(), ()> = ("volatile/arrival refill", Derived, User);
+}
 
 #[derive(Serialize, Deserialize)]
 struct ArrivalOrder {
@@ -36,13 +40,13 @@ pub(in crate::app) fn record_previous_incarnation(
     store: &mut Store,
     incarnation: u64,
 ) -> Result<()> {
-    let order = store.get_value::<ArrivalOrder>(ORDER_NAMESPACE, &[])?;
+    let order = store.get_row(ARRIVAL_ORDER, &())?;
     if order.is_none() && !store.has_rebuild_mark()? {
         let order = ArrivalOrder {
             incarnation,
             resets: Vec::new(),
         };
-        store.put_value(ORDER_NAMESPACE, &[], &order)?;
+        store.put_row(ARRIVAL_ORDER, &(), &order)?;
     }
     Ok(())
 }
@@ -53,7 +57,7 @@ pub(in crate::app) fn record_arrival_reset(store: &mut Store, now_ms: u64) -> Re
         delete_rewinding_state(store)?;
     }
     let incarnation = store.read_cursor().incarnation;
-    let (mut resets, position) = match store.get_value::<ArrivalOrder>(ORDER_NAMESPACE, &[])? {
+    let (mut resets, position) = match store.get_row(ARRIVAL_ORDER, &())? {
         Some(order) if order.incarnation == incarnation => return Ok(()),
         Some(order) => (order.resets, Some(store.get_last_position())),
         None => (Vec::new(), store.has_rebuild_mark()?.then_some(0)),
@@ -63,23 +67,20 @@ pub(in crate::app) fn record_arrival_reset(store: &mut Store, now_ms: u64) -> Re
         incarnation,
         resets,
     };
-    Ok(store.put_value(ORDER_NAMESPACE, &[], &order)?)
+    Ok(store.put_row(ARRIVAL_ORDER, &(), &order)?)
 }
 
 /// Deletes the values with which release 0.4.0 rewound entry ids.
 fn delete_rewinding_state(store: &mut Store) -> Result<()> {
-    const CURSOR_NAMESPACE: &str = "volatile/arrival cursors";
-    for (entry_id, _) in store.list_values::<(u64, u8)>(CURSOR_NAMESPACE, &[])? {
-        store.delete_value(CURSOR_NAMESPACE, &entry_id)?;
-    }
-    store.delete_value("volatile/arrival refill", &[])?;
+    store.clear_table(LEGACY_CURSORS.get_info())?;
+    store.delete_row(LEGACY_REFILL, &())?;
     Ok(())
 }
 
 /// Returns where a client continues whose last entry was `entry_id`. For an entry on a fork's branch,
 /// that is before the fork.
 pub(super) fn resolve_entry_id(store: &Store, entry_id: Hash) -> Result<EntryIdPosition> {
-    let order = store.get_value::<ArrivalOrder>(ORDER_NAMESPACE, &[])?;
+    let order = store.get_row(ARRIVAL_ORDER, &())?;
     let reset_position = order.and_then(|order| Some(order.resets.iter().min()?.0));
     let (position, reordered_position) = match store.find_visible_position(&entry_id)? {
         Some(position) => {

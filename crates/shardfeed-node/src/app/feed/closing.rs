@@ -8,8 +8,10 @@ use shardfeed_store::{LogKind, LogRow};
 use super::branches::has_kind;
 use crate::{App, Error, Result};
 
-/// Maps a purpose to the instance that is being written.
-const INSTANCE_NAMESPACE: &str = "log instances/v1";
+shardfeed_store::define_tables! {
+    /// Maps a purpose to the instance that is being written.
+    const LOG_INSTANCES: Table<String, u32> = ("log instances/v1", Copied, User);
+}
 
 impl App {
     /// Ends a public log that this device writes. Returns its successor, which takes later entries
@@ -35,17 +37,14 @@ impl App {
         }
         self.append_entries(&spec, EntryKind::Close, &[b""])?;
         let instance = spec.instance() + 1;
-        self.store
-            .put_value(INSTANCE_NAMESPACE, purpose.as_bytes(), &instance)?;
+        self.store.put_row(LOG_INSTANCES, purpose, &instance)?;
         Ok(self.open_log(&spec.with_instance(instance))?.0.log_id)
     }
 
     /// Names the log to which this device appends entries of `purpose`.
     pub(super) fn get_public_spec(&self, purpose: &str) -> Result<LeafSpec> {
         let spec = LeafSpec::for_purpose(purpose);
-        let instance = self
-            .store
-            .get_value(INSTANCE_NAMESPACE, purpose.as_bytes())?;
+        let instance = self.store.get_row(LOG_INSTANCES, purpose)?;
         Ok(spec.with_instance(instance.unwrap_or(0)))
     }
 

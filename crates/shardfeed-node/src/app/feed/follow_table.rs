@@ -7,7 +7,9 @@ use shardfeed_store::Store;
 
 use crate::Result;
 
-const NAMESPACE: &str = "follows";
+shardfeed_store::define_tables! {
+    const FOLLOWS: Table<UserId, (UserId, Selection)> = ("follows", Copied, User);
+}
 
 #[derive(Default)]
 pub(super) struct FollowTable {
@@ -18,7 +20,7 @@ pub(super) struct FollowTable {
 
 impl FollowTable {
     pub(super) fn load_follows(&mut self, store: &Store) -> Result<()> {
-        let values = store.list_values(NAMESPACE, &[])?;
+        let values = store.list_rows(FOLLOWS)?;
         self.selections = values.into_iter().map(|(_, value)| value).collect();
         Ok(())
     }
@@ -41,11 +43,11 @@ impl FollowTable {
     ) -> Result<bool> {
         let previous = match selection {
             Some(selection) => {
-                store.put_value(NAMESPACE, &user_id.0, &(user_id, &selection))?;
+                store.put_row(FOLLOWS, &user_id, &(user_id, selection.clone()))?;
                 self.selections.insert(user_id, selection)
             }
             None => {
-                store.delete_value(NAMESPACE, &user_id.0)?;
+                store.delete_row(FOLLOWS, &user_id)?;
                 self.selections.remove(&user_id)
             }
         };

@@ -10,9 +10,14 @@ use shardfeed_core::{Hash, Topic};
 use super::{NewEntry, PublishedEntry};
 use crate::{App, Result};
 
-const NAMESPACE: &str = "volatile/idempotent publications";
-/// Its only value lists the entry ids of the publications from before the last rebuild.
-const SALVAGED_NAMESPACE: &str = "volatile/salvaged publications";
+shardfeed_store::define_tables! {
+    const PUBLICATIONS: Table<(), Publications> =
+        ("volatile/idempotent publications", Salvaged, User);
+    /// The entry ids of the publications from before the last rebuild.
+    const SALVAGED_PUBLICATIONS: Table<(), Vec<Hash>> =
+        ("volatile/salvaged publications", Derived, User);
+}
+
 /// How many of the newest publications with a key are remembered.
 const MAX_PUBLICATION_COUNT: usize = 128;
 
@@ -36,7 +41,7 @@ impl App {
         );
         let digest = compute_hash("shardfeed v1 idempotency key", &[&encode_value(&request)]);
         let mut publications: Publications =
-            self.store.get_value(NAMESPACE, &[])?.unwrap_or_default();
+            self.store.get_row(PUBLICATIONS, &())?.unwrap_or_default();
         if let Some((_, published)) = publications.0.iter().rfind(|(other, _)| *other == digest)
             && !self.is_publication_lost(entry, published)?
         {
@@ -48,25 +53,25 @@ impl App {
             publications.0.pop_front();
         }
         publications.0.push_back((digest, published));
-        self.store.put_value(NAMESPACE, &[], &publications)?;
+        self.store.put_row(PUBLICATIONS, &(), &publications)?;
         Ok(published)
     }
 
     /// Records which publications the rebuild before this start may have dropped.
     pub(in crate::app) fn record_salvaged_publications(&mut self) -> Result<()> {
-        let publications: Publications = self.store.get_value(NAMESPACE, &[])?.unwrap_or_default();
+        let publications: Publications = self.store.get_row(PUBLICATIONS, &())?.unwrap_or_default();
         let entry_ids = Vec::from_iter(
             publications
                 .0
                 .iter()
                 .map(|(_, published)| published.entry_id),
         );
-        Ok(self.store.put_value(SALVAGED_NAMESPACE, &[], &entry_ids)?)
+        Ok(self.store.put_row(SALVAGED_PUBLICATIONS, &(), &entry_ids)?)
     }
 
     /// Whether the rebuild of a damaged store dropped `published`, and no peer has returned it.
     fn is_publication_lost(&self, entry: &NewEntry, published: &PublishedEntry) -> Result<bool> {
-        let salvaged_ids: Option<Vec<Hash>> = self.store.get_value(SALVAGED_NAMESPACE, &[])?;
+        let salvaged_ids: Option<Vec<Hash>> = self.store.get_row(SALVAGED_PUBLICATIONS, &())?;
         if !salvaged_ids.is_some_and(|entry_ids| entry_ids.contains(&published.entry_id)) {
             return Ok(false);
         }

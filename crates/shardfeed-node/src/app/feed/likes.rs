@@ -16,8 +16,11 @@ use super::terms::read_reference;
 use super::{LIKES_PURPOSE, MAX_REACTION_COUNT};
 use crate::{App, Result};
 
-/// Maps the digest of a public like's content to the logical clock of its last withdrawal on this device.
-const WITHDRAWAL_NAMESPACE: &str = "withdrawn likes/v1";
+shardfeed_store::define_tables! {
+    /// Maps the digest of a public like's content to the logical clock of its last withdrawal on this device.
+    const WITHDRAWN_LIKES: Table<Hash, u64> = ("withdrawn likes/v1", Copied, User);
+}
+
 /// A log's record of the sequence up to which its likes were compared with the withdrawals.
 const REVIEWED_RECORD: &[u8] = b"reviewed likes";
 
@@ -106,7 +109,8 @@ impl App {
         }
         if is_public {
             let clock = read_likes_clock(&self.store, user_id)?;
-            (self.store).put_value(WITHDRAWAL_NAMESPACE, &like.content_digest.0, &clock)?;
+            self.store
+                .put_row(WITHDRAWN_LIKES, &like.content_digest, &clock)?;
         }
         Ok(())
     }
@@ -119,7 +123,7 @@ impl App {
         for log in list_like_logs(&self.store, self.get_user_id())? {
             for item in take_unreviewed_likes(&mut self.store, &log)? {
                 if let Some(like) = Like::read(self, &item)?
-                    && (self.store).get_value(WITHDRAWAL_NAMESPACE, &like.content_digest.0)?
+                    && self.store.get_row(WITHDRAWN_LIKES, &like.content_digest)?
                         >= Some(read_clock(&item.entry.payload))
                 {
                     self.append_tombstone(&item)?;

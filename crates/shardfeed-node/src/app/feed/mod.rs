@@ -1,37 +1,37 @@
 //! Publishing, follows and queries.
 
 mod append;
-mod arrival_resets;
+pub(crate) mod arrival_resets;
 mod arrivals;
 mod branches;
-mod budget;
-mod closing;
+pub(crate) mod budget;
+pub(crate) mod closing;
 mod content;
 mod descendants;
 mod entries;
-mod follow_table;
+pub(crate) mod follow_table;
 mod follows;
-mod idempotency;
+pub(crate) mod idempotency;
 mod indexer;
 mod late_entries;
-mod likes;
+pub(crate) mod likes;
 mod logs;
 mod maintenance;
 mod paging;
-mod profile;
+pub(crate) mod profile;
 mod profile_fields;
 mod publish;
 mod reactions;
-mod read_marks;
-mod receipts;
+pub(crate) mod read_marks;
+pub(crate) mod receipts;
 mod reindexer;
 mod scan;
 mod search;
-mod storage;
+pub(crate) mod storage;
 mod terms;
 mod timeline;
 mod unindexed;
-mod unread;
+pub(crate) mod unread;
 
 use std::collections::BTreeSet;
 

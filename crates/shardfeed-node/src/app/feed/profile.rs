@@ -14,16 +14,19 @@ use super::profile_fields::ProfileFields;
 use super::{Audience, NewEntry, PROFILE_PURPOSE, ProfileUpdate};
 use crate::{App, ErrorKind, Result};
 
+shardfeed_store::define_tables! {
+    /// Maps a user whose public profile is not stored to the last name that they signed.
+    const KNOWN_NAMES: Table<UserId, String> = ("known names/v1", Copied, User);
+    /// The users whose stored public profile is older than their known name, or than its withdrawal.
+    const OUTDATED_PROFILES: Table<UserId, ()> = ("outdated profiles/v1", Copied, User);
+    /// Holds the id of the last profile that this device published.
+    const LAST_OWN_PROFILE: Table<(), Hash> = ("last own profile/v1", Copied, User);
+}
+
 /// A longer profile name is cut, because a timeline repeats it for every entry.
 const NAME_CHARACTERS_MAX: usize = 100;
 /// The most earlier profiles that one change deletes.
 const REPLACED_PROFILE_COUNT_MAX: usize = 100;
-/// Maps a user whose public profile is not stored to the last name that they signed.
-const KNOWN_NAME_NAMESPACE: &str = "known names/v1";
-/// The users whose stored public profile is older than their known name, or than its withdrawal.
-const OUTDATED_NAMESPACE: &str = "outdated profiles/v1";
-/// Holds the id of the last profile that this device published.
-const LAST_PROFILE_NAMESPACE: &str = "last own profile/v1";
 
 /// A user's newest entry of the purpose `profile`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
@@ -148,7 +151,7 @@ impl App {
         if user_id != self.get_user_id()
             && (profile.name.is_none() || self.is_profile_outdated(user_id)?)
         {
-            let name: Option<String> = self.store.get_value(KNOWN_NAME_NAMESPACE, &user_id.0)?;
+            let name: Option<String> = self.store.get_row(KNOWN_NAMES, &user_id)?;
             profile.name = Profile::new(user_id, name.as_deref(), None).name;
         }
         Ok(profile)
@@ -184,7 +187,7 @@ impl App {
     }
 
     fn is_profile_outdated(&self, user_id: UserId) -> Result<bool> {
-        Ok((self.store.get_value::<()>(OUTDATED_NAMESPACE, &user_id.0)?).is_some())
+        Ok(self.store.has_row(OUTDATED_PROFILES, &user_id)?)
     }
 
     /// Remembers the `name` that `user_id` wrote to a group, or its withdrawal. It is from a profile with
@@ -201,33 +204,28 @@ impl App {
             && !self.follows_all_purposes(&user_id)
             && !matches!(self.social.get_contact_selection(&user_id), Some((_, true)));
         if is_newer {
-            self.store.put_value(OUTDATED_NAMESPACE, &user_id.0, &())?;
+            self.store.put_row(OUTDATED_PROFILES, &user_id, &())?;
         } else if item.is_none() {
-            self.store.delete_value(OUTDATED_NAMESPACE, &user_id.0)?;
+            self.store.delete_row(OUTDATED_PROFILES, &user_id)?;
         } else if self.is_profile_outdated(user_id)? {
             return Ok(());
         }
         match name {
             None => self.delete_known_name(user_id),
-            Some(name) if is_newer => {
-                Ok(self
-                    .store
-                    .put_value(KNOWN_NAME_NAMESPACE, &user_id.0, &name)?)
-            }
+            Some(name) if is_newer => Ok(self.store.put_row(KNOWN_NAMES, &user_id, &name)?),
             name => self.save_known_name(user_id, name),
         }
     }
 
     /// Forgets the name that `user_id` has withdrawn.
     fn delete_known_name(&mut self, user_id: UserId) -> Result<()> {
-        self.store.delete_value(KNOWN_NAME_NAMESPACE, &user_id.0)?;
+        self.store.delete_row(KNOWN_NAMES, &user_id)?;
         Ok(())
     }
 
     /// Deletes this user's profiles other than `current_id`, so that peers erase their text.
     pub(super) fn delete_replaced_profiles(&mut self, current_id: Hash) -> Result<()> {
-        self.store
-            .put_value(LAST_PROFILE_NAMESPACE, &[], &current_id)?;
+        self.store.put_row(LAST_OWN_PROFILE, &(), &current_id)?;
         if !self.is_device_linked() {
             return Ok(());
         }
@@ -243,7 +241,7 @@ impl App {
     /// time. If the newest one has all values, its writer only deletes the others. Order times differ
     /// between devices, so each could take its own for the newest; the signed timestamps decide.
     pub(crate) fn review_replaced_profiles(&mut self) -> Result<()> {
-        let Some(entry_id) = self.store.get_value(LAST_PROFILE_NAMESPACE, &[])? else {
+        let Some(entry_id) = self.store.get_row(LAST_OWN_PROFILE, &())? else {
             return Ok(());
         };
         let items = self.list_own_profiles()?;
@@ -273,12 +271,7 @@ impl App {
         user_id: UserId,
         heads: &[HeadChange],
     ) -> Result<()> {
-        if (self
-            .store
-            .get_value::<String>(KNOWN_NAME_NAMESPACE, &user_id.0)?)
-        .is_none()
-            && !self.is_profile_outdated(user_id)?
-        {
+        if !self.store.has_row(KNOWN_NAMES, &user_id)? && !self.is_profile_outdated(user_id)? {
             return Ok(());
         }
         for change in heads.iter().filter(|change| change.head.sequence > 0) {
@@ -287,7 +280,7 @@ impl App {
                 .get_log(&Topic::User(user_id), &change.head.log_id)?;
             if log.is_some_and(|log| log.scope.as_purpose() == Some(PROFILE_PURPOSE)) {
                 self.delete_known_name(user_id)?;
-                self.store.delete_value(OUTDATED_NAMESPACE, &user_id.0)?;
+                self.store.delete_row(OUTDATED_PROFILES, &user_id)?;
                 return self.save_known_name(user_id, None);
             }
         }
@@ -315,8 +308,7 @@ impl App {
         }
         let name = read_public_profile(&mut self.store, user_id)?.name.or(name);
         if let Some(name) = Profile::new(user_id, name.as_deref(), None).name {
-            self.store
-                .put_value(KNOWN_NAME_NAMESPACE, &user_id.0, &name)?;
+            self.store.put_row(KNOWN_NAMES, &user_id, &name)?;
         }
         Ok(())
     }

@@ -13,9 +13,13 @@ use super::EntryQuery;
 use crate::app::Action;
 use crate::{App, Event, Result};
 
-const NAMESPACE: &str = "volatile/read marks";
-/// Has the groups whose stored marks are all in the own-devices group.
-const SHARED_NAMESPACE: &str = "volatile/shared read marks";
+shardfeed_store::define_tables! {
+    const READ_MARKS: Table<GroupId, BTreeMap<LogPrefix, u64>> =
+        ("volatile/read marks", Salvaged, User);
+    /// Has the groups whose stored marks are all in the own-devices group.
+    const SHARED_READ_MARKS: Table<GroupId, ()> = ("volatile/shared read marks", Derived, User);
+}
+
 /// Starts an entry of the own-devices group that holds marks. Settings start with their version.
 const ENTRY_TAG: u8 = u8::MAX;
 const MAX_MARKS_PER_ENTRY: usize = 4096;
@@ -40,7 +44,7 @@ impl App {
     pub(super) fn load_read_marks(&self, group_id: GroupId) -> Result<ReadMarks> {
         Ok(ReadMarks(
             self.store
-                .get_value(NAMESPACE, &group_id.0)?
+                .get_row(READ_MARKS, &group_id)?
                 .unwrap_or_default(),
         ))
     }
@@ -63,13 +67,9 @@ impl App {
         }
         let mut unshared = self.merge_read_marks(group_id, marks)?;
         if !self.shares_read_state() {
-            self.store.delete_value(SHARED_NAMESPACE, &group_id.0)?;
-        } else if self
-            .store
-            .get_value::<()>(SHARED_NAMESPACE, &group_id.0)?
-            .is_none()
-        {
-            self.store.put_value(SHARED_NAMESPACE, &group_id.0, &())?;
+            self.store.delete_row(SHARED_READ_MARKS, &group_id)?;
+        } else if !self.store.has_row(SHARED_READ_MARKS, &group_id)? {
+            self.store.put_row(SHARED_READ_MARKS, &group_id, &())?;
             unshared = Vec::from_iter(self.load_read_marks(group_id)?.0);
         }
         self.append_read_marks(group_id, &unshared)
@@ -85,7 +85,7 @@ impl App {
             }
         }
         if !self.merge_read_marks(group_id, marks)?.is_empty() {
-            self.store.delete_value(SHARED_NAMESPACE, &group_id.0)?;
+            self.store.delete_row(SHARED_READ_MARKS, &group_id)?;
         }
         Ok(())
     }
@@ -120,7 +120,7 @@ impl App {
         marks.retain(|(prefix, sequence)| *sequence > stored.get(prefix).copied().unwrap_or(0));
         if !marks.is_empty() {
             stored.extend(marks.iter().copied());
-            self.store.put_value(NAMESPACE, &group_id.0, &stored)?;
+            self.store.put_row(READ_MARKS, &group_id, &stored)?;
         }
         Ok(marks)
     }

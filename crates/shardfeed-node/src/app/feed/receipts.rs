@@ -6,7 +6,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use shardfeed_core::codec::encode_value;
 use shardfeed_core::{GroupId, Hash, PeerKey, Topic};
 use shardfeed_store::{ContentEntry, LogKind};
 
@@ -14,13 +13,18 @@ use crate::app::Action;
 use crate::app::attachments::Keeper;
 use crate::{App, Event, Result};
 
-const NAMESPACE: &str = "volatile/unconfirmed";
-/// Maps a group to the digest of the removals that its receipts follow.
-const REMOVALS_NAMESPACE: &str = "volatile/receipt removals";
-/// Maps the key of a relay to the id of the store that its receipts refer to.
-const RELAY_STORES_NAMESPACE: &str = "volatile/receipt relay stores";
-/// Maps a topic to the arrival position before which a peer had confirmed every write at the last reset.
-const WITHDRAWN_NAMESPACE: &str = "volatile/withdrawn receipts";
+shardfeed_store::define_tables! {
+    const UNCONFIRMED_WRITES: Table<Topic, (Topic, RangeInclusive<u64>)> =
+        ("volatile/unconfirmed", Derived, User);
+    /// Maps a group to the digest of the removals that its receipts follow.
+    const RECEIPT_REMOVALS: Table<GroupId, Hash> = ("volatile/receipt removals", Salvaged, User);
+    /// Maps the key of a relay to the id of the store that its receipts refer to.
+    const RECEIPT_RELAY_STORES: Table<PeerKey, u32> =
+        ("volatile/receipt relay stores", Salvaged, User);
+    /// Maps a topic to the arrival position before which a peer had confirmed every write at the last reset.
+    const WITHDRAWN_RECEIPTS: Table<Topic, u64> = ("volatile/withdrawn receipts", Derived, User);
+}
+
 /// The first unconfirmed position after a reset. No entry has it.
 const RESET_POSITION: u64 = 0;
 
@@ -35,7 +39,7 @@ pub(super) struct UnconfirmedWrites {
 
 impl App {
     pub(super) fn load_unconfirmed_writes(&mut self) -> Result<()> {
-        let values = self.store.list_values(NAMESPACE, &[])?;
+        let values = self.store.list_rows(UNCONFIRMED_WRITES)?;
         self.feed.unconfirmed.positions = values.into_iter().map(|(_, value)| value).collect();
         if self.store.take_rebuild_mark()? {
             let groups = self
@@ -131,7 +135,8 @@ impl App {
         let previous = self.feed.unconfirmed.positions.get(&topic);
         let confirmed_end = previous.map_or(last_position + 1, |range| *range.start());
         if confirmed_end > self.read_withdrawn_end(topic)? {
-            (self.store).put_value(WITHDRAWN_NAMESPACE, &encode_value(&topic), &confirmed_end)?;
+            self.store
+                .put_row(WITHDRAWN_RECEIPTS, &topic, &confirmed_end)?;
         }
         let last_position = previous.map_or(last_position, |range| last_position.max(*range.end()));
         if previous != Some(&(RESET_POSITION..=last_position)) {
@@ -149,12 +154,12 @@ impl App {
         group_id: GroupId,
         removal_digest: Hash,
     ) -> Result<()> {
-        let previous = self.store.get_value(REMOVALS_NAMESPACE, &group_id.0)?;
+        let previous = self.store.get_row(RECEIPT_REMOVALS, &group_id)?;
         if removal_digest == previous.unwrap_or_default() {
             return Ok(());
         }
         self.store
-            .put_value(REMOVALS_NAMESPACE, &group_id.0, &removal_digest)?;
+            .put_row(RECEIPT_REMOVALS, &group_id, &removal_digest)?;
         if self.get_own_devices_group_id() == Some(group_id) {
             self.reset_receipts(Topic::User(self.get_user_id()))?;
             self.remove_keeper(None, Keeper::Device)?;
@@ -169,7 +174,7 @@ impl App {
         key: PeerKey,
         store_id: u32,
     ) -> Result<()> {
-        let previous = self.store.get_value(RELAY_STORES_NAMESPACE, &key.0)?;
+        let previous = self.store.get_row(RECEIPT_RELAY_STORES, &key)?;
         if previous == Some(store_id) {
             return Ok(());
         }
@@ -179,9 +184,7 @@ impl App {
             self.reset_receipts(topic)?;
             self.remove_keeper(Some(topic), Keeper::Relay(key))?;
         }
-        Ok(self
-            .store
-            .put_value(RELAY_STORES_NAMESPACE, &key.0, &store_id)?)
+        Ok(self.store.put_row(RECEIPT_RELAY_STORES, &key, &store_id)?)
     }
 
     /// Requests a receipt for each topic that awaits one. Subscribers with equal digests get no
@@ -220,7 +223,7 @@ impl App {
     }
 
     fn read_withdrawn_end(&self, topic: Topic) -> Result<u64> {
-        let position = (self.store).get_value(WITHDRAWN_NAMESPACE, &encode_value(&topic))?;
+        let position = self.store.get_row(WITHDRAWN_RECEIPTS, &topic)?;
         Ok(position.unwrap_or(RESET_POSITION))
     }
 
@@ -246,7 +249,7 @@ impl App {
 
     pub(crate) fn clear_unconfirmed(&mut self, topic: Topic) -> Result<()> {
         if self.feed.unconfirmed.positions.remove(&topic).is_some() {
-            self.store.delete_value(NAMESPACE, &encode_value(&topic))?;
+            self.store.delete_row(UNCONFIRMED_WRITES, &topic)?;
             self.emit_delivery_change(topic);
         }
         Ok(())
@@ -265,7 +268,7 @@ impl App {
             return self.clear_unconfirmed(topic);
         }
         self.store
-            .put_value(NAMESPACE, &encode_value(&topic), &(topic, &positions))?;
+            .put_row(UNCONFIRMED_WRITES, &topic, &(topic, positions.clone()))?;
         if (self.feed.unconfirmed.positions.insert(topic, positions)).is_none() {
             self.emit_delivery_change(topic);
         }

@@ -8,11 +8,13 @@ use super::PageRequest;
 use crate::app::Action;
 use crate::{App, Error, Event, Result};
 
-const NAMESPACE: &str = "storage";
-/// The limits that were set explicitly.
-const LIMITS_KEY: &[u8] = b"explicit limits";
-/// The whole policy, as releases up to 0.2.0 saved it. It takes the place of the defaults.
-const SAVED_POLICY_KEY: &[u8] = b"limits";
+shardfeed_store::define_tables! {
+    /// The limits that were set explicitly.
+    const EXPLICIT_LIMITS: Table<(), StorageLimits> =
+        ("storage", Copied, Machine, b"explicit limits");
+    /// The whole policy, as releases up to 0.2.0 saved it. It replaces the defaults.
+    const SAVED_POLICY: Table<(), StoragePolicy> = ("storage", Copied, Machine, b"limits");
+}
 
 /// Limits on data received from peers. In an update, a missing field keeps its value.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
@@ -164,7 +166,7 @@ impl App {
             self.store.release_disk_reserve()?;
         }
         let limits = limits.merge_with(self.read_explicit_limits()?);
-        self.store.put_value(NAMESPACE, LIMITS_KEY, &limits)?;
+        self.store.put_row(EXPLICIT_LIMITS, &(), &limits)?;
         self.load_storage_policy()?;
         self.update_mirror_capacities()?;
         self.push_action(Action::RetryRefused);
@@ -273,7 +275,7 @@ impl App {
                 ..StoragePolicy::RELAY
             },
         };
-        let saved = self.store.get_value(NAMESPACE, SAVED_POLICY_KEY)?;
+        let saved = self.store.get_row(SAVED_POLICY, &())?;
         let policy = self
             .read_explicit_limits()?
             .apply_to(saved.unwrap_or(default));
@@ -291,7 +293,7 @@ impl App {
     fn read_explicit_limits(&self) -> Result<StorageLimits> {
         Ok(self
             .store
-            .get_value(NAMESPACE, LIMITS_KEY)?
+            .get_row(EXPLICIT_LIMITS, &())?
             .unwrap_or_default())
     }
 

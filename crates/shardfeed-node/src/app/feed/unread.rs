@@ -11,12 +11,16 @@ use crate::app::Action;
 use crate::app::groups::read_history_end;
 use crate::{App, Error, Event, Result};
 
+shardfeed_store::define_tables! {
+    /// Maps a group to the arrival position up to which it was read.
+    const READ_POSITIONS: Table<GroupId, u64> = ("volatile/read_position", Derived, User);
+    /// Set once the read marks cover those positions.
+    const READ_POSITION_MIGRATION: Table<(), ()> =
+        ("volatile/migrated read positions", Derived, User);
+}
+
 /// Unread messages of one group are counted up to this number.
 pub const MAX_UNREAD_COUNT: u64 = 999;
-/// Maps a group to the arrival position up to which it was read.
-const NAMESPACE: &str = "volatile/read_position";
-/// Set once the read marks cover those positions.
-const MIGRATED_NAMESPACE: &str = "volatile/migrated read positions";
 
 /// A group's unread messages.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, utoipa::ToSchema)]
@@ -78,19 +82,15 @@ impl App {
 
     /// Derives read marks from the positions once. Release 0.1.0 had only those, and a rebuild drops them.
     pub(crate) fn migrate_read_positions(&mut self) -> Result<()> {
-        if self.store.is_disk_full()
-            || (self.store.get_value::<()>(MIGRATED_NAMESPACE, &[])?).is_some()
-        {
+        if self.store.is_disk_full() || self.store.has_row(READ_POSITION_MIGRATION, &())? {
             return Ok(());
         }
-        let positions = self.store.list_values(NAMESPACE, &[])?;
-        for (key, position) in &positions {
-            if let Ok(group_id) = key[..].try_into().map(GroupId) {
-                self.derive_read_marks(group_id, *position)?;
-            }
+        let positions = self.store.list_rows(READ_POSITIONS)?;
+        for (group_id, position) in &positions {
+            self.derive_read_marks(*group_id, *position)?;
         }
         if !positions.is_empty() {
-            self.store.put_value(MIGRATED_NAMESPACE, &[], &())?;
+            self.store.put_row(READ_POSITION_MIGRATION, &(), &())?;
         }
         Ok(())
     }
@@ -106,8 +106,11 @@ impl App {
         }
         for group_id in self.list_merged_groups(group_id) {
             if through.is_none() {
-                self.store
-                    .put_value(NAMESPACE, &group_id.0, &self.store.read_cursor().position)?;
+                self.store.put_row(
+                    READ_POSITIONS,
+                    &group_id,
+                    &self.store.read_cursor().position,
+                )?;
             }
             self.advance_read_marks(group_id, through)?;
             self.push_action(Action::Emit(Event::Group { group_id }));
@@ -123,7 +126,7 @@ impl App {
             if let Some(hidden_ids) = self.get_hidden_entries(group_id) {
                 let marks = self.load_read_marks(group_id)?;
                 let read = ReadState {
-                    position: self.store.get_value(NAMESPACE, &group_id.0)?.unwrap_or(0),
+                    position: self.store.get_row(READ_POSITIONS, &group_id)?.unwrap_or(0),
                     history_end_ms: read_history_end(&self.store, group_id)?,
                     get_sequence: |log: &_| marks.get_sequence(log),
                 };

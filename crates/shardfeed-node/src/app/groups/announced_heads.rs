@@ -10,7 +10,7 @@ use shardfeed_core::group::{Author, CutOff, Membership, OperationSource, Removal
 use shardfeed_core::{DeviceId, GroupId, Hash};
 
 use super::ledger::{Ledger, MAX_CUT_OFFS};
-use super::register::{MEMBERSHIP_HEAD_TAG, REGISTER_NAMESPACE, Register, Setting, Settings};
+use super::register::{MEMBERSHIP_HEAD_TAG, REGISTERS, Register, Setting, Settings};
 use crate::{App, Result};
 
 impl Ledger {
@@ -179,9 +179,7 @@ impl App {
     /// Reads the announced heads of all admissions, each with its author.
     pub(super) fn read_announced_heads(&self, group_id: GroupId) -> Result<Vec<(Author, CutOff)>> {
         let prefix = encode_value(&(MEMBERSHIP_HEAD_TAG, group_id.0));
-        let registers = self
-            .store
-            .list_values::<Register>(REGISTER_NAMESPACE, &prefix)?;
+        let registers = self.store.list_prefixed_rows(REGISTERS, &prefix)?;
         let heads = registers
             .into_iter()
             .filter_map(|(_, register)| match register.setting {

@@ -12,20 +12,24 @@ use std::ops::ControlFlow;
 use shardfeed_core::codec::encode_value;
 use shardfeed_core::group::{Author, Change, CutOff, GroupKind, Membership, Role};
 use shardfeed_core::log::PayloadHeader;
-use shardfeed_core::{GroupId, Hash, Topic};
+use shardfeed_core::{GroupId, Hash, LogId, Topic};
 use shardfeed_store::LogKind;
 
 use super::GroupState;
-use super::register::{CHAT_DELETION_TAG, REGISTER_NAMESPACE, Register, Setting, Settings};
+use super::register::{CHAT_DELETION_TAG, REGISTERS, Setting, Settings};
 use crate::app::identity::DeviceState;
 use crate::{App, Result};
 
-/// Maps a group to its id and the membership that this device has left on a deletion.
-const PENDING_NAMESPACE: &str = "pending chat deletions/v1";
-/// Earlier builds mapped a deleted conversation to its membership and the ids of the held operations.
-const LEGACY_NAMESPACE: &str = "conditional departures/v1";
-/// Maps a log of the own-devices group to the last sequence that was searched for skipped deletions.
-const SCANNED_NAMESPACE: &str = "scanned chat deletions/v1";
+shardfeed_store::define_tables! {
+    /// Maps a group to its id and the membership that this device has left on a deletion.
+    const PENDING_DELETIONS: Table<GroupId, (GroupId, Membership)> =
+        ("pending chat deletions/v1", Copied, User);
+    /// Earlier builds mapped a deleted conversation to its membership and the ids of the held operations.
+    const LEGACY_DELETIONS: Table<GroupId, (Membership, Vec<Hash>)> =
+        ("conditional departures/v1", Copied, User);
+    /// Maps a log of the own-devices group to the last sequence that was searched for skipped deletions.
+    const SCANNED_SEQUENCES: Table<LogId, u64> = ("scanned chat deletions/v1", Copied, User);
+}
 
 /// Whether one of `heads` is the operation `known`, or follows it in its log.
 fn covers_operation(heads: &[CutOff], known: &CutOff) -> bool {
@@ -46,7 +50,7 @@ impl App {
         let record = self.get_record(group_id)?;
         Ok(record.state == GroupState::Left
             && record.remover.is_none()
-            && self.store.get_value(PENDING_NAMESPACE, &group_id.0)?
+            && self.store.get_row(PENDING_DELETIONS, &group_id)?
                 == Some((group_id, record.membership))
             && !self.is_departure_shared(group_id, record.membership)?)
     }
@@ -75,7 +79,7 @@ impl App {
         );
         if deletions.is_empty() {
             if !is_active {
-                self.store.delete_value(PENDING_NAMESPACE, &group_id.0)?;
+                self.store.delete_row(PENDING_DELETIONS, &group_id)?;
                 self.cancel_departure(group_id)?;
             }
             return Ok(!is_active);
@@ -101,12 +105,12 @@ impl App {
     /// Departs from each conversation that every live device has deleted. It is called after a sync of
     /// the settings, because the operation that voids a deletion can follow it in the same transfer.
     pub(super) fn finish_chat_deletions(&mut self) -> Result<()> {
-        let pending = (self.store).list_values::<(GroupId, Membership)>(PENDING_NAMESPACE, &[])?;
+        let pending = self.store.list_rows(PENDING_DELETIONS)?;
         for (key, (group_id, _)) in pending {
             if !self.groups.registry.contains(&group_id)
                 || !self.is_chat_deletion_pending(group_id)?
             {
-                self.store.delete_value(PENDING_NAMESPACE, &key)?;
+                self.store.delete_row(PENDING_DELETIONS, &key)?;
                 continue;
             }
             let (deletions, devices) = (self.list_valid_deletions(group_id)?, self.list_devices()?);
@@ -115,7 +119,7 @@ impl App {
                     || (deletions.iter()).any(|(deleter, _)| deleter.device_id == device.device_id)
             });
             if is_unanimous && self.require_active_device().is_ok() {
-                self.store.delete_value(PENDING_NAMESPACE, &key)?;
+                self.store.delete_row(PENDING_DELETIONS, &key)?;
                 self.mark_departure_pending(group_id)?;
                 self.share_group(group_id)?;
                 self.review_group(group_id)?;
@@ -134,8 +138,8 @@ impl App {
             return Ok(());
         }
         for log in (self.store).list_logs_of_kind(&Topic::Group(group_id), LogKind::Group)? {
-            let (key, last_sequence) = (log.head.log_id.0, log.get_visible_length());
-            let scanned_sequence = self.store.get_value(SCANNED_NAMESPACE, &key)?.unwrap_or(0);
+            let (key, last_sequence) = (log.head.log_id, log.get_visible_length());
+            let scanned_sequence = self.store.get_row(SCANNED_SEQUENCES, &key)?.unwrap_or(0);
             let writer_id = self.get_log_author(&log)?.device_id;
             if scanned_sequence >= last_sequence
                 || writer_id == self.get_device_id()
@@ -158,7 +162,8 @@ impl App {
                 ControlFlow::Continue(())
             })?;
             self.merge_settings(Settings(registers))?;
-            (self.store).put_value(SCANNED_NAMESPACE, &key, &last_sequence)?;
+            self.store
+                .put_row(SCANNED_SEQUENCES, &key, &last_sequence)?;
         }
         Ok(())
     }
@@ -173,7 +178,7 @@ impl App {
         let Some((membership, held_ids)) = self.read_legacy_chat_deletion(group_id)? else {
             return Ok(());
         };
-        self.store.delete_value(LEGACY_NAMESPACE, &group_id.0)?;
+        self.store.delete_row(LEGACY_DELETIONS, &group_id)?;
         if self.is_departure_pending(group_id)?
             && self.get_record(group_id)?.membership == membership
             && self.require_active_device().is_ok()
@@ -192,7 +197,7 @@ impl App {
         &self,
         group_id: GroupId,
     ) -> Result<Option<(Membership, Vec<Hash>)>> {
-        Ok(self.store.get_value(LEGACY_NAMESPACE, &group_id.0)?)
+        Ok(self.store.get_row(LEGACY_DELETIONS, &group_id)?)
     }
 
     fn mark_chat_deletion_pending(
@@ -200,7 +205,8 @@ impl App {
         group_id: GroupId,
         membership: Membership,
     ) -> Result<()> {
-        (self.store).put_value(PENDING_NAMESPACE, &group_id.0, &(group_id, membership))?;
+        self.store
+            .put_row(PENDING_DELETIONS, &group_id, &(group_id, membership))?;
         self.update_record(group_id, |record| {
             (record.state, record.remover) = (GroupState::Left, None);
             record.is_checking_removal = false;
@@ -232,7 +238,7 @@ impl App {
     /// every announced operation that this device lacks.
     fn list_valid_deletions(&mut self, group_id: GroupId) -> Result<Vec<(Author, Vec<CutOff>)>> {
         let prefix = encode_value(&(CHAT_DELETION_TAG, group_id.0));
-        let registers = (self.store).list_values::<Register>(REGISTER_NAMESPACE, &prefix)?;
+        let registers = self.store.list_prefixed_rows(REGISTERS, &prefix)?;
         if registers.is_empty() {
             return Ok(Vec::new());
         }
@@ -293,7 +299,7 @@ mod tests {
         network.run_for(Duration::from_secs(60));
         network.call(tablet, |app| {
             assert!(app.read_register(&setting)?.is_some());
-            (app.store).delete_value(REGISTER_NAMESPACE, &setting.compute_key())?;
+            app.store.delete_row(REGISTERS, &setting.compute_key())?;
             Ok(())
         })?;
         let store = network.stop_node(tablet);

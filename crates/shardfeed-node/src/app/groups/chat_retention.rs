@@ -186,7 +186,7 @@ mod tests {
                         network.call(node, |app| app.delete_handover_progress(group_id))?;
                     }
                     let mut store = network.stop_node(node);
-                    store.delete_value("storage/migrated version", &[])?;
+                    store.delete_row(crate::app::upgrade::MIGRATED_VERSION, &())?;
                     network.start_node(node, store)?;
                     assert_eq!(
                         network.call(node, |app| app.is_purge_requested(group_id))?,

@@ -7,8 +7,10 @@ use super::{GroupState, GroupView, MemberRole};
 use crate::app::feed::{PageRequest, TimelineEntry, TimelineQuery};
 use crate::{App, Reason, Result};
 
-/// Maps a group to the time at which another member's log last grew on this device.
-const ARRIVAL_NAMESPACE: &str = "volatile/chat arrivals";
+shardfeed_store::define_tables! {
+    /// Maps a group to the time at which another member's log last grew on this device.
+    const CHAT_ARRIVALS: Table<GroupId, u64> = ("volatile/chat arrivals", Salvaged, User);
+}
 
 /// A group with what a list of conversations shows of it.
 #[derive(Debug, Clone, Serialize, utoipa::ToSchema)]
@@ -77,7 +79,7 @@ impl App {
         let mut last_activity_ms = self.compute_activity_time(group_id, last_message.as_ref())?;
         // A delayed message moves its chat up, where it stays once it is read.
         if let Some(message) = last_message.as_ref().filter(|_| unread_count > 0)
-            && let Some(arrival_ms) = self.store.get_value(ARRIVAL_NAMESPACE, &group_id.0)?
+            && let Some(arrival_ms) = self.store.get_row(CHAT_ARRIVALS, &group_id)?
             && (last_activity_ms + 1..=self.wall_clock_ms).contains(&arrival_ms)
             && !self.store.is_disk_full()
         {
@@ -100,7 +102,7 @@ impl App {
     pub(super) fn record_arrival(&mut self, group_id: GroupId) -> Result<()> {
         if self.get_record(group_id)?.has_synced && !self.is_file_mirror(group_id) {
             self.store
-                .put_value(ARRIVAL_NAMESPACE, &group_id.0, &self.wall_clock_ms)?;
+                .put_row(CHAT_ARRIVALS, &group_id, &self.wall_clock_ms)?;
         }
         Ok(())
     }

@@ -12,12 +12,16 @@ use super::GroupState;
 use crate::engine::has_relay_info;
 use crate::{App, Result};
 
-/// Maps a group whose departure waits to its id and an unused number.
-const NAMESPACE: &str = "departure waits/v1";
-/// Maps such a group to its id and the remaining milliseconds, once its timeout has started.
-const REMAINING_NAMESPACE: &str = "departure wait timeouts/v1";
-/// Has a value under the empty key once this device has synced its settings while it had a relay.
-const RELAY_NAMESPACE: &str = "has used relay/v1";
+shardfeed_store::define_tables! {
+    /// Maps a group whose departure waits to its id and an unused number.
+    const DEPARTURE_WAITS: Table<GroupId, (GroupId, u64)> = ("departure waits/v1", Copied, User);
+    /// Maps such a group to its id and the remaining milliseconds, once its timeout has started.
+    const REMAINING_TIMES: Table<GroupId, (GroupId, u64)> =
+        ("departure wait timeouts/v1", Copied, User);
+    /// Set once this device has synced its settings while it had a relay.
+    const USED_RELAY_MARK: Table<(), ()> = ("has used relay/v1", Copied, User);
+}
+
 /// The timeout of an admin's departure, which could void its additions, and of a decline, which
 /// could end a membership that another device has accepted, if a relay is expected to show those.
 /// It also applies if another device has used the admin's rights before.
@@ -34,8 +38,9 @@ impl App {
         if !self.has_other_live_device() {
             return Ok(());
         }
-        (self.store).put_value(NAMESPACE, &group_id.0, &(group_id, 0_u64))?;
-        self.store.delete_value(REMAINING_NAMESPACE, &group_id.0)?;
+        self.store
+            .put_row(DEPARTURE_WAITS, &group_id, &(group_id, 0_u64))?;
+        self.store.delete_row(REMAINING_TIMES, &group_id)?;
         let record = self.get_record(group_id)?;
         if record.role == Role::Admin || record.state == GroupState::Invited {
             return Ok(());
@@ -59,19 +64,17 @@ impl App {
     /// Returns at most how much longer the departure waits, or `None` if it does not.
     pub(super) fn get_departure_delay(&self, group_id: GroupId) -> Result<Option<Duration>> {
         if self.get_record(group_id)?.state != GroupState::Left
-            || (self.store)
-                .get_value::<(GroupId, u64)>(NAMESPACE, &group_id.0)?
-                .is_none()
+            || (self.store).get_row(DEPARTURE_WAITS, &group_id)?.is_none()
         {
             return Ok(None);
         }
         Ok(self.read_remaining_time(group_id)?.or(Some(LONG_TIMEOUT)))
     }
 
-    /// The stores of earlier builds lack [`RELAY_NAMESPACE`], but have the infos of their relays.
+    /// The stores of earlier builds lack [`USED_RELAY_MARK`], but have the infos of their relays.
     fn has_used_relay(&self) -> Result<bool> {
         Ok(self.groups.has_reached_relay
-            || self.store.get_value::<()>(RELAY_NAMESPACE, &[])?.is_some()
+            || self.store.has_row(USED_RELAY_MARK, &())?
             || has_relay_info(&self.store)?)
     }
 
@@ -84,11 +87,11 @@ impl App {
         }
         if self.groups.has_reached_relay
             && !self.store.is_disk_full()
-            && self.store.get_value::<()>(RELAY_NAMESPACE, &[])?.is_none()
+            && !self.store.has_row(USED_RELAY_MARK, &())?
         {
-            self.store.put_value(RELAY_NAMESPACE, &[], &())?;
+            self.store.put_row(USED_RELAY_MARK, &(), &())?;
         }
-        for (_, (group_id, _)) in self.store.list_values::<(GroupId, u64)>(NAMESPACE, &[])? {
+        for (_, (group_id, _)) in self.store.list_rows(DEPARTURE_WAITS)? {
             self.finish_departure_wait(group_id)?;
         }
         self.finish_chat_deletions()
@@ -136,8 +139,8 @@ impl App {
     }
 
     fn finish_departure_wait(&mut self, group_id: GroupId) -> Result<()> {
-        self.store.delete_value(NAMESPACE, &group_id.0)?;
-        self.store.delete_value(REMAINING_NAMESPACE, &group_id.0)?;
+        self.store.delete_row(DEPARTURE_WAITS, &group_id)?;
+        self.store.delete_row(REMAINING_TIMES, &group_id)?;
         if !self.groups.registry.contains(&group_id) {
             return Ok(());
         }
@@ -164,19 +167,19 @@ impl App {
     }
 
     fn list_remaining_times(&self) -> Result<Vec<(GroupId, Duration)>> {
-        let values = (self.store).list_values::<(GroupId, u64)>(REMAINING_NAMESPACE, &[])?;
+        let values = self.store.list_rows(REMAINING_TIMES)?;
         let times = (values.into_iter())
             .map(|(_, (group_id, time_ms))| (group_id, Duration::from_millis(time_ms)));
         Ok(times.collect())
     }
 
     fn read_remaining_time(&self, group_id: GroupId) -> Result<Option<Duration>> {
-        let value = (self.store).get_value::<(GroupId, u64)>(REMAINING_NAMESPACE, &group_id.0)?;
+        let value = self.store.get_row(REMAINING_TIMES, &group_id)?;
         Ok(value.map(|(_, time_ms)| Duration::from_millis(time_ms)))
     }
 
     fn write_remaining_time(&mut self, group_id: GroupId, time: Duration) -> Result<()> {
         let value = (group_id, time.as_millis() as u64);
-        Ok((self.store).put_value(REMAINING_NAMESPACE, &group_id.0, &value)?)
+        Ok(self.store.put_row(REMAINING_TIMES, &group_id, &value)?)
     }
 }

@@ -7,8 +7,10 @@ use shardfeed_store::Store;
 use super::ledger::Ledger;
 use crate::Result;
 
-/// Maps a group to this user's admission and the logical clock of its addition.
-const NAMESPACE: &str = "volatile/history ends";
+shardfeed_store::define_tables! {
+    /// Maps a group to this user's admission and the logical clock of its addition.
+    const HISTORY_ENDS: Table<GroupId, (u32, u64)> = ("volatile/history ends", Derived, User);
+}
 
 /// Saves the logical clock at which `membership` was added, once `ledger` has that operation. It is
 /// at most `now_ms`, so that an inviter's fast clock hides no later message.
@@ -19,7 +21,7 @@ pub(super) fn save_history_end(
     ledger: &Ledger,
     now_ms: u64,
 ) -> Result<()> {
-    let saved = store.get_value::<(u32, u64)>(NAMESPACE, &group_id.0)?;
+    let saved = store.get_row(HISTORY_ENDS, &group_id)?;
     if saved.is_some_and(|(admission, _)| admission == membership.admission) {
         return Ok(());
     }
@@ -29,13 +31,13 @@ pub(super) fn save_history_end(
         .min();
     if let Some(clock) = addition_clock {
         let value = (membership.admission, clock.min(now_ms));
-        store.put_value(NAMESPACE, &group_id.0, &value)?;
+        store.put_row(HISTORY_ENDS, &group_id, &value)?;
     }
     Ok(())
 }
 
 /// Returns the logical clock below which a message is history, or 0 if none is.
 pub(crate) fn read_history_end(store: &Store, group_id: GroupId) -> Result<u64> {
-    let saved = store.get_value::<(u32, u64)>(NAMESPACE, &group_id.0)?;
+    let saved = store.get_row(HISTORY_ENDS, &group_id)?;
     Ok(saved.map_or(0, |(_, clock)| clock))
 }

@@ -8,15 +8,18 @@ use shardfeed_core::crypto::EncryptionKey;
 use shardfeed_core::group::{
     Change, Claim, Envelope, Invitation, MAX_ENVELOPE_RECIPIENTS, Membership, Role, Standing,
 };
-use shardfeed_core::{DeviceId, GroupId, LogId, UserId};
+use shardfeed_core::{DeviceId, GroupId, Hash, LogId, UserId};
 
 use super::GroupState;
 use super::ledger::Ledger;
 use crate::Result;
 use crate::app::App;
 
-const OFFER_NAMESPACE: &str = "group offers/v1";
-const REINSTATEMENT_NAMESPACE: &str = "group reinstatements/v1";
+shardfeed_store::define_tables! {
+    const OFFERS: Table<(UserId, GroupId), Offer> = ("group offers/v1", Copied, User);
+    const REINSTATEMENTS: Table<Hash, ()> = ("group reinstatements/v1", Copied, User);
+}
+
 /// The most epoch secrets in one envelope. The invitee requests any others.
 const MAX_ENVELOPE_KEYS: usize = 64;
 
@@ -37,7 +40,7 @@ pub(super) struct Offer {
 
 impl App {
     pub(super) fn start_offers(&mut self) -> Result<()> {
-        for (_, offer) in self.store.list_values::<Offer>(OFFER_NAMESPACE, &[])? {
+        for (_, offer) in self.store.list_rows(OFFERS)? {
             let user_id = offer.membership.user_id;
             self.groups.offers.insert(
                 (user_id, offer.invitation.descriptor.compute_group_id()),
@@ -99,19 +102,14 @@ impl App {
 
     fn save_offer(&mut self, group_id: GroupId, offer: Offer) -> Result<()> {
         let user_id = offer.membership.user_id;
-        self.store.put_value(
-            OFFER_NAMESPACE,
-            [user_id.0, group_id.0].as_flattened(),
-            &offer,
-        )?;
+        self.store.put_row(OFFERS, &(user_id, group_id), &offer)?;
         self.groups.offers.insert((user_id, group_id), offer);
         Ok(())
     }
 
     pub(super) fn withdraw_offer(&mut self, user_id: UserId, group_id: GroupId) -> Result<()> {
         if self.groups.offers.remove(&(user_id, group_id)).is_some() {
-            self.store
-                .delete_value(OFFER_NAMESPACE, [user_id.0, group_id.0].as_flattened())?;
+            self.store.delete_row(OFFERS, &(user_id, group_id))?;
             self.update_invitee_subscriptions(user_id);
         }
         Ok(())
@@ -340,9 +338,9 @@ impl App {
             let id = operation.source.id;
             if operation.change.get_invitees().contains(&membership)
                 && !valid_ids.contains(&id)
-                && (self.store.get_value::<()>(REINSTATEMENT_NAMESPACE, &id.0)?).is_none()
+                && !self.store.has_row(REINSTATEMENTS, &id)?
             {
-                self.store.put_value(REINSTATEMENT_NAMESPACE, &id.0, &())?;
+                self.store.put_row(REINSTATEMENTS, &id, &())?;
                 self.offer_invitation(group_id, membership, Role::Mirror)?;
             }
         }
@@ -361,13 +359,10 @@ impl App {
                 && let Standing::Active(active, role) =
                     ledger.roster.get_user_standing(&membership.user_id)
                 && active == membership
-                && self
-                    .store
-                    .get_value::<()>(REINSTATEMENT_NAMESPACE, &operation.source.id.0)?
-                    .is_none()
+                && !self.store.has_row(REINSTATEMENTS, &operation.source.id)?
             {
                 self.store
-                    .put_value(REINSTATEMENT_NAMESPACE, &operation.source.id.0, &())?;
+                    .put_row(REINSTATEMENTS, &operation.source.id, &())?;
                 self.offer_invitation(group_id, membership, role.min(Role::Member))?;
             }
         }

@@ -13,11 +13,13 @@ use super::register::SharedGroup;
 use crate::app::{Action, App, Service};
 use crate::{Error, Reason, Result};
 
+shardfeed_store::define_tables! {
+    /// The groups for which the inbox holds an invitation that arrived before the end of the present admission.
+    const DEFERRED_INVITATIONS: Table<GroupId, ()> = ("deferred invitations/v1", Copied, User);
+}
+
 /// Envelopes for further groups are ignored while this many invitations are unanswered.
 pub(super) const MAX_UNANSWERED_INVITATIONS: usize = 1000;
-
-/// The groups for which the inbox holds an invitation that arrived before the end of the present admission.
-const DEFERRED_NAMESPACE: &str = "deferred invitations/v1";
 
 impl App {
     /// Accepts an invitation that arrived in the inbox. The state becomes `member` once this device
@@ -186,10 +188,7 @@ impl App {
         if !record.has_ended()
             || record.role == Role::Mirror
             || self.require_active_device().is_err()
-            || (self
-                .store
-                .get_value::<()>(DEFERRED_NAMESPACE, &group_id.0)?)
-            .is_none()
+            || !self.store.has_row(DEFERRED_INVITATIONS, &group_id)?
         {
             return Ok(false);
         }
@@ -206,7 +205,7 @@ impl App {
     }
 
     pub(super) fn delete_deferred_invitations(&mut self, group_id: GroupId) -> Result<()> {
-        self.store.delete_value(DEFERRED_NAMESPACE, &group_id.0)?;
+        self.store.delete_row(DEFERRED_INVITATIONS, &group_id)?;
         Ok(())
     }
 
@@ -275,7 +274,7 @@ impl App {
         let membership = group.membership;
         let has_advanced = self.advance_membership(group)?;
         match self.get_record(group_id)?.membership.cmp(&membership) {
-            Ordering::Less => self.store.put_value(DEFERRED_NAMESPACE, &group_id.0, &())?,
+            Ordering::Less => self.store.put_row(DEFERRED_INVITATIONS, &group_id, &())?,
             Ordering::Equal => self.share_removed_parties(group_id, removed_parties)?,
             Ordering::Greater => {}
         }

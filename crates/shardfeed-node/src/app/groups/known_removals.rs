@@ -12,17 +12,23 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use shardfeed_core::group::{Change, EpochId, Membership, Role, Standing, VerifiedOperation};
 use shardfeed_core::replica::{LogRequest, Origin, Replica};
-use shardfeed_core::{DeviceId, GroupId, UserId};
+use shardfeed_core::{DeviceId, GroupId, LogId, UserId};
 
 use super::GroupState;
 use super::ledger::{Ledger, get_membership_subscription};
 use crate::{App, Result};
 
-/// Maps a group to its valid [`Removal`]s. The empty key shows that every group has been covered.
-const KNOWN_NAMESPACE: &str = "known removals/v1";
-const MISSING_NAMESPACE: &str = "missing removals/v1";
-/// Maps a group id and a log id to a batch with that membership log, as of its last removal.
-const LOG_COPY_NAMESPACE: &str = "removal log copies/v1";
+shardfeed_store::define_tables! {
+    /// The valid removals of each group.
+    const KNOWN_REMOVALS: Table<GroupId, BTreeSet<Removal>> = ("known removals/v1", Copied, User);
+    /// Set once [`KNOWN_REMOVALS`] covers every group.
+    const KNOWN_REMOVAL_MIGRATION: Table<(), ()> = ("known removals/v1", Copied, User, b"");
+    const MISSING_REMOVALS: Table<GroupId, MissingRemovals> = ("missing removals/v1", Copied, User);
+    /// Maps a group id and a log id to a batch with that membership log, as of its last removal.
+    const REMOVAL_LOG_COPIES: Table<(GroupId, LogId), Vec<u8>> =
+        ("removal log copies/v1", Copied, User);
+}
+
 /// Only this much of a log's start is copied.
 const MAX_LOG_COPY_BYTES: usize = 256 << 10;
 
@@ -90,10 +96,9 @@ impl App {
         {
             if missing.removals.is_empty() {
                 missing.unsafe_epochs.clear();
-                self.store.delete_value(MISSING_NAMESPACE, &group_id.0)?;
+                self.store.delete_row(MISSING_REMOVALS, &group_id)?;
             } else {
-                self.store
-                    .put_value(MISSING_NAMESPACE, &group_id.0, &missing)?;
+                self.store.put_row(MISSING_REMOVALS, &group_id, &missing)?;
             }
         }
         let operations = ledger.roster.iter_valid_operations(&ledger.graph);
@@ -105,8 +110,7 @@ impl App {
         let previous = self.read_known_removals(group_id)?;
         if removals != previous {
             self.save_log_copies(group_id, ledger, &previous)?;
-            self.store
-                .put_value(KNOWN_NAMESPACE, &group_id.0, &removals)?;
+            self.store.put_row(KNOWN_REMOVALS, &group_id, &removals)?;
         }
         Ok(missing.unsafe_epochs)
     }
@@ -134,9 +138,8 @@ impl App {
                 .store
                 .start_export(&subscription, vec![request], true)?;
             if let Some(batch) = self.store.export_batch(&mut export, MAX_LOG_COPY_BYTES)? {
-                let key = [group_id.0, log_id.0];
-                self.store
-                    .put_value(LOG_COPY_NAMESPACE, key.as_flattened(), &batch)?;
+                let key = (group_id, log_id);
+                self.store.put_row(REMOVAL_LOG_COPIES, &key, &batch)?;
             }
         }
         Ok(())
@@ -147,7 +150,7 @@ impl App {
         let subscription = get_membership_subscription(group_id);
         for (_, batch) in self
             .store
-            .list_values::<Vec<u8>>(LOG_COPY_NAMESPACE, &group_id.0)?
+            .list_prefixed_rows(REMOVAL_LOG_COPIES, &group_id)?
         {
             if let Err(error) = self
                 .store
@@ -161,14 +164,14 @@ impl App {
 
     pub(super) fn delete_known_removals(&mut self, group_id: GroupId) -> Result<()> {
         if !self.read_known_removals(group_id)?.is_empty() {
-            self.store.delete_value(KNOWN_NAMESPACE, &group_id.0)?;
-            self.store.delete_value(MISSING_NAMESPACE, &group_id.0)?;
+            self.store.delete_row(KNOWN_REMOVALS, &group_id)?;
+            self.store.delete_row(MISSING_REMOVALS, &group_id)?;
         }
         for (key, _) in self
             .store
-            .list_values::<Vec<u8>>(LOG_COPY_NAMESPACE, &group_id.0)?
+            .list_prefixed_rows(REMOVAL_LOG_COPIES, &group_id)?
         {
-            self.store.delete_value(LOG_COPY_NAMESPACE, &key)?;
+            self.store.delete_row(REMOVAL_LOG_COPIES, &key)?;
         }
         Ok(())
     }
@@ -217,8 +220,7 @@ impl App {
                         record.keys.iter().map(|(epoch_id, _)| *epoch_id).collect();
                 }
                 missing.removals = removals.clone();
-                self.store
-                    .put_value(MISSING_NAMESPACE, &group_id.0, &missing)?;
+                self.store.put_row(MISSING_REMOVALS, &group_id, &missing)?;
             }
             self.review_group(group_id)?;
             for removal in removals {
@@ -254,7 +256,7 @@ impl App {
     pub(in crate::app) fn migrate_known_removals(&mut self) -> Result<()> {
         if self.config.is_relay
             || self.store.is_disk_full()
-            || self.store.get_value::<()>(KNOWN_NAMESPACE, &[])?.is_some()
+            || self.store.has_row(KNOWN_REMOVAL_MIGRATION, &())?
         {
             return Ok(());
         }
@@ -262,7 +264,7 @@ impl App {
             let ledger = self.load_ledger(group_id)?;
             self.review_known_removals(group_id, &ledger)?;
         }
-        Ok(self.store.put_value(KNOWN_NAMESPACE, &[], &())?)
+        Ok(self.store.put_row(KNOWN_REMOVAL_MIGRATION, &(), &())?)
     }
 
     fn list_joined_group_ids(&self) -> Vec<GroupId> {
@@ -276,14 +278,14 @@ impl App {
     fn read_known_removals(&self, group_id: GroupId) -> Result<BTreeSet<Removal>> {
         Ok(self
             .store
-            .get_value(KNOWN_NAMESPACE, &group_id.0)?
+            .get_row(KNOWN_REMOVALS, &group_id)?
             .unwrap_or_default())
     }
 
     fn read_missing_removals(&self, group_id: GroupId) -> Result<MissingRemovals> {
         Ok(self
             .store
-            .get_value(MISSING_NAMESPACE, &group_id.0)?
+            .get_row(MISSING_REMOVALS, &group_id)?
             .unwrap_or_default())
     }
 }

@@ -19,13 +19,16 @@ use super::GroupState;
 use super::ledger::MAX_CUT_OFFS;
 use crate::{App, Result};
 
-/// Maps a group to the attestation in the notice that excluded this user.
-const NOTICE_NAMESPACE: &str = "exclusion notices/v1";
-/// Maps a group to the cut-offs in that notice, and the heads of the user's logs when it arrived.
-const NOTICE_HEADS_NAMESPACE: &str = "exclusion notice heads/v1";
+shardfeed_store::define_tables! {
+    /// Maps a group to the attestation in the notice that excluded this user.
+    const EXCLUSION_NOTICES: Table<GroupId, Attestation> = ("exclusion notices/v1", Copied, User);
+    /// Maps a group to the cut-offs in that notice, and the heads of the user's logs when it arrived.
+    const NOTICE_HEADS: Table<GroupId, Vec<CutOff>> = ("exclusion notice heads/v1", Copied, User);
+    const REFUSAL_SOURCES: Table<GroupId, RefusalSource> = ("refusal sources/v1", Copied, User);
+}
+
 /// Starts an envelope that holds a group id, and asks a former member to check its removal.
 const CHECK_REQUEST_TAG: u8 = 0x42;
-const SOURCE_NAMESPACE: &str = "refusal sources/v1";
 /// A removal check ends without a decision after this many verdicts by peers that may be behind.
 const MAX_INCONCLUSIVE_VERDICTS: u32 = 32;
 
@@ -63,16 +66,13 @@ impl App {
             signer,
             inconclusive_count: 0,
         };
-        Ok(self
-            .store
-            .put_value(SOURCE_NAMESPACE, &group_id.0, &source)?)
+        Ok(self.store.put_row(REFUSAL_SOURCES, &group_id, &source)?)
     }
 
     pub(super) fn delete_refusal_source(&mut self, group_id: GroupId) -> Result<()> {
-        self.store.delete_value(SOURCE_NAMESPACE, &group_id.0)?;
-        self.store.delete_value(NOTICE_NAMESPACE, &group_id.0)?;
-        self.store
-            .delete_value(NOTICE_HEADS_NAMESPACE, &group_id.0)?;
+        self.store.delete_row(REFUSAL_SOURCES, &group_id)?;
+        self.store.delete_row(EXCLUSION_NOTICES, &group_id)?;
+        self.store.delete_row(NOTICE_HEADS, &group_id)?;
         Ok(())
     }
 
@@ -83,11 +83,10 @@ impl App {
     ) -> Result<()> {
         let mut heads = self.list_own_cut_offs(group_id, self.get_record(group_id)?.membership)?;
         heads.extend(notice.iter_cut_offs());
-        self.store
-            .put_value(NOTICE_HEADS_NAMESPACE, &group_id.0, &heads)?;
+        self.store.put_row(NOTICE_HEADS, &group_id, &heads)?;
         Ok(self
             .store
-            .put_value(NOTICE_NAMESPACE, &group_id.0, notice.get_removal())?)
+            .put_row(EXCLUSION_NOTICES, &group_id, notice.get_removal())?)
     }
 
     /// Lists the cut-offs for a record of the exclusion of `membership`. They also cover the messages
@@ -98,8 +97,7 @@ impl App {
         membership: Membership,
     ) -> Result<Vec<CutOff>> {
         let mut cut_offs = self.list_own_cut_offs(group_id, membership)?;
-        let heads: Option<Vec<CutOff>> =
-            self.store.get_value(NOTICE_HEADS_NAMESPACE, &group_id.0)?;
+        let heads: Option<Vec<CutOff>> = self.store.get_row(NOTICE_HEADS, &group_id)?;
         // The cut-offs in a notice are unsigned, so they do not apply to operations.
         let membership_log_ids = self.load_ledger(group_id)?.graph.collect_log_ids();
         for head in heads.into_iter().flatten() {
@@ -127,8 +125,7 @@ impl App {
         }
         let (Some(source), Some(attestation)) = (
             self.find_unconfirmed_source(group_id)?,
-            self.store
-                .get_value::<Box<Attestation>>(NOTICE_NAMESPACE, &group_id.0)?,
+            self.store.get_row(EXCLUSION_NOTICES, &group_id)?,
         ) else {
             return Ok(false);
         };
@@ -148,7 +145,7 @@ impl App {
             group_id,
             source.membership.admission,
             OperationBody::Attest {
-                attestation,
+                attestation: Box::new(attestation),
                 cut_offs,
             },
         )?;
@@ -270,7 +267,7 @@ impl App {
     /// Returns the source of the refusal that is in force, unless this device holds the removal itself.
     fn find_unconfirmed_source(&mut self, group_id: GroupId) -> Result<Option<RefusalSource>> {
         let (ledger, record) = (self.load_ledger(group_id)?, self.get_record(group_id)?);
-        let source: Option<RefusalSource> = self.store.get_value(SOURCE_NAMESPACE, &group_id.0)?;
+        let source: Option<RefusalSource> = self.store.get_row(REFUSAL_SOURCES, &group_id)?;
         Ok(source.filter(|source| {
             let is_in_force = match record.state {
                 GroupState::Joining => record.membership > source.membership,
@@ -318,8 +315,7 @@ impl App {
             return Ok(false);
         };
         source.inconclusive_count = (source.inconclusive_count + 1) % MAX_INCONCLUSIVE_VERDICTS;
-        self.store
-            .put_value(SOURCE_NAMESPACE, &group_id.0, &source)?;
+        self.store.put_row(REFUSAL_SOURCES, &group_id, &source)?;
         Ok(source.inconclusive_count > 0)
     }
 }

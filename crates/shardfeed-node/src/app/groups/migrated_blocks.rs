@@ -12,16 +12,15 @@ use shardfeed_store::{LogKind, LogRow};
 use super::register::{Setting, Settings};
 use crate::{App, Result};
 
-/// Its empty key shows that [`App::migrate_dropped_invitations`] has run.
-const INVITATION_MIGRATION_NAMESPACE: &str = "invitation migration/v1";
+shardfeed_store::define_tables! {
+    /// Set once [`App::migrate_dropped_invitations`] has run.
+    const INVITATION_MIGRATION: Table<(), ()> = ("invitation migration/v1", Copied, User);
+}
 
 impl App {
     /// Handles the invitations by the users whom an earlier release unblocked without doing so.
     fn migrate_dropped_invitations(&mut self) -> Result<()> {
-        if (self
-            .store
-            .get_value::<()>(INVITATION_MIGRATION_NAMESPACE, &[])?)
-        .is_some()
+        if self.store.has_row(INVITATION_MIGRATION, &())?
             || self.store.is_disk_nearly_full()
             || !self.is_device_linked()
         {
@@ -32,9 +31,7 @@ impl App {
                 self.resume_invitations(user_id)?;
             }
         }
-        Ok(self
-            .store
-            .put_value(INVITATION_MIGRATION_NAMESPACE, &[], &())?)
+        Ok(self.store.put_row(INVITATION_MIGRATION, &(), &())?)
     }
 
     pub(in crate::app) fn migrate_blocks(&mut self) -> Result<()> {

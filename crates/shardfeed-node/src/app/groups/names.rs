@@ -13,10 +13,12 @@ use shardfeed_core::{GroupId, UserId};
 use crate::app::feed::Profile;
 use crate::{App, Result};
 
-/// Maps a group and a user to a [`MemberName`].
-const NAMESPACE: &str = "member names/v1";
-/// Maps a group to the `changed_ms` of the annotation that holds this user's name there.
-const CHANGE_NAMESPACE: &str = "own name changes/v1";
+shardfeed_store::define_tables! {
+    /// Maps a group and a user to a [`MemberName`].
+    const MEMBER_NAMES: Table<(GroupId, UserId), MemberName> = ("member names/v1", Copied, User);
+    /// Maps a group to the `changed_ms` of the annotation that holds this user's name there.
+    const OWN_NAME_CHANGES: Table<GroupId, u64> = ("own name changes/v1", Copied, User);
+}
 
 /// The plaintext of an entry of the kind [`EntryKind::Annotation`], as JSON.
 #[derive(Serialize, Deserialize)]
@@ -77,7 +79,7 @@ impl App {
             return Ok(());
         }
         let (mut name, mut changed_ms) = self.read_own_name()?;
-        let announced_ms = self.store.get_value::<u64>(CHANGE_NAMESPACE, &group_id.0)?;
+        let announced_ms = self.store.get_row(OWN_NAME_CHANGES, &group_id)?;
         if update == NameUpdate::OnEdit {
             changed_ms = self
                 .wall_clock_ms
@@ -125,9 +127,7 @@ impl App {
         group_id: GroupId,
         user_id: UserId,
     ) -> Result<MemberName> {
-        let stored = self
-            .store
-            .get_value(NAMESPACE, [group_id.0, user_id.0].as_flattened())?;
+        let stored = self.store.get_row(MEMBER_NAMES, &(group_id, user_id))?;
         Ok(stored.unwrap_or_default())
     }
 
@@ -161,16 +161,14 @@ impl App {
             (member.logical_clock, member.name) = (header.logical_clock, name.clone());
             if author.user_id == self.get_user_id() {
                 self.store
-                    .put_value(CHANGE_NAMESPACE, &group_id.0, &changed_ms)?;
+                    .put_row(OWN_NAME_CHANGES, &group_id, &changed_ms)?;
             } else {
                 self.save_announced_name(author.user_id, name, changed_ms)?;
             }
         }
         self.emit_group_event(group_id);
-        Ok(self.store.put_value(
-            NAMESPACE,
-            [group_id.0, author.user_id.0].as_flattened(),
-            &member,
-        )?)
+        Ok(self
+            .store
+            .put_row(MEMBER_NAMES, &(group_id, author.user_id), &member)?)
     }
 }

@@ -15,7 +15,11 @@ use shardfeed_core::{DeviceId, GroupId, Hash, Selection, UserId};
 use super::chat_retention::Retention;
 use super::{GroupState, LateSource};
 
-pub(super) const REGISTER_NAMESPACE: &str = "shared state/v1";
+shardfeed_store::define_tables! {
+    /// Keyed by [`Setting::compute_key`].
+    pub(super) const REGISTERS: Table<Vec<u8>, Register> = ("shared state/v1", Copied, User);
+}
+
 /// The first byte of the key of a [`Setting::Group`].
 pub(super) const GROUP_SETTING_TAG: u8 = 2;
 /// The first byte of the key of a [`Setting::MembershipHead`]. The group id and the log id follow.

@@ -4,15 +4,17 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use shardfeed_core::GroupId;
-use shardfeed_store::Store;
+use shardfeed_store::{Store, Table};
 
 use super::details::GroupDetails;
 use super::ledger::Ledger;
 use super::record::GroupRecord;
 use crate::{Error, Result};
 
-const RECORD_NAMESPACE: &str = "groups/v1";
-const DETAILS_NAMESPACE: &str = "group details/v1";
+shardfeed_store::define_tables! {
+    const GROUP_RECORDS: Table<GroupId, GroupRecord> = ("groups/v1", Copied, User);
+    const GROUP_DETAILS: Table<GroupId, GroupDetails> = ("group details/v1", Copied, User);
+}
 
 struct Group {
     record: GroupRecord,
@@ -27,11 +29,9 @@ pub(super) struct Registry(BTreeMap<GroupId, Group>);
 impl Registry {
     pub(super) fn load(store: &Store) -> Result<Self> {
         let mut registry = Self::default();
-        for (_, record) in store.list_values::<GroupRecord>(RECORD_NAMESPACE, &[])? {
+        for (_, record) in store.list_rows(GROUP_RECORDS)? {
             let group_id = record.descriptor.compute_group_id();
-            let details = store
-                .get_value(DETAILS_NAMESPACE, &group_id.0)?
-                .unwrap_or_default();
+            let details = store.get_row(GROUP_DETAILS, &group_id)?.unwrap_or_default();
             registry.0.insert(
                 group_id,
                 Group {
@@ -52,8 +52,8 @@ impl Registry {
     ) -> Result<GroupId> {
         let group_id = record.descriptor.compute_group_id();
         store.register_group(group_id, &record.descriptor.derive_announcement_key())?;
-        store.put_value(RECORD_NAMESPACE, &group_id.0, &record)?;
-        store.put_value(DETAILS_NAMESPACE, &group_id.0, &details)?;
+        store.put_row(GROUP_RECORDS, &group_id, &record)?;
+        store.put_row(GROUP_DETAILS, &group_id, &details)?;
         self.0.insert(
             group_id,
             Group {
@@ -67,9 +67,8 @@ impl Registry {
 
     pub(super) fn remove(&mut self, store: &mut Store, group_id: GroupId) -> Result<()> {
         self.0.remove(&group_id);
-        for namespace in [RECORD_NAMESPACE, DETAILS_NAMESPACE] {
-            store.delete_value(namespace, &group_id.0)?;
-        }
+        store.delete_row(GROUP_RECORDS, &group_id)?;
+        store.delete_row(GROUP_DETAILS, &group_id)?;
         Ok(())
     }
 
@@ -121,7 +120,7 @@ impl Registry {
     ) -> Result<(T, bool)> {
         update_value(
             store,
-            RECORD_NAMESPACE,
+            GROUP_RECORDS,
             group_id,
             &mut self.get_group_mut(group_id)?.record,
             update,
@@ -137,7 +136,7 @@ impl Registry {
     ) -> Result<(T, bool)> {
         update_value(
             store,
-            DETAILS_NAMESPACE,
+            GROUP_DETAILS,
             group_id,
             &mut self.get_group_mut(group_id)?.details,
             update,
@@ -164,7 +163,7 @@ impl Registry {
 
 fn update_value<Value: Clone + PartialEq + serde::Serialize, T>(
     store: &mut Store,
-    namespace: &str,
+    table: Table<GroupId, Value>,
     group_id: GroupId,
     value: &mut Value,
     update: impl FnOnce(&mut Value) -> T,
@@ -173,7 +172,7 @@ fn update_value<Value: Clone + PartialEq + serde::Serialize, T>(
     let output = update(value);
     let has_changed = *value != previous;
     if has_changed {
-        store.put_value(namespace, &group_id.0, value)?;
+        store.put_row(table, &group_id, value)?;
     }
     Ok((output, has_changed))
 }

@@ -3,7 +3,7 @@
 //! The removal may be lost, so that nobody else can ever admit the device. It cannot tell that from a
 //! member who is offline, so it shows whom it refuses and the user decides.
 
-mod refused_peers;
+pub(crate) mod refused_peers;
 
 use shardfeed_core::group::{Author, RemovedParties, Standing};
 use shardfeed_core::{GroupId, UserId};
@@ -11,7 +11,7 @@ use shardfeed_core::{GroupId, UserId};
 pub(super) use self::refused_peers::RefusedPeers;
 use super::GroupState;
 use super::ledger::Ledger;
-use super::register::{REGISTER_NAMESPACE, Register, Setting};
+use super::register::{REGISTERS, Register, Setting};
 use super::views::{RefusedMember, RemovalKind};
 use crate::app::{Action, Service};
 use crate::{App, Error, Result};
@@ -174,7 +174,7 @@ impl App {
     /// Returns the version and the value of the group's register.
     fn read_removed_parties(&self, group_id: GroupId) -> Result<(u64, RemovedParties)> {
         let key = Setting::RemovedParties(group_id, RemovedParties::default()).compute_key();
-        Ok(match self.store.get_value(REGISTER_NAMESPACE, &key)? {
+        Ok(match self.store.get_row(REGISTERS, &key)? {
             Some(Register {
                 version,
                 setting: Setting::RemovedParties(_, parties),

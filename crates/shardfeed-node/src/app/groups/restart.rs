@@ -17,10 +17,13 @@ use super::{GroupState, PartnerState};
 use crate::app::identity::DeviceState;
 use crate::{App, Result};
 
-/// The groups that this device restarted.
-const RESTARTED_NAMESPACE: &str = "restarted groups/v1";
-/// The groups that this device knows only from its own earlier settings.
-const LOST_NAMESPACE: &str = "lost groups/v1";
+shardfeed_store::define_tables! {
+    /// The groups that this device restarted.
+    const RESTARTED_GROUPS: Table<GroupId, ()> = ("restarted groups/v1", Copied, User);
+    /// The groups that this device knows only from its own earlier settings.
+    const LOST_GROUPS: Table<GroupId, ()> = ("lost groups/v1", Copied, User);
+}
+
 /// How long a recovered device waits for a former primary that is still online to admit it.
 const RESTART_DELAY: Duration = Duration::from_secs(10);
 
@@ -65,7 +68,7 @@ impl App {
     pub(super) fn mark_lost_groups(&mut self, group_ids: &[GroupId]) -> Result<()> {
         for group_id in group_ids {
             if !self.groups.registry.contains(group_id) {
-                self.store.put_value(LOST_NAMESPACE, &group_id.0, &())?;
+                self.store.put_row(LOST_GROUPS, group_id, &())?;
             }
         }
         Ok(())
@@ -91,17 +94,13 @@ impl App {
     }
 
     fn is_group_lost(&self, group_id: GroupId) -> Result<bool> {
-        Ok(self
-            .store
-            .get_value::<()>(LOST_NAMESPACE, &group_id.0)?
-            .is_some())
+        Ok(self.store.has_row(LOST_GROUPS, &group_id)?)
     }
 
     /// Whether this device restarted the group. It then shares no epoch with a former primary that
     /// comes back, and has to identify itself first.
     pub(super) fn is_group_restarted(&self, group_id: GroupId) -> Result<bool> {
-        let value = self.store.get_value::<()>(RESTARTED_NAMESPACE, &group_id.0);
-        Ok(value?.is_some())
+        Ok(self.store.has_row(RESTARTED_GROUPS, &group_id)?)
     }
 
     /// Sets the time of [`Self::restart_group`], if no other user can admit this device.
@@ -140,8 +139,7 @@ impl App {
             }
         }
         tracing::info!(%group_id, "restarting a group that no other device holds");
-        self.store
-            .put_value(RESTARTED_NAMESPACE, &group_id.0, &())?;
+        self.store.put_row(RESTARTED_GROUPS, &group_id, &())?;
         self.update_record(group_id, |record| {
             record.state = GroupState::Member;
             record.uncopied_revocations.extend(removals);

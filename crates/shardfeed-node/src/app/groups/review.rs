@@ -17,15 +17,17 @@ use super::record::GroupRecord;
 use crate::Result;
 use crate::app::{Action, App, Service, Timer};
 
+shardfeed_store::define_tables! {
+    /// Set once [`App::migrate_unsafe_epochs`] has covered every group.
+    const EPOCH_MIGRATION: Table<(), ()> = ("epoch migration/v2", Copied, User);
+}
+
 /// Members that find no safe epoch wait a random time of up to this much per member, so that few
 /// of them start one.
 const REKEY_JITTER_PER_MEMBER: Duration = Duration::from_millis(100);
 const REKEY_JITTER_MAX: Duration = Duration::from_secs(3);
 /// How long a member waits for the key of another member's safe epoch before it starts its own.
 const EPOCH_KEY_TIMEOUT: Duration = Duration::from_secs(20);
-
-/// Its empty key shows that [`App::migrate_unsafe_epochs`] has covered every group.
-const EPOCH_MIGRATION_NAMESPACE: &str = "epoch migration/v2";
 
 /// Binds the `fingerprint` of the membership logs to the roster's rules. A group that an earlier
 /// release reviewed is therefore reviewed again before this device writes to it.
@@ -116,7 +118,7 @@ impl App {
     /// Ends each current epoch that was safe only under the rules of an earlier release. It runs before
     /// any link is up, and on a full disk it writes nothing.
     pub(in crate::app) fn migrate_unsafe_epochs(&mut self) -> Result<()> {
-        if (self.store.get_value::<()>(EPOCH_MIGRATION_NAMESPACE, &[])?).is_some() {
+        if self.store.has_row(EPOCH_MIGRATION, &())? {
             return Ok(());
         }
         let is_disk_full = self.store.is_disk_nearly_full();
@@ -138,7 +140,7 @@ impl App {
             }
         }
         if !is_disk_full {
-            self.store.put_value(EPOCH_MIGRATION_NAMESPACE, &[], &())?;
+            self.store.put_row(EPOCH_MIGRATION, &(), &())?;
         }
         Ok(())
     }

@@ -11,7 +11,10 @@ use shardfeed_core::{GroupId, Topic, UserId};
 use super::ledger::{Ledger, is_leaf};
 use crate::{App, Result};
 
-const NAMESPACE: &str = "group root watches/v1";
+shardfeed_store::define_tables! {
+    const ROOT_WATCHES: Table<(UserId, GroupId), (UserId, GroupId)> =
+        ("group root watches/v1", Copied, User);
+}
 
 /// The watched users, each with the group for which it is watched.
 #[derive(Default)]
@@ -30,7 +33,7 @@ impl RootWatches {
 
 impl App {
     pub(super) fn start_root_watches(&mut self) -> Result<()> {
-        for (_, (user_id, group_id)) in self.store.list_values(NAMESPACE, &[])? {
+        for (_, (user_id, group_id)) in self.store.list_rows(ROOT_WATCHES)? {
             self.groups.root_watches.0.insert((user_id, group_id));
             self.update_root_interest(user_id);
         }
@@ -44,12 +47,11 @@ impl App {
         user_id: UserId,
         is_watched: bool,
     ) -> Result<()> {
-        let (watch, name) = ((user_id, group_id), [user_id.0, group_id.0]);
+        let watch = (user_id, group_id);
         if is_watched && !self.config.is_relay && self.groups.root_watches.0.insert(watch) {
-            self.store
-                .put_value(NAMESPACE, name.as_flattened(), &watch)?;
+            self.store.put_row(ROOT_WATCHES, &watch, &watch)?;
         } else if !is_watched && self.groups.root_watches.0.remove(&watch) {
-            self.store.delete_value(NAMESPACE, name.as_flattened())?;
+            self.store.delete_row(ROOT_WATCHES, &watch)?;
         }
         self.update_root_interest(user_id);
         Ok(())

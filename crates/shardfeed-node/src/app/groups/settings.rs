@@ -6,15 +6,18 @@ use shardfeed_core::group::{
     Standing, VerifiedOperation,
 };
 use shardfeed_core::{GroupId, UserId};
+use shardfeed_store::Table;
 
 use super::commands::create_non_member_error;
 use super::ledger::Ledger;
 use crate::{App, Error, Reason, Result};
 
-/// Has the groups in which this user may write although only admins may.
-const POSTER_NAMESPACE: &str = "group posting rights/v1";
-/// Has the groups in which an admin hides this user's messages.
-const HIDDEN_NAMESPACE: &str = "group hidden users/v1";
+shardfeed_store::define_tables! {
+    /// Has the groups in which this user may write although only admins may.
+    const POSTING_RIGHTS: Table<GroupId, ()> = ("group posting rights/v1", Copied, User);
+    /// Has the groups in which an admin hides this user's messages.
+    const HIDING_GROUPS: Table<GroupId, ()> = ("group hidden users/v1", Copied, User);
+}
 
 /// The parameters of [`App::update_group`]. A field that is not set keeps its value.
 #[derive(Debug, Clone, Default, Serialize, Deserialize, utoipa::ToSchema)]
@@ -121,13 +124,13 @@ impl App {
         self.administer_group(group_id, AdminAction::AllowPosting(membership, is_poster))
     }
 
-    fn has_flag(&self, namespace: &str, group_id: GroupId) -> Result<bool> {
-        Ok((self.store.get_value::<()>(namespace, &group_id.0)?).is_some())
+    fn has_flag(&self, table: Table<GroupId, ()>, group_id: GroupId) -> Result<bool> {
+        Ok(self.store.has_row(table, &group_id)?)
     }
 
     /// Whether an admin of the group hides this user's messages.
     pub(super) fn is_user_hidden(&self, group_id: GroupId) -> Result<bool> {
-        self.has_flag(HIDDEN_NAMESPACE, group_id)
+        self.has_flag(HIDING_GROUPS, group_id)
     }
 
     /// Whether the group is a direct conversation with a blocked user.
@@ -143,16 +146,16 @@ impl App {
             roster.get_moderation(),
         );
         let author = HiddenContent::Author(membership.user_id);
-        for (namespace, is_set) in [
-            (POSTER_NAMESPACE, moderation.is_poster(&membership)),
+        for (table, is_set) in [
+            (POSTING_RIGHTS, moderation.is_poster(&membership)),
             (
-                HIDDEN_NAMESPACE,
+                HIDING_GROUPS,
                 moderation.get_hidden_content().contains(&author),
             ),
         ] {
-            match (self.has_flag(namespace, group_id)?, is_set) {
-                (false, true) => self.store.put_value(namespace, &group_id.0, &())?,
-                (true, false) => _ = self.store.delete_value(namespace, &group_id.0)?,
+            match (self.has_flag(table, group_id)?, is_set) {
+                (false, true) => self.store.put_row(table, &group_id, &())?,
+                (true, false) => _ = self.store.delete_row(table, &group_id)?,
                 _ => continue,
             }
             self.emit_group_event(group_id);
@@ -189,7 +192,7 @@ impl App {
         }
         if record.role < Role::Admin
             && self.get_details(group_id)?.only_admins_post
-            && !self.has_flag(POSTER_NAMESPACE, group_id)?
+            && !self.has_flag(POSTING_RIGHTS, group_id)?
         {
             return Err(Reason::OnlyAdminsPost
                 .to_error(format!("only admins may post in group {group_id}")));

@@ -10,8 +10,11 @@ use shardfeed_store::LogKind;
 use super::ledger::Ledger;
 use crate::{App, Result};
 
-/// Maps a group that the user has left to its pending invitees, until the departure is appended.
-const INVITEES_NAMESPACE: &str = "pending invitees/v1";
+shardfeed_store::define_tables! {
+    /// Maps a group that the user has left to its pending invitees, until the departure is appended.
+    const PENDING_INVITEES: Table<GroupId, Vec<Membership>> = ("pending invitees/v1", Copied, User);
+}
+
 /// The most pending invitees that a resignation names, so that it fits in an entry.
 const MAX_PENDING_INVITEES: usize = 256;
 
@@ -48,16 +51,15 @@ impl App {
     pub(super) fn save_pending_invitees(&mut self, group_id: GroupId) -> Result<()> {
         let invitees = self.list_pending_invitees(group_id)?;
         if !invitees.is_empty() {
-            self.store
-                .put_value(INVITEES_NAMESPACE, &group_id.0, &invitees)?;
+            self.store.put_row(PENDING_INVITEES, &group_id, &invitees)?;
         }
         Ok(())
     }
 
     /// Deletes and returns what [`Self::save_pending_invitees`] stored.
     pub(super) fn take_pending_invitees(&mut self, group_id: GroupId) -> Result<Vec<Membership>> {
-        let invitees = self.store.get_value(INVITEES_NAMESPACE, &group_id.0)?;
-        self.store.delete_value(INVITEES_NAMESPACE, &group_id.0)?;
+        let invitees = self.store.get_row(PENDING_INVITEES, &group_id)?;
+        self.store.delete_row(PENDING_INVITEES, &group_id)?;
         Ok(invitees.unwrap_or_default())
     }
 

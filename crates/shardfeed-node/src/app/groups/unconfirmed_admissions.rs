@@ -10,7 +10,7 @@ use shardfeed_core::group::{Attestation, Claim, Role, Standing};
 
 use super::GroupState;
 use super::record::GroupRecord;
-use super::register::{GROUP_SETTING_TAG, REGISTER_NAMESPACE, Register, Setting, SharedGroup};
+use super::register::{GROUP_SETTING_TAG, REGISTERS, Register, Setting, SharedGroup};
 use super::shared_state::compute_progress;
 use crate::{App, Result};
 
@@ -28,7 +28,7 @@ impl GroupRecord {
 impl App {
     pub(super) fn read_group_register(&self, group_id: GroupId) -> Result<Option<Register>> {
         let key = encode_value(&(GROUP_SETTING_TAG, group_id.0));
-        Ok(self.store.get_value(REGISTER_NAMESPACE, &key)?)
+        Ok(self.store.get_row(REGISTERS, &key)?)
     }
 
     /// Returns the version of the group's register without its progress.

@@ -3,16 +3,20 @@
 //! A restore can lose the grant, the link code and the keyring entry with the keys, while a follower
 //! keeps the link. The request is an empty entry in the device's keyring log.
 
+use shardfeed_core::Hash;
 use shardfeed_core::log::{EntryKind, PayloadHeader};
 use shardfeed_core::tree::{KEYRING_PURPOSE, LeafSpec};
 use shardfeed_store::LogRow;
 
 use crate::{App, Result};
 
-/// Holds the generation in which this device wrote its request.
-const REQUEST_NAMESPACE: &str = "volatile/account request";
-/// The hashes of the requests that this device has answered.
-const ANSWER_NAMESPACE: &str = "volatile/answered account requests";
+shardfeed_store::define_tables! {
+    /// Holds the generation in which this device wrote its request.
+    const ACCOUNT_REQUEST: Table<(), u64> = ("volatile/account request", Derived, User);
+    /// The hashes of the requests that this device has answered.
+    const ANSWERED_REQUESTS: Table<Hash, ()> =
+        ("volatile/answered account requests", Derived, User);
+}
 
 impl App {
     pub(super) fn lacks_account_keys(&self) -> bool {
@@ -22,9 +26,9 @@ impl App {
     pub(super) fn request_account_keys(&mut self) -> Result<()> {
         let generation = self.identity.record.generation;
         if self.lacks_account_keys()
-            && self.store.get_value(REQUEST_NAMESPACE, &[])? != Some(generation)
+            && self.store.get_row(ACCOUNT_REQUEST, &())? != Some(generation)
         {
-            self.store.put_value(REQUEST_NAMESPACE, &[], &generation)?;
+            self.store.put_row(ACCOUNT_REQUEST, &(), &generation)?;
             let spec = LeafSpec::for_purpose(KEYRING_PURPOSE);
             self.append_entries(&spec, EntryKind::Content, &[b""])?;
         }
@@ -39,16 +43,13 @@ impl App {
             && !self.lacks_account_keys()
             && let Some(entry) = self.store.get_entry(log.key, 1)?
             && PayloadHeader::split_payload(&entry.payload).is_ok_and(|(_, body)| body.is_empty())
-            && self
-                .store
-                .get_value::<()>(ANSWER_NAMESPACE, &entry.hash.0)?
-                .is_none()
+            && !self.store.has_row(ANSWERED_REQUESTS, &entry.hash)?
             && let device_id = self.store.describe_leaf(log)?.shard.device_id
             && let Some(certificate) = self.store.certify_device(&log.author, device_id)?
             && certificate.is_live()
             && !self.store.is_certificate_void(&certificate)?
         {
-            self.store.put_value(ANSWER_NAMESPACE, &entry.hash.0, &())?;
+            self.store.put_row(ANSWERED_REQUESTS, &entry.hash, &())?;
             self.publish_snapshot(device_id)?;
         }
         Ok(())

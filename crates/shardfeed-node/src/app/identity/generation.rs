@@ -13,8 +13,10 @@ use shardfeed_store::{LogKind, LogRow};
 
 use crate::{App, Result};
 
-/// The ids of the group logs that this device wrote and then deleted.
-const DELETED_LOGS_NAMESPACE: &str = "deleted own logs/v1";
+shardfeed_store::define_tables! {
+    /// The ids of the group logs that this device wrote and then deleted.
+    const DELETED_OWN_LOGS: Table<LogId, ()> = ("deleted own logs/v1", Copied, User);
+}
 
 /// Caches the shards and logs of the current generation in each topic.
 pub(super) type WrittenLogs = BTreeMap<Topic, BTreeSet<LogId>>;
@@ -79,7 +81,7 @@ impl App {
         for log in self.store.list_author_logs(topic, &self.get_user_id())? {
             if log.head.sequence > 0 && self.is_in_current_generation(&log)? {
                 self.store
-                    .put_value(DELETED_LOGS_NAMESPACE, &log.head.log_id.0, &())?;
+                    .put_row(DELETED_OWN_LOGS, &log.head.log_id, &())?;
             }
         }
         Ok(())
@@ -87,10 +89,7 @@ impl App {
 
     /// Whether [`Self::mark_own_logs_deleted`] has marked `log_id`.
     pub(crate) fn is_own_log_deleted(&self, log_id: &LogId) -> Result<bool> {
-        let mark = self
-            .store
-            .get_value::<()>(DELETED_LOGS_NAMESPACE, &log_id.0)?;
-        Ok(mark.is_some())
+        Ok(self.store.has_row(DELETED_OWN_LOGS, log_id)?)
     }
 
     pub(super) fn detect_rollback(&mut self, change: &TopicChange) -> Result<()> {

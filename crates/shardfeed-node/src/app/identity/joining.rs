@@ -8,16 +8,9 @@ use shardfeed_store::{LogFilter, LogKind, UserList};
 use super::state::Credential;
 use super::{DeviceState, IdentityRecord, IdentitySource};
 use crate::app::feed::{PROFILE_PURPOSE, PageRequest};
+use crate::tables::iter_node_tables;
 use crate::{App, Error, Reason, Result};
 
-/// The values that belong to the machine or the store, and not to the user.
-const RETAINED_NAMESPACE_PREFIXES: [&str; 5] = [
-    "peers",
-    "removed peers",
-    "storage",
-    "volatile/checkpoints",
-    "volatile/mirrored group sizes",
-];
 /// An unused user has a root, a profile, a keyring and their shards, and fewer logs than this.
 const MAX_UNUSED_LOG_COUNT: usize = 16;
 
@@ -102,8 +95,7 @@ impl App {
             self.store
                 .set_listed(UserList::Blocked, &blocked_id, false)?;
         }
-        self.store
-            .delete_other_values(&RETAINED_NAMESPACE_PREFIXES)?;
+        self.store.delete_user_rows(iter_node_tables())?;
         let mut record =
             IdentityRecord::create(source, self.store.read_cursor().incarnation, &mut self.rng);
         // Peers may have pinned the key.

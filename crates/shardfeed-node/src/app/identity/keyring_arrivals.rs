@@ -15,10 +15,14 @@ use super::revocation::MAX_INLINE_CUTOFFS;
 use crate::app::Action;
 use crate::{App, Result};
 
+shardfeed_store::define_tables! {
+    /// Maps a device that was revoked on this one to its [`PendingRevocation`].
+    const PENDING_REVOCATIONS: Table<DeviceId, PendingRevocation> =
+        ("pending keyring prefixes/v1", Copied, User);
+}
+
 /// On a relay, starts the name of a keyring log's record that holds a head's sequence and arrival time.
 const ARRIVAL_PREFIX: &[u8] = b"keyring arrival";
-/// Maps a device that was revoked on this one to its [`PendingRevocation`].
-const NAMESPACE: &str = "pending keyring prefixes/v1";
 /// The most queries that one connection starts.
 const MAX_QUERY_COUNT: usize = 16;
 
@@ -97,12 +101,14 @@ impl App {
         };
         self.save_preceding_heads(device_id, self.load_settings()?)?;
         self.push_action(Action::SendKeyringQueries);
-        Ok(self.store.put_value(NAMESPACE, &device_id.0, &pending)?)
+        Ok(self
+            .store
+            .put_row(PENDING_REVOCATIONS, &device_id, &pending)?)
     }
 
     /// Omits a revocation that has no age because the wall clock was set back.
     pub(crate) fn list_keyring_queries(&self) -> Result<Vec<KeyringQuery>> {
-        let revocations = self.store.list_values(NAMESPACE, &[])?.into_iter();
+        let revocations = self.store.list_rows(PENDING_REVOCATIONS)?.into_iter();
         let queries = revocations.filter_map(|(_, pending): (_, PendingRevocation)| {
             Some(KeyringQuery {
                 user_id: self.get_user_id(),
@@ -122,7 +128,7 @@ impl App {
             lengths.dedup_by_key(|(log_id, _)| *log_id);
             lengths.truncate(MAX_INLINE_CUTOFFS);
             self.store
-                .put_value(NAMESPACE, &answer.device_id.0, &pending)?;
+                .put_row(PENDING_REVOCATIONS, &answer.device_id, &pending)?;
         }
         Ok(())
     }
@@ -137,7 +143,7 @@ impl App {
 
     /// Completes the answered queries after a sync, unless that sync lacked a part of their prefixes.
     pub(super) fn finish_keyring_queries(&mut self) -> Result<()> {
-        for (name, pending) in (self.store).list_values::<PendingRevocation>(NAMESPACE, &[])? {
+        for (name, pending) in self.store.list_rows(PENDING_REVOCATIONS)? {
             let Some(lengths) = pending.lengths else {
                 continue;
             };
@@ -151,7 +157,7 @@ impl App {
             {
                 continue;
             }
-            self.store.delete_value(NAMESPACE, &name)?;
+            self.store.delete_row(PENDING_REVOCATIONS, &name)?;
             for entry in self.read_keyring_settings(true)? {
                 let source = &entry.source;
                 if (lengths.iter())
@@ -166,6 +172,6 @@ impl App {
     }
 
     fn get_pending_revocation(&self, device_id: DeviceId) -> Result<Option<PendingRevocation>> {
-        Ok(self.store.get_value(NAMESPACE, &device_id.0)?)
+        Ok(self.store.get_row(PENDING_REVOCATIONS, &device_id)?)
     }
 }

@@ -4,21 +4,21 @@
 //! device that is given the recovery phrase can replace it. Every device writes its own shards and
 //! logs, and abandons them for a new generation at the first sign that its store was rolled back.
 
-mod account_requests;
-mod devices;
-mod generation;
+pub(crate) mod account_requests;
+pub(crate) mod devices;
+pub(crate) mod generation;
 mod joining;
-mod keyring;
-mod keyring_arrivals;
-mod keyring_cutoffs;
+pub(crate) mod keyring;
+pub(crate) mod keyring_arrivals;
+pub(crate) mod keyring_cutoffs;
 mod link_code;
-mod pairing;
-mod recovered_keys;
+pub(crate) mod pairing;
+pub(crate) mod recovered_keys;
 mod recovery;
-mod repetition;
-mod revocation;
-mod root;
-mod state;
+pub(crate) mod repetition;
+pub(crate) mod revocation;
+pub(crate) mod root;
+pub(crate) mod state;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

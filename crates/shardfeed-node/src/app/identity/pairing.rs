@@ -17,13 +17,15 @@ use super::state::{Account, Credential};
 use crate::app::{Action, CircuitInput, Service};
 use crate::{App, Error, Event, Result};
 
+shardfeed_store::define_tables! {
+    /// The id of the last code that the primary refused as used.
+    const USED_LINK_CODE: Table<(), Hash> = ("volatile/used link code", Derived, User);
+}
+
 /// The running time of the primary device after which a link code expires.
 pub const LINK_CODE_LIFETIME: Duration = Duration::from_hours(1);
 /// The number of link codes that a device keeps. A further code replaces a used one, or else the oldest.
 pub const MAX_LINK_CODES: usize = 32;
-
-/// One value: the id of the last code that the primary refused as used.
-const USED_CODE_NAMESPACE: &str = "volatile/used link code";
 
 /// The two sides report different digests, which makes the network connect them.
 const ISSUER_DIGEST: Hash = Hash([1; 32]);
@@ -97,7 +99,7 @@ impl App {
         let Credential::LinkCode(code) = &self.identity.record.credential else {
             return Ok(false);
         };
-        Ok(self.store.get_value(USED_CODE_NAMESPACE, &[])? == Some(code.compute_id()))
+        Ok(self.store.get_row(USED_LINK_CODE, &())? == Some(code.compute_id()))
     }
 
     pub(super) fn start_pairing(&mut self) {
@@ -166,7 +168,7 @@ impl App {
                         let code = self.get_pending_code()?;
                         self.close_pairing_channel(&code);
                         self.store
-                            .put_value(USED_CODE_NAMESPACE, &[], &code.compute_id())?;
+                            .put_row(USED_LINK_CODE, &(), &code.compute_id())?;
                         self.push_action(Action::Emit(Event::Devices));
                         tracing::error!(
                             "another device has used this link code; restart with a new code"

@@ -15,12 +15,16 @@ use shardfeed_store::{IDENTITY_NAMESPACE, Store};
 
 use crate::Result;
 
+shardfeed_store::define_tables! {
+    /// Maps a keyring log that ends with settings which only the phrase opens to the device that wrote it.
+    const UNOPENED_LOGS: Table<LogId, DeviceId> = ("unopened keyring logs/v1", Copied, User);
+    /// The decryption keys of the user's devices.
+    pub(super) const DEVICE_KEYS: Table<(), Vec<DecryptionKey>> =
+        (IDENTITY_NAMESPACE, Copied, User, b"recovered device keys v1");
+}
+
 /// How long after its first sync a running device waits for keyring entries that its peer lacked.
 const KEY_LIFETIME: Duration = Duration::from_hours(24);
-/// Names the stored decryption keys of the user's devices.
-pub(super) const DEVICE_KEYS_NAME: &[u8] = b"recovered device keys v1";
-/// Maps a keyring log that ends with settings which only the phrase opens to the device that wrote it.
-const UNOPENED_NAMESPACE: &str = "unopened keyring logs/v1";
 
 /// The stored form of the keyring key.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -54,7 +58,7 @@ pub(super) struct RecoveredKeys {
 }
 
 fn load_device_keys(store: &Store) -> Result<Vec<DecryptionKey>> {
-    let keys = store.get_value(IDENTITY_NAMESPACE, DEVICE_KEYS_NAME)?;
+    let keys = store.get_row(DEVICE_KEYS, &())?;
     Ok(keys.unwrap_or_default())
 }
 
@@ -78,10 +82,7 @@ impl RecoveredKeys {
     /// Takes the keyring key of `user`. The caller must then import the whole keyring again.
     pub(super) fn unlock(&mut self, store: &mut Store, user: &UserKeys) -> Result<()> {
         (self.keyring_key, self.remaining_time) = (Some(user.keyring_key().clone()), KEY_LIFETIME);
-        for (name, _) in store.list_values::<DeviceId>(UNOPENED_NAMESPACE, &[])? {
-            store.delete_value(UNOPENED_NAMESPACE, &name)?;
-        }
-        Ok(())
+        Ok(store.clear_table(UNOPENED_LOGS.get_info())?)
     }
 
     pub(super) fn insert_device_key(&mut self, key: DecryptionKey) {
@@ -103,7 +104,7 @@ impl RecoveredKeys {
         let public_keys = keys.iter().map(DecryptionKey::encryption_key);
         // Each write to this namespace costs a checkpoint.
         if !public_keys.eq(previous_keys.iter().map(DecryptionKey::encryption_key)) {
-            store.put_value(IDENTITY_NAMESPACE, DEVICE_KEYS_NAME, &keys)?;
+            store.put_row(DEVICE_KEYS, &(), &keys)?;
         }
         Ok(())
     }
@@ -130,10 +131,10 @@ impl RecoveredKeys {
         writer_id: DeviceId,
         is_unopened: bool,
     ) -> Result<bool> {
-        let stored = store.get_value::<DeviceId>(UNOPENED_NAMESPACE, &log_id.0)?;
+        let stored = store.get_row(UNOPENED_LOGS, &log_id)?;
         match (stored.is_some(), is_unopened) {
-            (false, true) => store.put_value(UNOPENED_NAMESPACE, &log_id.0, &writer_id)?,
-            (true, false) => _ = store.delete_value(UNOPENED_NAMESPACE, &log_id.0)?,
+            (false, true) => store.put_row(UNOPENED_LOGS, &log_id, &writer_id)?,
+            (true, false) => _ = store.delete_row(UNOPENED_LOGS, &log_id)?,
             _ => return Ok(false),
         }
         Ok(true)
@@ -141,7 +142,7 @@ impl RecoveredKeys {
 
     /// Lists the devices whose last settings only the phrase opens.
     pub(super) fn list_unopened_writers(store: &Store) -> Result<BTreeSet<DeviceId>> {
-        let values = store.list_values(UNOPENED_NAMESPACE, &[])?.into_iter();
+        let values = store.list_rows(UNOPENED_LOGS)?.into_iter();
         Ok(values.map(|(_, writer_id)| writer_id).collect())
     }
 }

@@ -8,10 +8,13 @@ use shardfeed_core::{DeviceId, Topic};
 use crate::app::groups::Settings;
 use crate::{App, Result};
 
-/// Holds the devices to which some keyring entry seals each setting of this device.
-const RECIPIENTS_NAMESPACE: &str = "volatile/keyring recipients";
-/// Set while all of this device's read state is in the own-devices group.
-const READ_STATE_NAMESPACE: &str = "volatile/published read state";
+shardfeed_store::define_tables! {
+    /// Holds the devices to which some keyring entry seals each setting of this device.
+    const KEYRING_RECIPIENTS: Table<(), BTreeSet<DeviceId>> =
+        ("volatile/keyring recipients", Derived, User);
+    /// Set while all of this device's read state is in the own-devices group.
+    const PUBLISHED_READ_STATE: Table<(), ()> = ("volatile/published read state", Derived, User);
+}
 
 impl App {
     /// Repeats the settings that a new recipient of the keyring cannot read. The primary, which does
@@ -21,12 +24,11 @@ impl App {
             return Ok(());
         }
         let device_ids = self.list_keyring_recipient_ids()?;
-        let previous_ids = self.store.get_value(RECIPIENTS_NAMESPACE, &[])?;
+        let previous_ids = self.store.get_row(KEYRING_RECIPIENTS, &())?;
         if previous_ids.is_some_and(|previous_ids| device_ids.is_subset(&previous_ids)) {
             return Ok(());
         }
-        self.store
-            .put_value(RECIPIENTS_NAMESPACE, &[], &device_ids)?;
+        self.store.put_row(KEYRING_RECIPIENTS, &(), &device_ids)?;
         let unsealed = self.select_unsealed_settings(self.load_settings()?)?;
         self.append_keyring_settings(unsealed)
     }
@@ -34,11 +36,11 @@ impl App {
     /// Records that this device sealed a keyring entry only to `devices`.
     pub(super) fn record_keyring_recipients(&mut self, devices: &[DeviceRecord]) -> Result<()> {
         let device_ids = BTreeSet::from_iter(devices.iter().map(|device| device.device_id));
-        if let Some(previous_ids) = self.store.get_value(RECIPIENTS_NAMESPACE, &[])?
+        if let Some(previous_ids) = self.store.get_row(KEYRING_RECIPIENTS, &())?
             && !device_ids.is_superset(&previous_ids)
         {
             self.store
-                .put_value(RECIPIENTS_NAMESPACE, &[], &(&device_ids & &previous_ids))?;
+                .put_row(KEYRING_RECIPIENTS, &(), &(&device_ids & &previous_ids))?;
         }
         Ok(())
     }
@@ -57,11 +59,7 @@ impl App {
 
     /// Publishes the read marks and notifications from the time without another device or a mirror.
     pub(super) fn publish_earlier_read_state(&mut self) -> Result<()> {
-        if self
-            .store
-            .get_value::<()>(READ_STATE_NAMESPACE, &[])?
-            .is_some()
-        {
+        if self.store.has_row(PUBLISHED_READ_STATE, &())? {
             return Ok(());
         }
         self.publish_read_state()
@@ -71,7 +69,7 @@ impl App {
         if self.prepare_read_state_entry()? {
             self.publish_notifications()?;
             self.publish_read_marks()?;
-            self.store.put_value(READ_STATE_NAMESPACE, &[], &())?;
+            self.store.put_row(PUBLISHED_READ_STATE, &(), &())?;
         }
         Ok(())
     }
@@ -82,7 +80,7 @@ impl App {
         let group_id = self.get_own_devices_group_id();
         let must_wait = group_id.is_some_and(|id| !self.can_continue_logs(Topic::Group(id)));
         if must_wait && self.shares_read_state() {
-            self.store.delete_value(READ_STATE_NAMESPACE, &[])?;
+            self.store.delete_row(PUBLISHED_READ_STATE, &())?;
         }
         Ok(!must_wait && self.shares_read_state())
     }
@@ -90,13 +88,8 @@ impl App {
     /// Notices that later read state stays local: this device is suspended, or the last other
     /// device or mirror is gone.
     pub(super) fn review_read_state_sharing(&mut self) -> Result<()> {
-        if !self.shares_read_state()
-            && self
-                .store
-                .get_value::<()>(READ_STATE_NAMESPACE, &[])?
-                .is_some()
-        {
-            self.store.delete_value(READ_STATE_NAMESPACE, &[])?;
+        if !self.shares_read_state() && self.store.has_row(PUBLISHED_READ_STATE, &())? {
+            self.store.delete_row(PUBLISHED_READ_STATE, &())?;
         }
         Ok(())
     }

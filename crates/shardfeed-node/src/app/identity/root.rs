@@ -1,18 +1,21 @@
 //! Writing the user's root, and settling its forks.
 
-use shardfeed_core::Topic;
 use shardfeed_core::replica::{Origin, TopicChange};
 use shardfeed_core::tree::{
     DeviceCertificate, RootOperation, RootState, TreeError, UserKeys, VerifiedCertificate,
     VerifiedRootEntry,
 };
+use shardfeed_core::{DeviceId, Topic};
 
 use super::DeviceState;
 use crate::app::{Action, App};
 use crate::{Error, Event, Reason, Result};
 
-/// Maps each former primary, in the order of delegation, to its last certificate of this device.
-const FORMER_CERTIFICATE_NAMESPACE: &str = "former certificates/v1";
+shardfeed_store::define_tables! {
+    /// Maps each former primary, in the order of delegation, to its last certificate of this device.
+    const FORMER_CERTIFICATES: Table<(u32, DeviceId), DeviceCertificate> =
+        ("former certificates/v1", Copied, User);
+}
 
 /// Explains why a root operation of this device is invalid.
 pub(super) fn convert_root_error(error: TreeError) -> Error {
@@ -141,10 +144,10 @@ impl App {
         if previous.is_live()
             && current.is_some_and(|current| current.root_entry().delegation != *delegation)
         {
-            let name = [&delegation.number.to_be_bytes()[..], &delegation.primary.0].concat();
+            let name = (delegation.number, delegation.primary);
             let certificate = DeviceCertificate::from(previous);
             self.store
-                .put_value(FORMER_CERTIFICATE_NAMESPACE, &name, &certificate)?;
+                .put_row(FORMER_CERTIFICATES, &name, &certificate)?;
         }
         Ok(())
     }
@@ -161,9 +164,7 @@ impl App {
             && !is_self_signed
             && self.store.is_signer_removed(current)?
         {
-            let former = self
-                .store
-                .list_values::<DeviceCertificate>(FORMER_CERTIFICATE_NAMESPACE, &[])?;
+            let former = self.store.list_rows(FORMER_CERTIFICATES)?;
             for (_, certificate) in former.into_iter().rev() {
                 if let Ok(verified) = certificate.clone().verify()
                     && !self.store.is_signer_removed(&verified)?

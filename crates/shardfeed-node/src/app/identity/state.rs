@@ -5,14 +5,16 @@ use serde::{Deserialize, Serialize};
 use shardfeed_core::crypto::{DecryptionKey, EncryptionKey};
 use shardfeed_core::tree::{DeviceKeys, RecoveryPhrase, UserKeys};
 use shardfeed_core::{PeerKey, Secret, SeededRng, UserId};
-use shardfeed_store::{
-    IDENTITY_KEY as RECORD_KEY, IDENTITY_NAMESPACE as NAMESPACE, Store, StoreError,
-};
+use shardfeed_store::{IDENTITY_KEY, IDENTITY_NAMESPACE, Store, StoreError};
 
 use super::LinkCode;
 use super::pairing::IssuedCode;
-use super::recovered_keys::{DEVICE_KEYS_NAME, KeyringAccess};
+use super::recovered_keys::{DEVICE_KEYS, KeyringAccess};
 use crate::{Error, Result};
+
+shardfeed_store::define_tables! {
+    const IDENTITY: Table<(), IdentityRecord> = (IDENTITY_NAMESPACE, Copied, User, IDENTITY_KEY);
+}
 
 /// How an empty store gets its identity. A store that has one keeps it, and refuses a source that
 /// names another user.
@@ -97,7 +99,7 @@ pub(super) struct IdentityRecord {
 
 /// Erases the recovery phrase from the `store` of a backup, because no revocation disables a phrase.
 pub(crate) fn erase_stored_phrases(store: &mut Store) -> Result<(), StoreError> {
-    let record = store.get_value::<IdentityRecord>(NAMESPACE, RECORD_KEY)?;
+    let record = store.get_row(IDENTITY, &())?;
     let Some(mut record) = record.filter(|record| record.iter_phrases().next().is_some()) else {
         return Ok(());
     };
@@ -106,8 +108,8 @@ pub(crate) fn erase_stored_phrases(store: &mut Store) -> Result<(), StoreError> 
         record.takeover_phrase,
         record.keyring_access,
     ) = (None, None, None);
-    store.delete_value(NAMESPACE, DEVICE_KEYS_NAME)?;
-    store.put_value(NAMESPACE, RECORD_KEY, &record)
+    store.delete_row(DEVICE_KEYS, &())?;
+    store.put_row(IDENTITY, &(), &record)
 }
 
 impl IdentityRecord {
@@ -119,7 +121,7 @@ impl IdentityRecord {
         rng: &mut SeededRng,
     ) -> Result<Self> {
         let incarnation = store.read_cursor().incarnation;
-        let Some(mut record) = store.get_value::<Self>(NAMESPACE, RECORD_KEY)? else {
+        let Some(mut record) = store.get_row(IDENTITY, &())? else {
             let record = Self::create(source, incarnation, rng);
             return record.save(store).map(|()| record);
         };
@@ -160,11 +162,11 @@ impl IdentityRecord {
     }
 
     pub(super) fn save(&self, store: &mut Store) -> Result<()> {
-        match store.get_value::<Self>(NAMESPACE, RECORD_KEY)? {
+        match store.get_row(IDENTITY, &())? {
             Some(previous) => self.erase_dropped_phrases(&previous, store)?,
             None => self.erase_retained_phrases(store)?,
         }
-        Ok(store.put_value(NAMESPACE, RECORD_KEY, self)?)
+        Ok(store.put_row(IDENTITY, &(), self)?)
     }
 
     /// Erases the phrases that this record lacks from upgrade backups and damaged databases.

@@ -11,10 +11,13 @@ use shardfeed_store::{EntryFilter, LogCache, Relation};
 use super::NotificationKind;
 use crate::{App, Result};
 
-/// Maps the id of a blocked user's reply to that of its parent.
-const PARENT_NAMESPACE: &str = "volatile/blocked reply parents";
-/// Maps the ids of the parent and of such a reply to the latter.
-const REPLY_NAMESPACE: &str = "volatile/blocked replies";
+shardfeed_store::define_tables! {
+    /// Maps the id of a blocked user's reply to that of its parent.
+    const BLOCKED_REPLY_PARENTS: Table<Hash, Hash> =
+        ("volatile/blocked reply parents", Derived, User);
+    /// Maps the ids of the parent and of such a reply to the latter.
+    const BLOCKED_REPLIES: Table<(Hash, Hash), Hash> = ("volatile/blocked replies", Derived, User);
+}
 
 impl App {
     /// Saves the links from other users' answers to the posts that `user_id` replied to. It must
@@ -40,9 +43,10 @@ impl App {
         }
         while let Some(reply_id) = answered_ids.pop() {
             if let Some(parent_id) = parent_ids.remove(&reply_id) {
-                let key = [parent_id.0, reply_id.0].concat();
-                self.store.put_value(REPLY_NAMESPACE, &key, &reply_id)?;
-                (self.store).put_value(PARENT_NAMESPACE, &reply_id.0, &parent_id)?;
+                let key = (parent_id, reply_id);
+                self.store.put_row(BLOCKED_REPLIES, &key, &reply_id)?;
+                self.store
+                    .put_row(BLOCKED_REPLY_PARENTS, &reply_id, &parent_id)?;
                 answered_ids.push(parent_id);
             }
         }
@@ -57,7 +61,7 @@ impl App {
         limit: usize,
     ) -> Result<Vec<Hash>> {
         let mut reply_ids = self.store.list_deleted_replies(parent_id, filter, limit)?;
-        let blocked = (self.store).list_values::<Hash>(REPLY_NAMESPACE, &parent_id.0)?;
+        let blocked = self.store.list_prefixed_rows(BLOCKED_REPLIES, &parent_id)?;
         reply_ids.extend(blocked.into_iter().map(|(_, reply_id)| reply_id));
         reply_ids.truncate(limit);
         Ok(reply_ids)
@@ -69,7 +73,10 @@ impl App {
         reply_id: Hash,
         author: Option<UserId>,
     ) -> Result<Option<Hash>> {
-        match (self.store.get_value(PARENT_NAMESPACE, &reply_id.0)?, author) {
+        match (
+            self.store.get_row(BLOCKED_REPLY_PARENTS, &reply_id)?,
+            author,
+        ) {
             (None, Some(author)) => Ok(self.store.find_deleted_reply_parent(reply_id, author)?),
             (parent_id, _) => Ok(parent_id),
         }

@@ -10,7 +10,10 @@ use shardfeed_store::Store;
 
 use crate::Result;
 
-const NAMESPACE: &str = "contacts/v1";
+shardfeed_store::define_tables! {
+    const CONTACTS: Table<UserId, (UserId, Contact)> = ("contacts/v1", Copied, User);
+}
+
 /// The newest contacts are subscribed. An inbox holds as many notices.
 const MAX_SUBSCRIBED_CONTACTS: usize = 256;
 /// Older ones keep what has arrived, up to this count and size.
@@ -28,7 +31,7 @@ const MAX_CONTACT_ANSWER_BYTES: usize = 256 << 10;
 const MAX_WINDOW_BYTES: u64 = 16 << 20;
 const WINDOW_DURATION: Duration = Duration::from_secs(3600);
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct Contact {
     /// Orders the contacts by their last use.
     sequence: u64,
@@ -62,7 +65,7 @@ pub(super) struct ContactChanges {
 
 impl Contacts {
     pub(super) fn load(store: &Store) -> Result<Self> {
-        let values = store.list_values(NAMESPACE, &[])?;
+        let values = store.list_rows(CONTACTS)?;
         Ok(Self {
             by_user: values.into_iter().map(|(_, value)| value).collect(),
             ..Self::default()
@@ -109,13 +112,13 @@ impl Contacts {
         let contact = self.by_user.entry(user_id).or_default();
         contact.measured_bytes = store.measure_public_logs(user_id)?;
         (contact.sequence, contact.allowance_bytes) = (sequence, allowance_bytes);
-        Ok(store.put_value(NAMESPACE, &user_id.0, &(user_id, &*contact))?)
+        Ok(store.put_row(CONTACTS, &user_id, &(user_id, contact.clone()))?)
     }
 
     pub(super) fn remove(&mut self, store: &mut Store, user_id: &UserId) -> Result<()> {
         self.subscribed.remove(user_id);
         if self.by_user.remove(user_id).is_some() {
-            store.delete_value(NAMESPACE, &user_id.0)?;
+            store.delete_row(CONTACTS, user_id)?;
         }
         Ok(())
     }
@@ -124,7 +127,7 @@ impl Contacts {
     pub(super) fn charge_stored_logs(&mut self, store: &mut Store, user_id: UserId) -> Result<()> {
         if let Some(contact) = self.by_user.get_mut(&user_id) {
             contact.charged_bytes = contact.measured_bytes;
-            store.put_value(NAMESPACE, &user_id.0, &(user_id, &*contact))?;
+            store.put_row(CONTACTS, &user_id, &(user_id, contact.clone()))?;
         }
         Ok(())
     }
@@ -144,7 +147,7 @@ impl Contacts {
         contact.measured_bytes = stored_bytes;
         contact.charged_bytes += added_bytes;
         contact.allowance_bytes = contact.allowance_bytes.saturating_sub(added_bytes);
-        store.put_value(NAMESPACE, &user_id.0, &(user_id, &*contact))?;
+        store.put_row(CONTACTS, &user_id, &(user_id, contact.clone()))?;
         self.window_end.get_or_insert(now + WINDOW_DURATION);
         self.window_bytes += added_bytes;
         *self.window_bytes_by_user.entry(user_id).or_default() += added_bytes;

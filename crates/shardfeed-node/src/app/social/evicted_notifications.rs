@@ -10,10 +10,14 @@ use super::notifications::Record;
 use crate::app::Action;
 use crate::{App, Event, Result};
 
-/// Has the [`ReactionKey`] of each evicted notification that was read, or that a device has shared.
-const NAMESPACE: &str = "notifications/evicted/v1";
-/// Has a value if an unread notification was evicted since the last mark.
-const UNREAD_NAMESPACE: &str = "notifications/unread evicted/v1";
+shardfeed_store::define_tables! {
+    /// Has the [`ReactionKey`] of each evicted notification that was read, or that a device has shared.
+    const EVICTED_NOTIFICATIONS: Table<ReactionKey, ()> =
+        ("notifications/evicted/v1", Copied, User);
+    /// Has a value if an unread notification was evicted since the last mark.
+    const UNREAD_EVICTION_MARK: Table<(), ()> = ("notifications/unread evicted/v1", Copied, User);
+}
+
 /// Starts an entry of the own-devices group that holds such keys.
 const ENTRY_TAG: u8 = u8::MAX - 2;
 const MAX_KEYS_PER_ENTRY: usize = 4096;
@@ -24,8 +28,8 @@ pub(super) type ReactionKey = [u8; 8];
 /// Strangers can cause any number of evictions, so an unread one is stored only with the next mark.
 pub(super) fn record_eviction(store: &mut Store, record: &Record) -> Result<()> {
     match record.compute_reaction_key() {
-        Some(_) if record.is_unread => store.put_value(UNREAD_NAMESPACE, &[], &())?,
-        Some(key) => store.put_value(NAMESPACE, &key, &())?,
+        Some(_) if record.is_unread => store.put_row(UNREAD_EVICTION_MARK, &(), &())?,
+        Some(key) => store.put_row(EVICTED_NOTIFICATIONS, &key, &())?,
         None => {}
     }
     Ok(())
@@ -36,19 +40,19 @@ impl App {
         let Some(key) = record.compute_reaction_key() else {
             return Ok(false);
         };
-        Ok(self.store.get_value::<()>(NAMESPACE, &key)?.is_some())
+        Ok(self.store.has_row(EVICTED_NOTIFICATIONS, &key)?)
     }
 
     /// Extends a read mark to the notifications that were evicted unread, which no shared record names.
     pub(super) fn mark_evicted_notifications_read(&mut self) -> Result<()> {
-        if (self.store.get_value::<()>(UNREAD_NAMESPACE, &[])?).is_none() {
+        if !self.store.has_row(UNREAD_EVICTION_MARK, &())? {
             return Ok(());
         }
-        self.store.delete_value(UNREAD_NAMESPACE, &[])?;
+        self.store.delete_row(UNREAD_EVICTION_MARK, &())?;
         let mut new_keys = Vec::new();
         for key in self.list_unlisted_reactions()? {
-            if self.store.get_value::<()>(NAMESPACE, &key)?.is_none() {
-                self.store.put_value(NAMESPACE, &key, &())?;
+            if !self.store.has_row(EVICTED_NOTIFICATIONS, &key)? {
+                self.store.put_row(EVICTED_NOTIFICATIONS, &key, &())?;
                 new_keys.push(key);
             }
         }
@@ -70,7 +74,7 @@ impl App {
             return Ok(false);
         };
         for key in &keys {
-            self.store.put_value(NAMESPACE, key, &())?;
+            self.store.put_row(EVICTED_NOTIFICATIONS, key, &())?;
         }
         (self.social.notifications).remove_unread(&mut self.store, &keys.into_iter().collect())?;
         self.push_action(Action::Emit(Event::Notifications));

@@ -13,8 +13,10 @@ use super::{NotificationKind, read_reaction};
 use crate::app::feed::{LIKES_PURPOSE, POSTS_PURPOSE};
 use crate::{App, Result};
 
-/// The blocked users whose replies or likes were deleted by the block.
-const BLOCKED_NAMESPACE: &str = "blocked contacts/v1";
+shardfeed_store::define_tables! {
+    /// The blocked users whose replies or likes were deleted by the block.
+    const BLOCKED_CONTACTS: Table<UserId, ()> = ("blocked contacts/v1", Copied, User);
+}
 
 /// A reply or like, and the post that it names.
 pub(super) struct StoredReaction {
@@ -29,7 +31,7 @@ impl App {
     pub(crate) fn restore_contact(&mut self, user_id: UserId) -> Result<()> {
         self.social.threads.reset_reviews();
         if !self.store.is_blocked(&user_id)? && self.has_reacted(user_id)? {
-            self.store.delete_value(BLOCKED_NAMESPACE, &user_id.0)?;
+            self.store.delete_row(BLOCKED_CONTACTS, &user_id)?;
             self.add_contact(user_id)?;
             self.social
                 .contacts
@@ -43,7 +45,7 @@ impl App {
     /// the blocked user's logs.
     pub(crate) fn block_contact(&mut self, user_id: UserId) -> Result<()> {
         if self.has_reacted(user_id)? {
-            self.store.put_value(BLOCKED_NAMESPACE, &user_id.0, &())?;
+            self.store.put_row(BLOCKED_CONTACTS, &user_id, &())?;
         }
         if !self.config.is_relay {
             self.save_answered_replies(user_id)?;
@@ -62,10 +64,7 @@ impl App {
             .iter()
             .filter_map(|(_, envelope)| Hint::decode(envelope));
         if hints.any(|hint| hint.author == user_id)
-            || self
-                .store
-                .get_value::<()>(BLOCKED_NAMESPACE, &user_id.0)?
-                .is_some()
+            || self.store.has_row(BLOCKED_CONTACTS, &user_id)?
         {
             return Ok(true);
         }

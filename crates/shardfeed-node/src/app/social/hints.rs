@@ -15,8 +15,11 @@ use super::{NotificationKind, contacts, read_reaction};
 use crate::app::feed::PublishedEntry;
 use crate::{App, Result};
 
-/// Holds all [`MissingAncestor`] values under an empty key.
-const NAMESPACE: &str = "volatile/missing ancestors";
+shardfeed_store::define_tables! {
+    const MISSING_ANCESTORS: Table<(), Vec<MissingAncestor>> =
+        ("volatile/missing ancestors", Derived, User);
+}
+
 /// A batch with more replies or likes than this completes the index first.
 const MAX_UNINDEXED_LOOKUPS: usize = 8;
 /// Above this, the oldest missing ancestor is dropped.
@@ -33,7 +36,7 @@ pub(super) struct MissingAncestor {
 }
 
 pub(super) fn load_missing_ancestors(store: &Store) -> Result<Vec<MissingAncestor>> {
-    Ok(store.get_value(NAMESPACE, &[])?.unwrap_or_default())
+    Ok(store.get_row(MISSING_ANCESTORS, &())?.unwrap_or_default())
 }
 
 impl App {
@@ -117,7 +120,7 @@ impl App {
         };
         ancestors.insert(0, ancestor);
         ancestors.truncate(MAX_MISSING_ANCESTORS);
-        self.store.put_value(NAMESPACE, &[], ancestors)?;
+        self.store.put_row(MISSING_ANCESTORS, &(), ancestors)?;
         self.fetch_user(post.author)
     }
 
@@ -139,7 +142,8 @@ impl App {
                 }
                 _ => {}
             }
-            (self.store).put_value(NAMESPACE, &[], &self.social.missing_ancestors)?;
+            self.store
+                .put_row(MISSING_ANCESTORS, &(), &self.social.missing_ancestors)?;
         }
         Ok(())
     }

@@ -4,21 +4,21 @@
 //! devices then replicate the sender's public logs within a budget, so a reply is verified, deleted
 //! and blocked like any other entry. `docs/protocol/notices.md` has the formats and limits.
 
-mod absent_replies;
-mod contacts;
+pub(crate) mod absent_replies;
+pub(crate) mod contacts;
 mod deletions;
 mod delivery;
 mod directory;
-mod evicted_notifications;
-mod former_follows;
-mod hints;
+pub(crate) mod evicted_notifications;
+pub(crate) mod former_follows;
+pub(crate) mod hints;
 mod losses;
 mod notice;
-mod notifications;
-mod outbox;
+pub(crate) mod notifications;
+pub(crate) mod outbox;
 mod own_posts;
 mod positions;
-mod repetitions;
+pub(crate) mod repetitions;
 mod threads;
 
 use std::collections::BTreeSet;

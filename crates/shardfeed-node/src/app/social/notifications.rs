@@ -17,7 +17,10 @@ use crate::app::Action;
 use crate::app::feed::{LIKES_PURPOSE, PageRequest, TimelineEntry, encode_cursor};
 use crate::{App, Error, Event, Result};
 
-const NAMESPACE: &str = "notifications/v1";
+shardfeed_store::define_tables! {
+    const NOTIFICATIONS: Table<u64, (u64, Record)> = ("notifications/v1", Copied, User);
+}
+
 pub(super) const MAX_NOTIFICATIONS: usize = 2000;
 /// Above this, a user's notification replaces their own oldest, so one user cannot fill the list.
 const MAX_NOTIFICATIONS_PER_USER: usize = 200;
@@ -139,7 +142,7 @@ pub(super) struct Notifications {
 
 impl Notifications {
     pub(super) fn load(store: &Store) -> Result<Self> {
-        let values = store.list_values(NAMESPACE, &[])?;
+        let values = store.list_rows(NOTIFICATIONS)?;
         Ok(Self {
             records: values.into_iter().map(|(_, value)| value).collect(),
         })
@@ -153,7 +156,7 @@ impl Notifications {
             is_new,
         } = self.merge_record(record);
         if let Some((evicted_sequence, evicted)) = evicted {
-            store.delete_value(NAMESPACE, &evicted_sequence.to_be_bytes())?;
+            store.delete_row(NOTIFICATIONS, &evicted_sequence)?;
             record_eviction(store, &evicted)?;
         }
         let record = self.records[&sequence].clone();
@@ -218,7 +221,7 @@ impl Notifications {
         for (sequence, _) in
             (self.records).extract_if(.., |_, record| record.is_unread && is_named(record))
         {
-            store.delete_value(NAMESPACE, &sequence.to_be_bytes())?;
+            store.delete_row(NOTIFICATIONS, &sequence)?;
         }
         Ok(())
     }
@@ -259,7 +262,7 @@ impl Notifications {
     }
 
     fn save_record(&mut self, store: &mut Store, sequence: u64, record: Record) -> Result<()> {
-        store.put_value(NAMESPACE, &sequence.to_be_bytes(), &(sequence, &record))?;
+        store.put_row(NOTIFICATIONS, &sequence, &(sequence, record.clone()))?;
         self.records.insert(sequence, record);
         Ok(())
     }

@@ -13,7 +13,10 @@ use shardfeed_store::Store;
 use super::notice::{Notice, compute_receipt};
 use crate::Result;
 
-const NAMESPACE: &str = "notice outbox/v1";
+shardfeed_store::define_tables! {
+    const NOTICE_OUTBOX: Table<UserId, (UserId, Pending)> = ("notice outbox/v1", Copied, User);
+}
+
 /// Each recipient may cost a subscription. Above this, the oldest is dropped.
 const MAX_RECIPIENTS: usize = 512;
 const MAX_ENVELOPES_PER_RECIPIENT: usize = 64;
@@ -49,7 +52,7 @@ pub(super) struct Outbox {
 
 impl Outbox {
     pub(super) fn load(store: &Store, now: Instant) -> Result<Self> {
-        let values = store.list_values(NAMESPACE, &[])?;
+        let values = store.list_rows(NOTICE_OUTBOX)?;
         let mut outbox = Self {
             by_recipient: values.into_iter().map(|(_, value)| value).collect(),
             ..Self::default()
@@ -270,11 +273,12 @@ impl Outbox {
         if pending.envelopes.is_empty() {
             pending.replication_time = None;
             if !pending.has_unsealed_follow {
-                return Ok(store.delete_value(NAMESPACE, &recipient.0).map(drop)?);
+                return Ok(store.delete_row(NOTICE_OUTBOX, &recipient).map(drop)?);
             }
         }
-        store.put_value(NAMESPACE, &recipient.0, &(recipient, &pending))?;
-        self.by_recipient.insert(recipient, pending);
+        let row = (recipient, pending);
+        store.put_row(NOTICE_OUTBOX, &recipient, &row)?;
+        self.by_recipient.insert(recipient, row.1);
         Ok(())
     }
 }

@@ -11,10 +11,15 @@ use shardfeed_store::Store;
 use super::notice::{Notice, compute_receipt, decode_loss};
 use crate::Result;
 
-/// Maps a recipient and a receipt to the time of the first receipt in milliseconds, and the notice.
-const CONFIRMED_NAMESPACE: &str = "volatile/confirmed notices";
-/// Maps the same key to how many of [`REPETITION_AGES_MS`] had passed at the last receipt.
-const REPEATED_NAMESPACE: &str = "volatile/repeated notices";
+shardfeed_store::define_tables! {
+    /// Maps a recipient and a receipt to the time of the first receipt in milliseconds, and the notice.
+    const CONFIRMED_NOTICES: Table<(UserId, Hash), (u64, Notice)> =
+        ("volatile/confirmed notices", Derived, User);
+    /// Maps the same key to how many of [`REPETITION_AGES_MS`] had passed at the last receipt.
+    const REPEATED_NOTICES: Table<(UserId, Hash), usize> =
+        ("volatile/repeated notices", Derived, User);
+}
+
 /// Above this, the oldest confirmed notices are deleted.
 const MAX_CONFIRMED_NOTICES: usize = 512;
 const DAY_MS: u64 = 86_400_000;
@@ -63,14 +68,10 @@ pub(super) struct ConfirmedNotice {
     pub(super) notice: Notice,
 }
 
-fn build_key(recipient: &UserId, receipt: &Hash) -> Vec<u8> {
-    [recipient.0, receipt.0].concat()
-}
-
 impl ConfirmedNotice {
     /// Lists the stored notices, oldest first.
     pub(super) fn list(store: &Store) -> Result<Vec<Self>> {
-        let values = store.list_values(CONFIRMED_NAMESPACE, &[])?.into_iter();
+        let values = store.list_rows(CONFIRMED_NOTICES)?.into_iter();
         let mut notices = Vec::from_iter(values.map(|(_, (confirmed_ms, notice))| Self {
             confirmed_ms,
             notice,
@@ -82,12 +83,11 @@ impl ConfirmedNotice {
     /// Records `receipt` from the inbox of `recipient`. `pending` is its notice, if the outbox has that.
     pub(super) fn record_receipt(
         store: &mut Store,
-        (recipient, receipt): &(UserId, Hash),
+        key: &(UserId, Hash),
         pending: Option<Notice>,
         now_ms: u64,
     ) -> Result<()> {
-        let key = build_key(recipient, receipt);
-        match (store.get_value(CONFIRMED_NAMESPACE, &key)?, pending) {
+        match (store.get_row(CONFIRMED_NOTICES, key)?, pending) {
             (Some((confirmed_ms, notice)), _) => {
                 let confirmed = Self {
                     confirmed_ms,
@@ -95,12 +95,10 @@ impl ConfirmedNotice {
                 };
                 if confirmed.is_repetition_due(store, now_ms)? {
                     let age_count = confirmed.count_passed_ages(now_ms);
-                    store.put_value(REPEATED_NAMESPACE, &key, &age_count)?;
+                    store.put_row(REPEATED_NOTICES, key, &age_count)?;
                 }
             }
-            (None, Some(notice)) => {
-                store.put_value(CONFIRMED_NAMESPACE, &key, &(now_ms, notice))?
-            }
+            (None, Some(notice)) => store.put_row(CONFIRMED_NOTICES, key, &(now_ms, notice))?,
             (None, None) => {}
         }
         Ok(())
@@ -109,9 +107,9 @@ impl ConfirmedNotice {
     /// Deletes the oldest notices above [`MAX_CONFIRMED_NOTICES`].
     pub(super) fn delete_oldest(store: &mut Store) -> Result<()> {
         for confirmed in Self::list(store)?.iter().rev().skip(MAX_CONFIRMED_NOTICES) {
-            for namespace in [CONFIRMED_NAMESPACE, REPEATED_NAMESPACE] {
-                store.delete_value(namespace, &confirmed.compute_key())?;
-            }
+            let key = confirmed.compute_key();
+            store.delete_row(CONFIRMED_NOTICES, &key)?;
+            store.delete_row(REPEATED_NOTICES, &key)?;
         }
         Ok(())
     }
@@ -121,15 +119,15 @@ impl ConfirmedNotice {
         let age_count = self.count_passed_ages(now_ms);
         Ok(age_count > 0
             && decode_loss(&self.notice.envelope).is_none()
-            && store.get_value(REPEATED_NAMESPACE, &self.compute_key())? < Some(age_count))
+            && store.get_row(REPEATED_NOTICES, &self.compute_key())? < Some(age_count))
     }
 
     fn count_passed_ages(&self, now_ms: u64) -> usize {
         REPETITION_AGES_MS.partition_point(|age_ms| *age_ms <= now_ms.abs_diff(self.confirmed_ms))
     }
 
-    fn compute_key(&self) -> Vec<u8> {
+    fn compute_key(&self) -> (UserId, Hash) {
         let receipt = compute_receipt(&self.notice.envelope);
-        build_key(&self.notice.recipient, &receipt)
+        (self.notice.recipient, receipt)
     }
 }

@@ -9,11 +9,12 @@ use crate::engine::Engine;
 use crate::engine::peer::Peer;
 use crate::engine::relay_info::RelayAddress;
 
-/// Maps the address that the user added to the one at which the relay last answered. The prefix
-/// `peers` keeps it when the device joins another user.
-const NAMESPACE: &str = "peers/moved/v1";
-/// Maps that address to a key that it presented while the relay was answering elsewhere.
-const FOREIGN_KEY_NAMESPACE: &str = "peers/foreign keys/v1";
+shardfeed_store::define_tables! {
+    /// Maps the address of a peer to the one at which it answers now.
+    const MOVED_ADDRESSES: Table<String, String> = ("peers/moved/v1", Copied, Machine);
+    /// Maps that address to a key that it presented while the relay was answering elsewhere.
+    const FOREIGN_KEYS: Table<String, PeerKey> = ("peers/foreign keys/v1", Copied, Machine);
+}
 
 impl Engine {
     /// Returns the `moved_address` of the peer at `address`, which is about to pin `key`.
@@ -28,7 +29,7 @@ impl Engine {
         {
             self.save_moved_address(address, Some(&moved_address.clone()))?;
         }
-        let moved_address = self.app.store.get_value(NAMESPACE, address.as_bytes())?;
+        let moved_address = self.app.store.get_row(MOVED_ADDRESSES, address)?;
         Ok(moved_address.map(|address| self.create_relay_address(address, key)))
     }
 
@@ -37,12 +38,14 @@ impl Engine {
         address: &str,
         moved_address: Option<&str>,
     ) -> Result<()> {
-        let (store, key) = (&mut self.app.store, address.as_bytes());
+        let store = &mut self.app.store;
         match moved_address {
-            Some(moved_address) => store.put_value(NAMESPACE, key, &moved_address)?,
+            Some(moved_address) => {
+                store.put_row(MOVED_ADDRESSES, address, &moved_address.to_owned())?
+            }
             None => {
-                store.delete_value(NAMESPACE, key)?;
-                store.delete_value(FOREIGN_KEY_NAMESPACE, key)?;
+                store.delete_row(MOVED_ADDRESSES, address)?;
+                store.delete_row(FOREIGN_KEYS, address)?;
             }
         }
         Ok(())
@@ -89,7 +92,7 @@ impl Engine {
                 && !self.has_foreign_key(address, peer)
                 && let Some(key) = peer.current_key
             {
-                (self.app.store).put_value(FOREIGN_KEY_NAMESPACE, address.as_bytes(), &key)?;
+                self.app.store.put_row(FOREIGN_KEYS, address, &key)?;
             }
         }
         Ok(())
@@ -109,11 +112,7 @@ impl Engine {
     }
 
     fn has_foreign_key(&self, address: &str, peer: &Peer) -> bool {
-        (self
-            .app
-            .store
-            .get_value(FOREIGN_KEY_NAMESPACE, address.as_bytes()))
-        .is_ok_and(|key| key == peer.current_key)
+        (self.app.store.get_row(FOREIGN_KEYS, address)).is_ok_and(|key| key == peer.current_key)
     }
 
     /// Returns the address at which the relay `peer` last answered after a move, if it presents another

@@ -8,7 +8,7 @@ use shardfeed_node::App;
 use shardfeed_node::app::feed::{Audience, NewEntry, PageRequest, TimelineQuery};
 use shardfeed_node::app::groups::{GroupState, MirrorPolicy};
 use shardfeed_node::app::identity::IdentitySource;
-use shardfeed_node::testing::NodeIndex;
+use shardfeed_node::testing::{NodeIndex, declare_table};
 use shardfeed_store::BlobArea;
 
 use super::file_budgets::{attach_photos, set_budget, set_mirror_quota};
@@ -149,10 +149,19 @@ fn relay_that_deletes_its_copy_gets_it_again() {
 fn lose_reference(fixture: &mut Fixture, index: usize) {
     fixture.call(LEFT_RELAY, |app, _| {
         let store = app.get_store();
-        let mut rows = store.list_values::<Vec<u8>>("volatile/files/blobs", &[])?;
+        let mut rows = store.list_prefixed_rows(
+            declare_table::<Vec<u8>, Vec<u8>>("volatile/files/blobs"),
+            &[],
+        )?;
         rows.sort_by(|left, right| left.1.cmp(&right.1));
-        store.delete_value("volatile/files/blobs", &rows[index].0)?;
-        assert!(store.delete_value("volatile/files/references", &rows[index].1)?);
+        store.delete_row(
+            declare_table::<Vec<u8>, Vec<u8>>("volatile/files/blobs"),
+            rows[index].0.as_slice(),
+        )?;
+        assert!(store.delete_row(
+            declare_table::<Vec<u8>, ()>("volatile/files/references"),
+            &rows[index].1
+        )?);
         Ok(())
     });
     restart_node(fixture, LEFT_RELAY);
@@ -195,10 +204,10 @@ fn audit_compares_more_files_than_one_request_names() {
     }
     let count_references = |fixture: &mut Fixture| {
         fixture.network.run_for(DELIVERY_TIMEOUT);
-        let rows = fixture
-            .network
-            .get_store(LEFT_RELAY)
-            .list_values::<Vec<u8>>("volatile/files/blobs", &[]);
+        let rows = fixture.network.get_store(LEFT_RELAY).list_prefixed_rows(
+            declare_table::<Vec<u8>, Vec<u8>>("volatile/files/blobs"),
+            &[],
+        );
         rows.unwrap().len()
     };
     assert!((0..10).any(|_| count_references(fixture) == FILE_COUNT));

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use shardfeed_core::GroupId;
 use shardfeed_node::app::groups::GroupState;
 use shardfeed_node::app::identity::IdentitySource;
-use shardfeed_node::testing::NodeIndex;
+use shardfeed_node::testing::{NodeIndex, declare_table};
 use shardfeed_node::{App, Event};
 use shardfeed_store::MAX_INBOX_ENVELOPES;
 
@@ -162,7 +163,10 @@ fn request_of_release_0_4_is_sealed_again_with_its_nonce() {
         let requester = fixture.add_device(LEFT_RELAY, IdentitySource::NewUser);
         send_request(&mut fixture, requester, &code);
         fixture.call(requester, |app, group_id| {
-            Ok((app.get_store()).delete_value("sent join envelopes/v1", &group_id.0)?)
+            Ok((app.get_store()).delete_row(
+                declare_table::<GroupId, Vec<u8>>("sent join envelopes/v1"),
+                &group_id,
+            )?)
         });
         let user_id = fixture.get_user_id(requester);
         let store = fixture.network.stop_node(requester);

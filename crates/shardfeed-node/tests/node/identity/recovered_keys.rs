@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use shardfeed_core::crypto::DecryptionKey;
 use shardfeed_node::app::identity::LateKind;
-use shardfeed_node::testing::NodeIndex;
+use shardfeed_node::testing::{NodeIndex, declare_table};
 use shardfeed_node::{Error, Reason};
 use shardfeed_store::IDENTITY_NAMESPACE;
 
@@ -28,8 +28,8 @@ impl Fixture {
 
     fn count_stored_device_keys(&mut self, node: NodeIndex) -> usize {
         let store = self.network.get_store(node);
-        let keys =
-            store.get_value::<Vec<DecryptionKey>>(IDENTITY_NAMESPACE, b"recovered device keys v1");
+        let table = declare_table::<String, Vec<DecryptionKey>>(IDENTITY_NAMESPACE);
+        let keys = store.get_row(table, "recovered device keys v1");
         keys.unwrap().unwrap_or_default().len()
     }
 }

@@ -11,10 +11,13 @@ use self::plan::{Priority, Usage, select_evictions, select_restorations};
 use crate::app::Action;
 use crate::{App, Result};
 
+shardfeed_store::define_tables! {
+    /// The ids of the evicted users whose recorded size includes files.
+    const EVICTED_FILE_USERS: Table<UserId, bool> = ("volatile/files/evicted users", Derived, User);
+}
+
 /// A commit runs one more slice for each this many arrivals in it, so that imports cannot outrun eviction.
 const POSITIONS_PER_SLICE: u64 = 64;
-/// The ids of the evicted users whose recorded size includes files.
-const EVICTED_FILES_NAMESPACE: &str = "volatile/files/evicted users";
 
 /// The progress of eviction. Losing it costs only a new plan.
 #[derive(Default)]
@@ -120,8 +123,7 @@ impl Budget {
                     if let Topic::User(user_id) = topic {
                         app.report_unfollow(user_id)?;
                         if file_bytes > 0 {
-                            app.store
-                                .put_value(EVICTED_FILES_NAMESPACE, &user_id.0, &true)?;
+                            app.store.put_row(EVICTED_FILE_USERS, &user_id, &true)?;
                         }
                     }
                     app.store.evict_topic(EvictedTopic { topic, byte_count })?;
@@ -181,8 +183,7 @@ impl Budget {
         if !topics.is_empty() {
             for topic in topics {
                 if let Topic::User(user_id) = topic {
-                    app.store
-                        .delete_value(EVICTED_FILES_NAMESPACE, &user_id.0)?;
+                    app.store.delete_row(EVICTED_FILE_USERS, &user_id)?;
                 }
                 update_subscription(app, topic);
             }
@@ -216,7 +217,7 @@ impl App {
 
     /// Whether this node kept files of `user_id` when it evicted that user's logs.
     pub(crate) fn has_evicted_files(&self, user_id: UserId) -> Result<bool> {
-        Ok(self.store.get_value(EVICTED_FILES_NAMESPACE, &user_id.0)? == Some(true))
+        Ok(self.store.get_row(EVICTED_FILE_USERS, &user_id)? == Some(true))
     }
 
     /// Records that the evicted logs of `user_id` take only `byte_count`, and stores them if they fit.

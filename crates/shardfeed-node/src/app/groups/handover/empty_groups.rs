@@ -11,8 +11,8 @@ use shardfeed_core::group::{Author, Membership, VerifiedOperation};
 use shardfeed_core::{GroupId, Topic, UserId};
 use shardfeed_store::LogKind;
 
-use super::iter_remaining_members;
 use super::message::HandoverMessage;
+use super::{GroupValue, iter_remaining_members};
 use crate::app::groups::GroupState;
 use crate::app::groups::control::ControlSession;
 use crate::app::groups::ledger::Ledger;
@@ -20,13 +20,14 @@ use crate::app::identity::DeviceState;
 use crate::{App, Result};
 
 /// Names a topic's record of the other members on the roster when a session last showed that none remains.
-const EMPTY_REPORT_RECORD: &[u8] = b"handover empty report";
+const EMPTY_REPORT_RECORD: GroupValue<Option<BTreeSet<UserId>>> =
+    GroupValue::new(b"handover empty report");
 /// Names a topic's [`DepartureReport`].
-const REPORT_RECORD: &[u8] = b"handover departure report";
+const REPORT_RECORD: GroupValue<DepartureReport> = GroupValue::new(b"handover departure report");
 /// The device that reported its user's departure follows it in the name of a topic's record.
-const REPORTER_RECORD_PREFIX: &[u8] = b"handover departure reporter";
+const REPORTER_RECORD_PREFIX: GroupValue<bool> = GroupValue::new(b"handover departure reporter");
 /// Names a topic's record of the most memberships that its operations have ever added.
-const INVITEE_COUNT_RECORD: &[u8] = b"handover invitee count";
+const INVITEE_COUNT_RECORD: GroupValue<usize> = GroupValue::new(b"handover invitee count");
 /// The most sessions in which a former member tries to reach the mirrors, which may be gone.
 const MAX_REPORT_SESSIONS: u8 = 16;
 /// A mirror awaits the reports of this many last departures. In a larger group, the sessions of a
@@ -40,9 +41,9 @@ struct DepartureReport {
     session_count: u8,
 }
 
-fn build_reporter_name(reporter: &Author) -> Vec<u8> {
+fn build_reporter_name(reporter: &Author) -> GroupValue<bool> {
     let key = encode_value(&(reporter.membership, reporter.device_id));
-    [REPORTER_RECORD_PREFIX, &key].concat()
+    REPORTER_RECORD_PREFIX.with_suffix(&key)
 }
 
 /// Collects the memberships that any operation of `ledger` adds, valid or void.
@@ -58,8 +59,8 @@ impl App {
     /// Called at each review, so that [`Self::has_lost_addition`] detects a later loss.
     pub(super) fn save_invitee_count(&mut self, group_id: GroupId) -> Result<()> {
         let count = collect_invitees(&*self.load_ledger(group_id)?).len();
-        if count > self.read_group_value(group_id, INVITEE_COUNT_RECORD)? {
-            self.write_group_value(group_id, INVITEE_COUNT_RECORD, &count)?;
+        if count > self.read_group_value(group_id, &INVITEE_COUNT_RECORD)? {
+            self.write_group_value(group_id, &INVITEE_COUNT_RECORD, &count)?;
         }
         Ok(())
     }
@@ -68,7 +69,7 @@ impl App {
     fn has_lost_addition(&mut self, group_id: GroupId) -> Result<bool> {
         let ledger = self.load_ledger(group_id)?;
         let invitees = collect_invitees(&ledger);
-        if invitees.len() < self.read_group_value(group_id, INVITEE_COUNT_RECORD)? {
+        if invitees.len() < self.read_group_value(group_id, &INVITEE_COUNT_RECORD)? {
             return Ok(true);
         }
         // An earlier build saved no count, but a member that has joined has a message log.
@@ -114,18 +115,18 @@ impl App {
     /// Records that a session showed no remaining member.
     pub(super) fn record_empty_group(&mut self, group_id: GroupId) -> Result<()> {
         let member_ids = Some(self.list_other_member_ids(group_id)?);
-        self.write_group_value(group_id, EMPTY_REPORT_RECORD, &member_ids)?;
+        self.write_group_value(group_id, &EMPTY_REPORT_RECORD, &member_ids)?;
         self.review_group(group_id)
     }
 
     pub(super) fn delete_empty_report(&mut self, group_id: GroupId) -> Result<()> {
-        self.write_group_value(group_id, EMPTY_REPORT_RECORD, &None::<BTreeSet<UserId>>)
+        self.write_group_value(group_id, &EMPTY_REPORT_RECORD, &None)
     }
 
     /// Whether [`Self::record_empty_group`] was called, and the roster has gained no member since.
     pub(super) fn has_empty_report(&mut self, group_id: GroupId) -> Result<bool> {
         let reported: Option<BTreeSet<UserId>> =
-            self.read_group_value(group_id, EMPTY_REPORT_RECORD)?;
+            self.read_group_value(group_id, &EMPTY_REPORT_RECORD)?;
         Ok(match reported {
             Some(member_ids) => self.list_other_member_ids(group_id)?.is_subset(&member_ids),
             None => false,
@@ -136,9 +137,7 @@ impl App {
     pub(in crate::app::groups) fn is_handover_paused(&self, group_id: GroupId) -> Result<bool> {
         Ok(self.read_progress(group_id)?.is_group_empty
             && self.is_departed_holder(group_id)?
-            && (self
-                .read_group_value::<Option<BTreeSet<UserId>>>(group_id, EMPTY_REPORT_RECORD)?)
-            .is_some())
+            && (self.read_group_value(group_id, &EMPTY_REPORT_RECORD)?).is_some())
     }
 
     fn list_other_member_ids(&mut self, group_id: GroupId) -> Result<BTreeSet<UserId>> {
@@ -216,14 +215,14 @@ impl App {
             mirror_ids: self.list_mirror_ids(group_id)?.iter().copied().collect(),
             session_count: 0,
         };
-        self.write_group_value(group_id, REPORT_RECORD, &report)
+        self.write_group_value(group_id, &REPORT_RECORD, &report)
     }
 
     /// Whether the control channel stays open for [`Self::start_departure_report`].
     pub(in crate::app::groups) fn is_reporting_departure(&self, group_id: GroupId) -> Result<bool> {
         Ok(self.get_record(group_id)?.state == GroupState::Left
             && !self.is_chat_deletion_pending(group_id)?
-            && DepartureReport::default() != self.read_group_value(group_id, REPORT_RECORD)?)
+            && DepartureReport::default() != self.read_group_value(group_id, &REPORT_RECORD)?)
     }
 
     /// Counts a `session` that has ended against the report.
@@ -232,7 +231,7 @@ impl App {
         if !self.is_reporting_departure(group_id)? {
             return Ok(());
         }
-        let mut report: DepartureReport = self.read_group_value(group_id, REPORT_RECORD)?;
+        let mut report: DepartureReport = self.read_group_value(group_id, &REPORT_RECORD)?;
         if let Some(peer) = session.peer.filter(|_| session.has_reported_departure) {
             report.mirror_ids.remove(&peer.membership.user_id);
         }
@@ -240,7 +239,7 @@ impl App {
         if report.mirror_ids.is_empty() || report.session_count >= MAX_REPORT_SESSIONS {
             report = DepartureReport::default();
         }
-        self.write_group_value(group_id, REPORT_RECORD, &report)?;
+        self.write_group_value(group_id, &REPORT_RECORD, &report)?;
         self.update_group_channels(group_id)
     }
 
@@ -279,8 +278,7 @@ impl App {
             let (siblings, mut is_reported) =
                 (self.list_sibling_devices(group_id, &leaver)?, false);
             for sibling in &siblings {
-                is_reported |=
-                    self.read_group_value::<bool>(group_id, &build_reporter_name(sibling))?;
+                is_reported |= self.read_group_value(group_id, &build_reporter_name(sibling))?;
             }
             if !siblings.is_empty() && !is_reported {
                 return Ok(true);

@@ -6,7 +6,7 @@ use shardfeed_core::group::{Author, Change, EpochId, EpochKey, OperationBody, Ro
 use shardfeed_core::tree::DeviceCertificate;
 use shardfeed_core::{GroupId, Hash, UserId};
 
-use super::iter_remaining_members;
+use super::{GroupValue, iter_remaining_members};
 use crate::app::groups::GroupState;
 use crate::app::groups::control::ControlSession;
 use crate::app::groups::control_message::{BlindedId, Hello, blind_id};
@@ -19,7 +19,7 @@ use crate::{App, Result};
 const MAX_ADOPTED_EPOCHS: usize = 256;
 const UNMATCHED_REMOVAL_DIGEST: Hash = Hash([u8::MAX; 32]);
 /// A topic's record of the sessions in which the present removal check got `SecretsNeeded`.
-const SECRET_SESSIONS_RECORD: &[u8] = b"handover secret sessions";
+const SECRET_SESSIONS_RECORD: GroupValue<u8> = GroupValue::new(b"handover secret sessions");
 const MAX_SECRET_SESSIONS: u8 = 32;
 
 impl App {
@@ -65,9 +65,9 @@ impl App {
         &mut self,
         group_id: GroupId,
     ) -> Result<bool> {
-        let count: u8 = self.read_group_value(group_id, SECRET_SESSIONS_RECORD)?;
+        let count: u8 = self.read_group_value(group_id, &SECRET_SESSIONS_RECORD)?;
         let count = (count + 1) % MAX_SECRET_SESSIONS;
-        self.write_group_value(group_id, SECRET_SESSIONS_RECORD, &count)?;
+        self.write_group_value(group_id, &SECRET_SESSIONS_RECORD, &count)?;
         Ok(count > 0)
     }
 

@@ -7,10 +7,11 @@
 mod annotations;
 mod empty_groups;
 mod files;
+mod group_value;
 mod keys;
 mod logs;
 mod message;
-mod progress;
+pub(crate) mod progress;
 mod receiver;
 mod removed_devices;
 mod repetition;
@@ -18,13 +19,10 @@ mod sender;
 
 use std::collections::BTreeSet;
 
-use serde::Serialize;
-use serde::de::DeserializeOwned;
-use shardfeed_core::codec::{decode_value, encode_value};
-use shardfeed_core::group::{Author, Role, Roster, Standing};
+use shardfeed_core::group::{Author, Membership, Role, Roster, Standing};
 use shardfeed_core::{GroupId, Topic, UserId};
-use shardfeed_store::{RecordOwner, StoreError};
 
+use self::group_value::GroupValue;
 pub(super) use self::message::HandoverMessage;
 use self::message::Receipt;
 use self::receiver::Receiver;
@@ -36,7 +34,7 @@ use crate::app::identity::DeviceState;
 use crate::{App, Result};
 
 /// Names a topic's record of the membership whose history came from a former member.
-const HISTORY_RECORD: &[u8] = b"handover history";
+const HISTORY_RECORD: GroupValue<Option<Membership>> = GroupValue::new(b"handover history");
 
 /// The handover in one control session.
 #[derive(Default)]
@@ -198,7 +196,7 @@ impl App {
                     || !self.has_any_log(group_id, membership)?);
         }
         if is_alone {
-            self.write_group_value(group_id, HISTORY_RECORD, &Some(own.membership))?;
+            self.write_group_value(group_id, &HISTORY_RECORD, &Some(own.membership))?;
             self.emit_group_event(group_id);
         }
         Ok(())
@@ -207,7 +205,7 @@ impl App {
     /// Whether a former member has supplied the history of the present membership.
     pub(super) fn has_handed_over_history(&self, group_id: GroupId) -> Result<bool> {
         let membership = self.get_record(group_id)?.membership;
-        Ok(Some(membership) == self.read_group_value(group_id, HISTORY_RECORD)?)
+        Ok(Some(membership) == self.read_group_value(group_id, &HISTORY_RECORD)?)
     }
 
     /// Whether only a key shows that `peer` is a party. Its operations may have put it on the roster
@@ -321,36 +319,5 @@ impl App {
             }
         }
         Ok(siblings)
-    }
-
-    /// Reads the record `name` of the group's topic, or returns the default.
-    fn read_group_value<T: DeserializeOwned + Default>(
-        &self,
-        group_id: GroupId,
-        name: &[u8],
-    ) -> Result<T> {
-        let owner = RecordOwner::Topic(Topic::Group(group_id));
-        let value = (self.store.get_record(owner, name)?).map(|bytes| decode_value(&bytes));
-        Ok(value
-            .transpose()
-            .map_err(StoreError::from)?
-            .unwrap_or_default())
-    }
-
-    /// Writes the record `name` of the group's topic, or deletes it if `value` is the default.
-    fn write_group_value<T: Serialize + DeserializeOwned + Default + PartialEq>(
-        &mut self,
-        group_id: GroupId,
-        name: &[u8],
-        value: &T,
-    ) -> Result<()> {
-        let owner = RecordOwner::Topic(Topic::Group(group_id));
-        if self.read_group_value::<T>(group_id, name)? == *value {
-            return Ok(());
-        }
-        if *value == T::default() {
-            return Ok(self.store.delete_record(owner, name).map(drop)?);
-        }
-        Ok(self.store.put_record(owner, name, &encode_value(value))?)
     }
 }

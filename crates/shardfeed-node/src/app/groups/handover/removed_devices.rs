@@ -10,7 +10,7 @@ use shardfeed_core::tree::{AuthorityProof, DeviceCertificate};
 use shardfeed_core::{GroupId, Hash, Topic, UserId};
 use shardfeed_store::LogKind;
 
-use super::Handover;
+use super::{GroupValue, Handover};
 use crate::app::groups::GroupState;
 use crate::app::groups::admission::Transfer;
 use crate::app::groups::control::ControlSession;
@@ -22,7 +22,8 @@ use crate::app::identity::DeviceState;
 use crate::{App, Result};
 
 /// Names a topic's record of the users whose exclusion by this revoked device no member has shown.
-const UNDELIVERED_EXCLUSIONS_RECORD: &[u8] = b"handover undelivered exclusions";
+const UNDELIVERED_EXCLUSIONS_RECORD: GroupValue<Option<BTreeSet<UserId>>> =
+    GroupValue::new(b"handover undelivered exclusions");
 
 impl ControlSession {
     /// Whether the peer has sent a certificate that shows the device of `author` as removed.
@@ -80,7 +81,7 @@ impl App {
         }
         let (group_id, mut user_ids) = (session.group_id, BTreeSet::new());
         let previous: Option<BTreeSet<UserId>> =
-            self.read_group_value(group_id, UNDELIVERED_EXCLUSIONS_RECORD)?;
+            self.read_group_value(group_id, &UNDELIVERED_EXCLUSIONS_RECORD)?;
         for operation in self.load_ledger(group_id)?.graph.iter() {
             if let Change::Remove { membership, .. } = operation.change
                 && operation.source.author.device_id == self.get_device_id()
@@ -91,7 +92,7 @@ impl App {
                 user_ids.insert(membership.user_id);
             }
         }
-        self.write_group_value(group_id, UNDELIVERED_EXCLUSIONS_RECORD, &Some(user_ids))?;
+        self.write_group_value(group_id, &UNDELIVERED_EXCLUSIONS_RECORD, &Some(user_ids))?;
         self.update_undecided_count(group_id)
     }
 
@@ -103,7 +104,8 @@ impl App {
         if !self.is_local_device_removed() {
             return Ok(BTreeSet::new());
         }
-        let user_ids: Option<_> = self.read_group_value(group_id, UNDELIVERED_EXCLUSIONS_RECORD)?;
+        let user_ids: Option<_> =
+            self.read_group_value(group_id, &UNDELIVERED_EXCLUSIONS_RECORD)?;
         Ok(user_ids.unwrap_or_default())
     }
 

@@ -7,11 +7,13 @@ use std::collections::BTreeSet;
 use shardfeed_core::group::Role;
 use shardfeed_core::{GroupId, UserId};
 
+use super::GroupValue;
 use crate::app::groups::GroupState;
 use crate::{App, Result};
 
 /// A topic's record of the mirrors that have yet to confirm this mirror's copy.
-const PENDING_MIRRORS_RECORD: &[u8] = b"handover pending mirrors";
+const PENDING_MIRRORS_RECORD: GroupValue<BTreeSet<UserId>> =
+    GroupValue::new(b"handover pending mirrors");
 
 impl App {
     /// Called when a former member has offered everything. It does nothing on a member.
@@ -20,7 +22,7 @@ impl App {
         if !mirror_ids.remove(&self.get_user_id()) || mirror_ids.is_empty() {
             return Ok(());
         }
-        self.write_group_value(group_id, PENDING_MIRRORS_RECORD, &mirror_ids)?;
+        self.write_group_value(group_id, &PENDING_MIRRORS_RECORD, &mirror_ids)?;
         self.update_group_channels(group_id)
     }
 
@@ -36,7 +38,7 @@ impl App {
 
     pub(super) fn list_pending_mirrors(&self, group_id: GroupId) -> Result<BTreeSet<UserId>> {
         let mut pending_ids: BTreeSet<_> =
-            self.read_group_value(group_id, PENDING_MIRRORS_RECORD)?;
+            self.read_group_value(group_id, &PENDING_MIRRORS_RECORD)?;
         let mirror_ids = self.list_mirror_ids(group_id)?;
         pending_ids.retain(|mirror_id| mirror_ids.contains(mirror_id));
         Ok(pending_ids)
@@ -46,7 +48,7 @@ impl App {
     pub(super) fn finish_repetition(&mut self, group_id: GroupId, mirror_id: UserId) -> Result<()> {
         let mut pending_ids = self.list_pending_mirrors(group_id)?;
         pending_ids.remove(&mirror_id);
-        self.write_group_value(group_id, PENDING_MIRRORS_RECORD, &pending_ids)?;
+        self.write_group_value(group_id, &PENDING_MIRRORS_RECORD, &pending_ids)?;
         self.update_group_channels(group_id)
     }
 }

@@ -215,7 +215,7 @@ impl Sender {
         }
         let end_bytes = self.offered_file_bytes + OFFER_TARGET_FILE_BYTES;
         let failed: FailedUploads =
-            app.read_group_value(session.group_id, FAILED_UPLOADS_RECORD)?;
+            app.read_group_value(session.group_id, &FAILED_UPLOADS_RECORD)?;
         while log_count == 0
             && items.len() < MAX_OFFERED_FILES
             && self.offered_file_bytes < end_bytes
@@ -335,9 +335,9 @@ fn record_failed_upload(
     if app.store.is_disk_full() {
         return Ok(());
     }
-    let mut failed: FailedUploads = app.read_group_value(group_id, FAILED_UPLOADS_RECORD)?;
+    let mut failed: FailedUploads = app.read_group_value(group_id, &FAILED_UPLOADS_RECORD)?;
     failed.insert(key, block);
-    app.write_group_value(group_id, FAILED_UPLOADS_RECORD, &failed)
+    app.write_group_value(group_id, &FAILED_UPLOADS_RECORD, &failed)
 }
 
 /// Returns the session's peer if its copy would outlast this device's.

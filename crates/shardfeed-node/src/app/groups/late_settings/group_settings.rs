@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use serde_json::json;
 use shardfeed_core::group::{AdminAction, Change, Role, VerifiedOperation};
-use shardfeed_core::{DeviceId, GroupId, Hash, UserId};
+use shardfeed_core::{DeviceId, GroupId, Hash, LogId, UserId};
 
 use super::{LateSetting, LateSource};
 use crate::app::groups::ledger::Ledger;
@@ -17,9 +17,12 @@ use crate::app::groups::{GroupEvent, GroupEventKind};
 use crate::app::identity::LateKind;
 use crate::{App, Result};
 
-/// Maps a group id and the id of a revoked device's membership log to the last operation in it that
-/// precedes the revocation, until that operation arrives.
-const PRECEDING_NAMESPACE: &str = "preceding membership heads/v1";
+shardfeed_store::define_tables! {
+    /// Maps a group id and the id of a revoked device's membership log to the last operation in it that
+    /// precedes the revocation, until that operation arrives.
+    const PRECEDING_HEADS: Table<(GroupId, LogId), (DeviceId, Hash)> =
+        ("preceding membership heads/v1", Copied, User);
+}
 
 const LATE_KINDS: [LateKind; 2] = [LateKind::GroupName, LateKind::PostingRestriction];
 
@@ -108,9 +111,9 @@ impl App {
                 && author.device_id == device_id
                 && self.groups.registry.contains(&group_id)
             {
-                let name = [&group_id.0[..], &head.log_id.0].concat();
+                let name = (group_id, head.log_id);
                 self.store
-                    .put_value(PRECEDING_NAMESPACE, &name, &(device_id, head.hash))?;
+                    .put_row(PRECEDING_HEADS, &name, &(device_id, head.hash))?;
             }
         }
         Ok(())
@@ -130,8 +133,7 @@ impl App {
         if self.config.is_relay || !self.is_primary() {
             return Ok(());
         }
-        let heads =
-            (self.store).list_values::<(DeviceId, Hash)>(PRECEDING_NAMESPACE, &group_id.0)?;
+        let heads = self.store.list_prefixed_rows(PRECEDING_HEADS, &group_id)?;
         for (name, (device_id, head_id)) in heads {
             if self.require_group_admin(group_id).is_err() {
                 break;
@@ -140,7 +142,7 @@ impl App {
             let Some(head) = ledger.graph.get(&head_id) else {
                 continue;
             };
-            self.store.delete_value(PRECEDING_NAMESPACE, &name)?;
+            self.store.delete_row(PRECEDING_HEADS, &name)?;
             for kind in LATE_KINDS {
                 if head.source.author.device_id == device_id
                     && let Some(operation) = find_preceding_operation(&ledger, head, kind)

@@ -3,10 +3,10 @@
 //! A request goes to the inbox of the link's issuer. If that is an admin, every admin replicates the
 //! inbox and can open the request, so no single person has to be online.
 
-mod received;
-mod sent;
-mod stored;
-mod watches;
+pub(crate) mod received;
+pub(crate) mod sent;
+pub(crate) mod stored;
+pub(crate) mod watches;
 
 use shardfeed_core::GroupId;
 use shardfeed_core::crypto::EncryptionKey;

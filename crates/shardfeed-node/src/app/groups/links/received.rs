@@ -15,8 +15,10 @@ use crate::app::groups::commands::check_member_count;
 use crate::app::groups::ledger::Ledger;
 use crate::{App, Error, Result};
 
-/// Has the groups that had no slot for a request. That request may still be in an inbox.
-const OVERFLOW_NAMESPACE: &str = "join request overflows/v1";
+shardfeed_store::define_tables! {
+    /// Has the groups that had no slot for a request. That request may still be in an inbox.
+    const REQUEST_OVERFLOWS: Table<GroupId, ()> = ("join request overflows/v1", Copied, User);
+}
 
 /// A user who asks for an invitation.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
@@ -146,13 +148,10 @@ impl App {
                 self.refuse_request(group_id, request, true)?;
             }
         }
-        if (self
-            .store
-            .get_value::<()>(OVERFLOW_NAMESPACE, &group_id.0)?)
-        .is_some()
+        if self.store.has_row(REQUEST_OVERFLOWS, &group_id)?
             && self.list_unanswered_requests(group_id)?.len() < MAX_JOIN_REQUESTS
         {
-            self.store.delete_value(OVERFLOW_NAMESPACE, &group_id.0)?;
+            self.store.delete_row(REQUEST_OVERFLOWS, &group_id)?;
             let mut issuers = self.groups.link_watches.list_issuers();
             issuers.insert(self.get_user_id());
             for issuer in issuers {
@@ -365,7 +364,7 @@ impl App {
                 return request.delete(&mut self.store, group_id);
             }
         }
-        self.store.put_value(OVERFLOW_NAMESPACE, &group_id.0, &())?;
+        self.store.put_row(REQUEST_OVERFLOWS, &group_id, &())?;
         Ok(false)
     }
 

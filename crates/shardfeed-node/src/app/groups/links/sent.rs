@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
+use shardfeed_core::crypto::EncryptionKey;
 use shardfeed_core::group::{GroupLink, JoinRefusal, JoinRequest};
 use shardfeed_core::{GroupId, UserId};
 use shardfeed_store::Store;
@@ -13,14 +14,19 @@ use crate::app::Action;
 use crate::app::groups::{GroupState, GroupView, WaitingFor};
 use crate::{App, Error, Event, Result};
 
-/// Maps a group to a [`SentRequest`] and the request key of its link.
-const NAMESPACE: &str = "sent join requests/v2";
-/// Maps a group to the envelope of its [`SentRequest`]. Up to release 0.4.0 it was not kept.
-const ENVELOPE_NAMESPACE: &str = "sent join envelopes/v1";
-/// Release 0.2.0 kept no nonce, so its requests are sent again.
-const LEGACY_NAMESPACE: &str = "sent join requests/v1";
-/// Maps a group to the link, with its request key, whose use accepted a held invitation.
-const FALLBACK_NAMESPACE: &str = "fallback group links/v1";
+shardfeed_store::define_tables! {
+    /// Maps a group to a [`SentRequest`] and the request key of its link.
+    const SENT_REQUESTS: Table<GroupId, (SentRequest, Option<EncryptionKey>)> =
+        ("sent join requests/v2", Copied, User);
+    /// Maps a group to the envelope of its [`SentRequest`]. Up to release 0.4.0 it was not kept.
+    const SENT_ENVELOPES: Table<GroupId, Vec<u8>> = ("sent join envelopes/v1", Copied, User);
+    /// Release 0.2.0 kept no nonce, so its requests are sent again.
+    const LEGACY_SENT_REQUESTS: Table<GroupId, (GroupLink, bool, u64)> =
+        ("sent join requests/v1", Copied, User);
+    /// Maps a group to the link, with its request key, whose use accepted a held invitation.
+    const FALLBACK_LINKS: Table<GroupId, (GroupLink, Option<EncryptionKey>)> =
+        ("fallback group links/v1", Copied, User);
+}
 
 /// Why a request to join was not granted.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
@@ -63,30 +69,26 @@ pub(in crate::app::groups) struct SentRequests(BTreeMap<GroupId, SentRequest>);
 impl SentRequests {
     pub(super) fn load(store: &mut Store) -> Result<Self> {
         let mut requests = Self::default();
-        for (_, (mut request, request_key)) in
-            store.list_values::<(SentRequest, _)>(NAMESPACE, &[])?
-        {
+        for (_, (mut request, request_key)) in store.list_rows(SENT_REQUESTS)? {
             request.link.request_key = request_key;
-            request.envelope = store.get_value(ENVELOPE_NAMESPACE, &request.link.group_id.0)?;
+            request.envelope = store.get_row(SENT_ENVELOPES, &request.link.group_id)?;
             requests.0.insert(request.link.group_id, request);
         }
-        for (key, (link, _, created_ms)) in
-            store.list_values::<(_, bool, _)>(LEGACY_NAMESPACE, &[])?
-        {
-            store.delete_value(LEGACY_NAMESPACE, &key)?;
+        for (key, (link, _, created_ms)) in store.list_rows(LEGACY_SENT_REQUESTS)? {
+            store.delete_row(LEGACY_SENT_REQUESTS, &key)?;
             requests.insert(store, SentRequest::new(link, created_ms))?;
         }
         Ok(requests)
     }
 
     fn insert(&mut self, store: &mut Store, request: SentRequest) -> Result<()> {
-        store.put_value(
-            NAMESPACE,
-            &request.link.group_id.0,
-            &(&request, request.link.request_key),
+        store.put_row(
+            SENT_REQUESTS,
+            &request.link.group_id,
+            &(request.clone(), request.link.request_key),
         )?;
         if let Some(envelope) = &request.envelope {
-            store.put_value(ENVELOPE_NAMESPACE, &request.link.group_id.0, envelope)?;
+            store.put_row(SENT_ENVELOPES, &request.link.group_id, envelope)?;
         }
         self.0.insert(request.link.group_id, request);
         Ok(())
@@ -95,9 +97,8 @@ impl SentRequests {
     fn remove(&mut self, store: &mut Store, group_id: GroupId) -> Result<Option<SentRequest>> {
         let request = self.0.remove(&group_id);
         if request.is_some() {
-            for namespace in [NAMESPACE, ENVELOPE_NAMESPACE] {
-                store.delete_value(namespace, &group_id.0)?;
-            }
+            store.delete_row(SENT_REQUESTS, &group_id)?;
+            store.delete_row(SENT_ENVELOPES, &group_id)?;
         }
         Ok(request)
     }
@@ -169,9 +170,8 @@ impl App {
             .is_ok_and(|record| !record.has_ended())
         {
             if self.get_record(group_id)?.state != GroupState::Member {
-                let value = (&link, link.request_key);
-                self.store
-                    .put_value(FALLBACK_NAMESPACE, &group_id.0, &value)?;
+                let value = (link.clone(), link.request_key);
+                self.store.put_row(FALLBACK_LINKS, &group_id, &value)?;
             }
             return self.join_group(group_id).map(|()| group_id);
         }
@@ -195,14 +195,12 @@ impl App {
         if matches!(state, GroupState::Invited | GroupState::Joining) {
             return Ok(());
         }
-        let value = self
-            .store
-            .get_value::<(GroupLink, _)>(FALLBACK_NAMESPACE, &group_id.0)?;
+        let value = self.store.get_row(FALLBACK_LINKS, &group_id)?;
         let Some((mut link, request_key)) = value else {
             return Ok(());
         };
         link.request_key = request_key;
-        self.store.delete_value(FALLBACK_NAMESPACE, &group_id.0)?;
+        self.store.delete_row(FALLBACK_LINKS, &group_id)?;
         if state == GroupState::Excluded
             && self.is_device_linked()
             && self.validate_invitee(link.issuer).is_ok()
@@ -307,6 +305,8 @@ impl App {
 
 #[cfg(test)]
 mod tests {
+    use shardfeed_store::{Durability, Table, TableOwner};
+
     use super::*;
 
     #[test]
@@ -315,9 +315,12 @@ mod tests {
             Store::open_in_memory(&mut shardfeed_core::SeededRng::from_system()).unwrap();
         let (group_id, issuer) = (GroupId([1; 32]), UserId([2; 32]));
         let legacy = ((group_id, issuer, [3_u8; 16], "Tea"), true, 4_u64);
-        store
-            .put_value(LEGACY_NAMESPACE, &group_id.0, &legacy)
-            .unwrap();
+        let table = Table::<GroupId, _>::declare(
+            "sent join requests/v1",
+            Durability::Copied,
+            TableOwner::User,
+        );
+        store.put_row(table, &group_id, &legacy).unwrap();
         for _ in 0..2 {
             let requests = SentRequests::load(&mut store).unwrap();
             assert_eq!(requests.get_view(group_id).unwrap().name, "Tea");

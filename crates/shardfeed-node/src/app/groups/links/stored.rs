@@ -8,12 +8,19 @@ use shardfeed_store::Store;
 
 use crate::Result;
 
-/// Maps a group, a requester and a nonce to a [`ReceivedRequest`].
-const NAMESPACE: &str = "received join requests/v3";
-/// Release 0.3.0 kept one request per requester, without its link.
-const V2_NAMESPACE: &str = "received join requests/v2";
-/// Release 0.2.0 kept no `reply_key` either.
-const V1_NAMESPACE: &str = "received join requests/v1";
+shardfeed_store::define_tables! {
+    /// Maps a group, a requester and a nonce to a [`ReceivedRequest`].
+    const RECEIVED_REQUESTS: Table<Vec<u8>, ReceivedRequest> =
+        ("received join requests/v3", Copied, User);
+    /// Release 0.3.0 kept one request per requester, without its link.
+    const V2_REQUESTS: Table<Vec<u8>, (LegacyFields, Option<EncryptionKey>)> =
+        ("received join requests/v2", Copied, User);
+    /// Release 0.2.0 kept no `reply_key` either.
+    const V1_REQUESTS: Table<Vec<u8>, LegacyFields> = ("received join requests/v1", Copied, User);
+}
+
+/// The `user_id`, `nonce`, `admission` and `is_answered` of a [`ReceivedRequest`].
+type LegacyFields = (UserId, u64, u32, bool);
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct ReceivedRequest {
@@ -43,16 +50,16 @@ impl ReceivedRequest {
                 .into_iter()
                 .chain(user_id.into_iter().flat_map(|id| id.0)),
         );
-        let values = store.list_values(NAMESPACE, &prefix)?;
+        let values = store.list_prefixed_rows(RECEIVED_REQUESTS, &prefix)?;
         Ok(values.into_iter().map(|(_, request)| request).collect())
     }
 
     pub(super) fn save(&self, store: &mut Store, group_id: GroupId) -> Result<()> {
-        Ok(store.put_value(NAMESPACE, &self.build_key(&group_id.0), self)?)
+        Ok(store.put_row(RECEIVED_REQUESTS, &self.build_key(&group_id.0), self)?)
     }
 
     pub(super) fn delete(&self, store: &mut Store, group_id: GroupId) -> Result<bool> {
-        Ok(store.delete_value(NAMESPACE, &self.build_key(&group_id.0))?)
+        Ok(store.delete_row(RECEIVED_REQUESTS, &self.build_key(&group_id.0))?)
     }
 
     pub(super) fn compute_id(&self) -> Hash {
@@ -67,12 +74,10 @@ impl ReceivedRequest {
 /// Returns whether the store held a request of an earlier release.
 pub(super) fn migrate_requests(store: &mut Store) -> Result<bool> {
     let mut has_migrated = false;
-    let oldest = store.list_values(V1_NAMESPACE, &[])?.into_iter();
-    let oldest = oldest.map(|(key, fields)| (V1_NAMESPACE, (key, (fields, None))));
-    let older = store.list_values(V2_NAMESPACE, &[])?.into_iter();
-    for (namespace, (key, (fields, reply_key))) in
-        oldest.chain(older.map(|row| (V2_NAMESPACE, row)))
-    {
+    let oldest = store.list_rows(V1_REQUESTS)?.into_iter();
+    let oldest = oldest.map(|(key, fields)| (key, (fields, None)));
+    let older = store.list_rows(V2_REQUESTS)?.into_iter();
+    for (key, (fields, reply_key)) in oldest.chain(older) {
         let (user_id, nonce, admission, is_answered) = fields;
         let request = ReceivedRequest {
             user_id,
@@ -83,12 +88,13 @@ pub(super) fn migrate_requests(store: &mut Store) -> Result<bool> {
             reply_key,
             link: None,
         };
-        store.put_value(
-            NAMESPACE,
+        store.put_row(
+            RECEIVED_REQUESTS,
             &request.build_key(&key[..size_of::<GroupId>()]),
             &request,
         )?;
-        store.delete_value(namespace, &key)?;
+        store.delete_row(V1_REQUESTS, &key)?;
+        store.delete_row(V2_REQUESTS, &key)?;
         has_migrated = true;
     }
     Ok(has_migrated)
@@ -108,11 +114,13 @@ mod tests {
             (UserId([5; 32]), 6, 7, false),
         ];
         let keys = expected.map(|fields| [group_id.0, fields.0.0].concat());
+        store.put_row(V1_REQUESTS, &keys[0], &expected[0]).unwrap();
         store
-            .put_value(V1_NAMESPACE, &keys[0], &expected[0])
-            .unwrap();
-        store
-            .put_value(V2_NAMESPACE, &keys[1], &(expected[1], Some([8_u8; 32])))
+            .put_row(
+                V2_REQUESTS,
+                &keys[1],
+                &(expected[1], Some(EncryptionKey([8; 32]))),
+            )
             .unwrap();
         migrate_requests(&mut store).unwrap();
         let requests = ReceivedRequest::list(&store, group_id, None).unwrap();

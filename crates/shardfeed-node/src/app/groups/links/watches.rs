@@ -11,10 +11,12 @@ use shardfeed_store::Store;
 use crate::app::groups::ledger::Ledger;
 use crate::{App, Result};
 
-const NAMESPACE: &str = "group link watches/v1";
+shardfeed_store::define_tables! {
+    const LINK_WATCHES: Table<GroupId, (GroupId, Watch)> = ("group link watches/v1", Copied, User);
+}
 
 /// What decides which requests to one group this device can open and accept.
-#[derive(PartialEq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Watch {
     /// The issuer and the epoch of each link whose key this device holds.
     links: BTreeSet<(UserId, EpochId)>,
@@ -27,7 +29,7 @@ pub(in crate::app::groups) struct LinkWatches(BTreeMap<GroupId, Watch>);
 
 impl LinkWatches {
     pub(super) fn load(store: &Store) -> Result<Self> {
-        let values = store.list_values(NAMESPACE, &[])?;
+        let values = store.list_rows(LINK_WATCHES)?;
         Ok(Self(values.into_iter().map(|(_, value)| value).collect()))
     }
 
@@ -55,11 +57,11 @@ impl LinkWatches {
         }
         match watch {
             Some(watch) => {
-                store.put_value(NAMESPACE, &group_id.0, &(group_id, &watch))?;
+                store.put_row(LINK_WATCHES, &group_id, &(group_id, watch.clone()))?;
                 self.0.insert(group_id, watch);
             }
             None => {
-                store.delete_value(NAMESPACE, &group_id.0)?;
+                store.delete_row(LINK_WATCHES, &group_id)?;
                 self.0.remove(&group_id);
             }
         }

@@ -7,36 +7,37 @@ use shardfeed_store::Store;
 use crate::app::groups::register::Setting;
 use crate::{App, Result};
 
-/// Maps such a chat to the time of its creation.
-const NAMESPACE: &str = "chats awaiting default mirrors/v1";
+shardfeed_store::define_tables! {
+    /// Maps such a chat to the time of its creation.
+    const AWAITING_CHATS: Table<GroupId, u64> = ("chats awaiting default mirrors/v1", Copied, User);
+}
 
 pub(in crate::app::groups) fn await_default_mirrors(
     store: &mut Store,
     group_id: GroupId,
     now_ms: u64,
 ) -> Result<()> {
-    Ok(store.put_value(NAMESPACE, &group_id.0, &now_ms)?)
+    Ok(store.put_row(AWAITING_CHATS, &group_id, &now_ms)?)
 }
 
 impl App {
     /// Gives the default mirrors to the chats that await them. A default that the user chose after a
     /// chat's creation does not apply to that chat.
     pub(in crate::app::groups) fn apply_awaited_default(&mut self) -> Result<()> {
-        let chats = self.store.list_values::<u64>(NAMESPACE, &[])?;
+        let chats = self.store.list_rows(AWAITING_CHATS)?;
         if chats.is_empty() || self.require_active_device().is_err() {
             return Ok(());
         }
         let Some(register) = self.read_register(&Setting::DefaultMirrors(Vec::new()))? else {
             return Ok(());
         };
-        for (key, created_ms) in chats {
-            if let Ok(group_id) = key[..].try_into().map(GroupId)
-                && let Setting::DefaultMirrors(mirror_ids) = &register.setting
+        for (group_id, created_ms) in chats {
+            if let Setting::DefaultMirrors(mirror_ids) = &register.setting
                 && register.decode_version().timestamp_ms <= created_ms
             {
                 self.add_first_mirrors(group_id, mirror_ids)?;
             }
-            self.store.delete_value(NAMESPACE, &key)?;
+            self.store.delete_row(AWAITING_CHATS, &group_id)?;
         }
         Ok(())
     }

@@ -15,10 +15,13 @@ use crate::app::groups::record::GroupRecord;
 use crate::app::{Action, Service, Timer};
 use crate::{App, Result};
 
-/// Maps a mirrored group to the user who asked for it.
-const SPONSOR_NAMESPACE: &str = "mirror sponsors/v1";
-/// The sizes of groups in a store of release 0.2.0, which did not count deletions.
-const LEGACY_USAGE_NAMESPACE: &str = "volatile/mirror usage";
+shardfeed_store::define_tables! {
+    /// Maps a mirrored group to the user who asked for it.
+    const SPONSORS: Table<GroupId, UserId> = ("mirror sponsors/v1", Copied, User);
+    /// The sizes of groups in a store of release 0.2.0, which did not count deletions.
+    const LEGACY_USAGE: Table<Vec<u8>, u64> = ("volatile/mirror usage", Derived, User);
+}
+
 /// The most groups on one mirror.
 pub(in crate::app::groups) const MAX_MIRRORED_GROUPS: usize = 100_000;
 /// A request expires if no member has admitted the mirror this long after it was last repeated.
@@ -84,10 +87,8 @@ impl App {
     }
 
     pub(super) fn start_hosting(&mut self) -> Result<()> {
-        let mut sponsors = BTreeMap::from_iter(self.store.list_values(SPONSOR_NAMESPACE, &[])?);
-        for (key, _) in self.store.list_values::<u64>(LEGACY_USAGE_NAMESPACE, &[])? {
-            self.store.delete_value(LEGACY_USAGE_NAMESPACE, &key)?;
-        }
+        let mut sponsors = BTreeMap::from_iter(self.store.list_rows(SPONSORS)?);
+        self.store.clear_table(LEGACY_USAGE.get_info())?;
         let mut sizes = self.store.list_group_sizes()?;
         let hosted = self
             .groups
@@ -101,7 +102,7 @@ impl App {
             self.open_mirror_service();
         }
         for (group_id, founder_id, state) in hosted {
-            let sponsor_id = sponsors.remove(&group_id.0[..]);
+            let sponsor_id = sponsors.remove(&group_id);
             self.charge_group(
                 group_id,
                 sponsor_id.unwrap_or(founder_id),
@@ -362,8 +363,7 @@ impl App {
 
     fn set_sponsor(&mut self, group_id: GroupId, user_id: UserId) -> Result<()> {
         self.release_group_charge(group_id)?;
-        self.store
-            .put_value(SPONSOR_NAMESPACE, &group_id.0, &user_id)?;
+        self.store.put_row(SPONSORS, &group_id, &user_id)?;
         self.charge_group(group_id, user_id, None)
     }
 
@@ -506,7 +506,7 @@ impl App {
 
     fn release_hosted_group(&mut self, group_id: GroupId) -> Result<()> {
         self.release_group_charge(group_id)?;
-        self.store.delete_value(SPONSOR_NAMESPACE, &group_id.0)?;
+        self.store.delete_row(SPONSORS, &group_id)?;
         Ok(())
     }
 }

@@ -19,12 +19,16 @@ use super::key_gaps::PartitionMask;
 use crate::app::Action;
 use crate::{App, Event, Result};
 
+shardfeed_store::define_tables! {
+    /// Maps a group to its id and the packages for this device's user that none of its keys has opened.
+    const UNOPENED_PACKAGES: Table<GroupId, (GroupId, Vec<KeyPackage>)> =
+        ("volatile/unopened key packages", Derived, User);
+}
+
 /// The partition's index follows it in the name of a topic's record.
 const RECORD_PREFIX: &[u8] = b"key packages";
 /// Names the record of the epochs that the stored packages cover.
 const EPOCHS_RECORD: &[u8] = b"key epochs";
-/// Maps a group to its id and the packages for this device's user that none of its keys has opened.
-const UNOPENED_NAMESPACE: &str = "volatile/unopened key packages";
 /// Recipients are split by user id, so that a package fits one message and is cheap to load.
 const PARTITION_COUNT: u8 = 16;
 /// Beyond the newest of this many packages of a partition, a mirror keeps those with further epochs.
@@ -180,7 +184,8 @@ impl App {
         if !unopened.is_empty() && self.is_successor_primary() {
             unopened.sort_by_key(|package| Reverse(package.epoch_ids.len()));
             unopened.truncate(MAX_CONCURRENT_PACKAGES);
-            (self.store).put_value(UNOPENED_NAMESPACE, &group_id.0, &(group_id, unopened))?;
+            self.store
+                .put_row(UNOPENED_PACKAGES, &group_id, &(group_id, unopened))?;
             self.push_action(Action::Emit(Event::Devices));
         }
         Ok(keys)
@@ -188,7 +193,7 @@ impl App {
 
     /// Lists the unopened packages of the groups in which the user still takes part.
     fn list_unopened_packages(&self) -> Result<Vec<(GroupId, Vec<KeyPackage>)>> {
-        let values = self.store.list_values(UNOPENED_NAMESPACE, &[])?.into_iter();
+        let values = self.store.list_rows(UNOPENED_PACKAGES)?.into_iter();
         let mut packages = Vec::from_iter(values.map(|(_, value)| value));
         packages.retain(|(group_id, _)| {
             self.get_record(*group_id)
@@ -212,10 +217,10 @@ impl App {
     /// can be expected, and those that remain are dropped.
     pub(crate) fn reopen_key_packages(&mut self, is_final: bool) -> Result<()> {
         for (group_id, packages) in self.list_unopened_packages()? {
-            self.store.delete_value(UNOPENED_NAMESPACE, &group_id.0)?;
+            self.store.delete_row(UNOPENED_PACKAGES, &group_id)?;
             let keys = self.open_key_packages(group_id, &packages)?;
             if is_final {
-                self.store.delete_value(UNOPENED_NAMESPACE, &group_id.0)?;
+                self.store.delete_row(UNOPENED_PACKAGES, &group_id)?;
             }
             if !keys.is_empty() && self.insert_epoch_keys(group_id, keys)? {
                 self.review_group(group_id)?;

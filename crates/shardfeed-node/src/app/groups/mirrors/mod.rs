@@ -3,24 +3,24 @@
 //! A member asks over the mirror's own service, and the mirror accepts by policy. It then joins
 //! like any invitee, but gets only sync keys. The secrets wait on it in key packages.
 
-mod audit;
-mod awaited_default;
+pub(crate) mod audit;
+pub(crate) mod awaited_default;
 mod choice;
 mod contact;
 mod hosted_views;
-mod hosting;
+pub(crate) mod hosting;
 mod join_queue;
 mod key_gaps;
-mod key_packages;
+pub(crate) mod key_packages;
 mod missing_secrets;
 mod protocol;
-mod quota;
+pub(crate) mod quota;
 mod replacement;
-mod requests;
+pub(crate) mod requests;
 mod start_ids;
 #[cfg(test)]
 mod tests;
-mod tombstones;
+pub(crate) mod tombstones;
 mod twins;
 
 pub(super) use self::awaited_default::await_default_mirrors;

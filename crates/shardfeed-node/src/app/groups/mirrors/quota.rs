@@ -9,6 +9,11 @@ use crate::app::Action;
 use crate::app::attachments::Reference;
 use crate::{App, Result};
 
+shardfeed_store::define_tables! {
+    /// Maps a group id to the arrival position at which its history is taken to be complete.
+    const HISTORY_ENDS: Table<GroupId, u64> = ("volatile/mirror history ends", Derived, User);
+}
+
 /// What a group costs apart from its logs: its record, keys and channels.
 const GROUP_OVERHEAD_BYTES: u64 = 16 << 10;
 /// Deletions may exceed a quota by a tenth, but at least by this much, because the last accepted
@@ -20,8 +25,6 @@ const EVICTION_DIVISOR: u64 = 32;
 const SPARE_DIVISOR: u64 = 8;
 /// Messages are never evicted, so those of all unadmitted sponsors get this fraction of the budget.
 const UNADMITTED_DIVISOR: u64 = 10;
-/// Maps a group id to the arrival position at which its history is taken to be complete.
-const HISTORY_END_NAMESPACE: &str = "volatile/mirror history ends";
 
 /// The groups of one sponsor.
 #[derive(Default)]
@@ -182,8 +185,7 @@ impl App {
             quotas.accounts.remove(&sponsor_id);
         }
         self.store.remove_mirrored_group(group_id)?;
-        self.store
-            .delete_value(HISTORY_END_NAMESPACE, &group_id.0)?;
+        self.store.delete_row(HISTORY_ENDS, &group_id)?;
         self.forget_mirror_damage(group_id)?;
         self.update_capacity(sponsor_id)
     }
@@ -251,14 +253,13 @@ impl App {
             for reference in self.list_topic_references(false, Some(Topic::Group(group_id)))? {
                 position = self.find_reference_position(&reference)?.max(position);
             }
-            self.store
-                .put_value(HISTORY_END_NAMESPACE, &group_id.0, &position)?;
+            self.store.put_row(HISTORY_ENDS, &group_id, &position)?;
         }
         Ok(())
     }
 
     fn get_history_end(&self, group_id: GroupId) -> Result<Option<u64>> {
-        Ok(self.store.get_value(HISTORY_END_NAMESPACE, &group_id.0)?)
+        Ok(self.store.get_row(HISTORY_ENDS, &group_id)?)
     }
 
     /// Called when the store's limits or admission list change, or its budget starts or stops refusing data.

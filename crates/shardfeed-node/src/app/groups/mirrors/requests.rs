@@ -23,8 +23,11 @@ use crate::app::groups::ledger::Ledger;
 use crate::app::{Action, Service, Timer};
 use crate::{App, Result};
 
-/// The unaccepted requests in a store of release 0.2.0.
-const LEGACY_NAMESPACE: &str = "mirror requests/v1";
+shardfeed_store::define_tables! {
+    /// The unaccepted requests in a store of release 0.2.0.
+    const LEGACY_REQUESTS: Table<Vec<u8>, (UserId, GroupId)> = ("mirror requests/v1", Copied, User);
+}
+
 /// A request takes no further group once it has this size.
 const REQUEST_TARGET_BYTES: usize = 48 << 10;
 /// Requests that no user waits for are sent at multiples of this interval. That batches them, and
@@ -66,12 +69,7 @@ pub(super) struct Contacts(BTreeMap<UserId, Contact>);
 
 impl App {
     pub(super) fn start_mirror_requests(&mut self) -> Result<()> {
-        for (key, _) in self
-            .store
-            .list_values::<(UserId, GroupId)>(LEGACY_NAMESPACE, &[])?
-        {
-            self.store.delete_value(LEGACY_NAMESPACE, &key)?;
-        }
+        self.store.clear_table(LEGACY_REQUESTS.get_info())?;
         for group_id in self.list_active_group_ids() {
             if self.is_reader(group_id) {
                 for mirror_id in self.list_mirror_ids(group_id)?.to_vec() {

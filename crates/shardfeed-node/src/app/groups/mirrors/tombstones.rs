@@ -17,13 +17,19 @@ use crate::app::groups::GroupState;
 use crate::app::groups::ledger::Ledger;
 use crate::{App, Result};
 
-const TOMBSTONE_NAMESPACE: &str = "mirror tombstones/v1";
-/// Maps the key of a tombstone to its [`BlindedRemovals`], which outlast a new join.
-const REMOVALS_NAMESPACE: &str = "mirror tombstone removals/v1";
-/// Likewise for its [`BlindedVoidAdditions`], if it has any.
-const VOID_ADDITIONS_NAMESPACE: &str = "mirror tombstone void additions/v1";
-/// Holds the `sequence` of the last tombstone, under an empty key.
-const SEQUENCE_NAMESPACE: &str = "mirror tombstone sequence/v1";
+shardfeed_store::define_tables! {
+    const TOMBSTONES: Table<TombstoneKey, (u64, Tombstone)> =
+        ("mirror tombstones/v1", Copied, User);
+    /// Maps the key of a tombstone to its [`BlindedRemovals`], which outlast a new join.
+    const BLINDED_REMOVALS: Table<TombstoneKey, BlindedRemovals> =
+        ("mirror tombstone removals/v1", Copied, User);
+    /// Likewise for its [`BlindedVoidAdditions`], if it has any.
+    const BLINDED_VOID_ADDITIONS: Table<TombstoneKey, BlindedVoidAdditions> =
+        ("mirror tombstone void additions/v1", Copied, User);
+    /// The `sequence` of the last tombstone.
+    const TOMBSTONE_SEQUENCE: Table<(), u64> = ("mirror tombstone sequence/v1", Copied, User);
+}
+
 /// A tombstone is kept for this many later ones, and for up to a tenth more.
 const RETAINED_TOMBSTONE_COUNT: u64 = 100_000;
 
@@ -51,16 +57,16 @@ fn insert_tombstone(
     tombstone: Tombstone,
     retained_count: u64,
 ) -> Result<()> {
-    let sequence: u64 = store.get_value(SEQUENCE_NAMESPACE, &[])?.unwrap_or(0) + 1;
-    store.put_value(SEQUENCE_NAMESPACE, &[], &sequence)?;
-    store.put_value(TOMBSTONE_NAMESPACE, key, &(sequence, tombstone))?;
+    let sequence: u64 = store.get_row(TOMBSTONE_SEQUENCE, &())?.unwrap_or(0) + 1;
+    store.put_row(TOMBSTONE_SEQUENCE, &(), &sequence)?;
+    store.put_row(TOMBSTONES, key, &(sequence, tombstone))?;
     if sequence.is_multiple_of(retained_count / 10) {
-        let tombstones = store.list_values::<(u64, Tombstone)>(TOMBSTONE_NAMESPACE, &[])?;
+        let tombstones = store.list_rows(TOMBSTONES)?;
         for (key, (stored_sequence, _)) in tombstones {
             if stored_sequence + retained_count <= sequence {
-                store.delete_value(TOMBSTONE_NAMESPACE, &key)?;
-                store.delete_value(REMOVALS_NAMESPACE, &key)?;
-                store.delete_value(VOID_ADDITIONS_NAMESPACE, &key)?;
+                store.delete_row(TOMBSTONES, &key)?;
+                store.delete_row(BLINDED_REMOVALS, &key)?;
+                store.delete_row(BLINDED_VOID_ADDITIONS, &key)?;
             }
         }
     }
@@ -84,14 +90,15 @@ impl App {
         };
         let key = compute_key(&record.descriptor);
         let mut removals: BlindedRemovals =
-            (self.store.get_value(REMOVALS_NAMESPACE, &key)?).unwrap_or_default();
+            (self.store.get_row(BLINDED_REMOVALS, &key)?).unwrap_or_default();
         removals.insert_removals(&record.descriptor, &ledger.roster, &ledger.graph);
         let mut additions: BlindedVoidAdditions =
-            (self.store.get_value(VOID_ADDITIONS_NAMESPACE, &key)?).unwrap_or_default();
+            (self.store.get_row(BLINDED_VOID_ADDITIONS, &key)?).unwrap_or_default();
         additions.insert_additions(&record.descriptor, &ledger.roster, &ledger.graph);
-        self.store.put_value(REMOVALS_NAMESPACE, &key, &removals)?;
+        self.store.put_row(BLINDED_REMOVALS, &key, &removals)?;
         if additions != BlindedVoidAdditions::default() {
-            (self.store).put_value(VOID_ADDITIONS_NAMESPACE, &key, &additions)?;
+            self.store
+                .put_row(BLINDED_VOID_ADDITIONS, &key, &additions)?;
         }
         insert_tombstone(&mut self.store, &key, tombstone, RETAINED_TOMBSTONE_COUNT)
     }
@@ -110,19 +117,18 @@ impl App {
         }
         let (descriptor, graph) = (&record.descriptor, &ledger.graph);
         let key = compute_key(descriptor);
-        let Some(removals) = (self.store).get_value::<BlindedRemovals>(REMOVALS_NAMESPACE, &key)?
-        else {
+        let Some(removals) = self.store.get_row(BLINDED_REMOVALS, &key)? else {
             return Ok(false);
         };
         Ok(removals.is_removal_missing(descriptor, peer, graph)
             || (self.store)
-                .get_value::<BlindedVoidAdditions>(VOID_ADDITIONS_NAMESPACE, &key)?
+                .get_row(BLINDED_VOID_ADDITIONS, &key)?
                 .is_some_and(|additions| additions.is_removal_missing(descriptor, peer, graph)))
     }
 
     pub(super) fn find_tombstone(&self, descriptor: &GroupDescriptor) -> Result<Option<Tombstone>> {
         let key = compute_key(descriptor);
-        let stored: Option<(u64, Tombstone)> = self.store.get_value(TOMBSTONE_NAMESPACE, &key)?;
+        let stored: Option<(u64, Tombstone)> = self.store.get_row(TOMBSTONES, &key)?;
         Ok(stored.map(|(_, tombstone)| tombstone))
     }
 
@@ -131,7 +137,7 @@ impl App {
         let record = self.get_record(group_id)?;
         if record.role == Role::Mirror {
             let key = compute_key(&record.descriptor);
-            self.store.delete_value(TOMBSTONE_NAMESPACE, &key)?;
+            self.store.delete_row(TOMBSTONES, &key)?;
         }
         Ok(())
     }
@@ -177,7 +183,7 @@ mod tests {
             for index in (0..100).rev() {
                 insert_tombstone(&mut app.store, &[index; 16], tombstone, 20)?;
             }
-            let stored = (app.store).list_values::<(u64, Tombstone)>(TOMBSTONE_NAMESPACE, &[])?;
+            let stored = app.store.list_rows(TOMBSTONES)?;
             Ok(Vec::from_iter(stored.iter().map(|(key, _)| key[0])))
         });
         assert_eq!(retained.unwrap(), Vec::from_iter(0..20));

@@ -8,7 +8,10 @@ use shardfeed_store::Store;
 
 use crate::Result;
 
-const NAMESPACE: &str = "refused peers/v1";
+shardfeed_store::define_tables! {
+    const REFUSED_PEERS: Table<GroupId, BTreeMap<UserId, Author>> =
+        ("refused peers/v1", Copied, User);
+}
 
 /// The last refused device of each user. The list of removed parties bounds their number.
 pub(in crate::app::groups) struct RefusedPeers {
@@ -18,12 +21,12 @@ pub(in crate::app::groups) struct RefusedPeers {
 
 impl RefusedPeers {
     pub(in crate::app::groups) fn load(store: &Store, group_id: GroupId) -> Result<Self> {
-        let peers = store.get_value(NAMESPACE, &group_id.0)?.unwrap_or_default();
+        let peers = store.get_row(REFUSED_PEERS, &group_id)?.unwrap_or_default();
         Ok(Self { group_id, peers })
     }
 
     pub(in crate::app::groups) fn delete(store: &mut Store, group_id: GroupId) -> Result<()> {
-        store.delete_value(NAMESPACE, &group_id.0)?;
+        store.delete_row(REFUSED_PEERS, &group_id)?;
         Ok(())
     }
 
@@ -38,7 +41,7 @@ impl RefusedPeers {
             return Ok(false);
         }
         self.peers.retain(|_, peer| is_refused(peer));
-        store.put_value(NAMESPACE, &self.group_id.0, &self.peers)?;
+        store.put_row(REFUSED_PEERS, &self.group_id, &self.peers)?;
         Ok(true)
     }
 

@@ -1,10 +1,11 @@
 //! A chat states why its user cannot write or read, and each change of that raises an event.
 
 use serde_json::json;
+use shardfeed_core::GroupId;
 use shardfeed_node::app::feed::{Audience, NewEntry, PROFILE_PURPOSE};
 use shardfeed_node::app::groups::{GroupEventKind, GroupState, WaitingFor};
 use shardfeed_node::app::identity::IdentitySource;
-use shardfeed_node::testing::NodeIndex;
+use shardfeed_node::testing::{NodeIndex, declare_table};
 use shardfeed_node::{App, Event, Reason};
 
 use crate::groups::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY, RIGHT_RELAY};
@@ -176,8 +177,12 @@ fn member_that_was_hidden_before_the_upgrade_is_told() {
     });
     fixture.network.run_for(DELIVERY_TIMEOUT);
     fixture.call(member, |app, group_id| {
-        (app.get_store()).delete_value("group hidden users/v1", &group_id.0)?;
-        Ok((app.get_store()).delete_value("storage/migrated version", &[])?)
+        (app.get_store()).delete_row(
+            declare_table::<GroupId, ()>("group hidden users/v1"),
+            &group_id,
+        )?;
+        Ok((app.get_store())
+            .delete_row(declare_table::<(), u32>("storage/migrated version"), &())?)
     });
     let store = fixture.network.stop_node(member);
     fixture.network.start_node(member, store).unwrap();

@@ -7,8 +7,12 @@ use shardfeed_store::BlobArea;
 use crate::app::attachments::Reference;
 use crate::{App, Result};
 
-/// Maps a mirror's user id and a group id to a list of [`DeclinedFile`], of which none covers another.
-const NAMESPACE: &str = "volatile/mirror declined files";
+shardfeed_store::define_tables! {
+    /// Maps a mirror's user id and a group id to a list of [`DeclinedFile`], of which none covers another.
+    const DECLINED_FILES: Table<(UserId, GroupId), Vec<DeclinedFile>> =
+        ("volatile/mirror declined files", Derived, User);
+}
+
 /// Beyond this length, the two oldest elements of a list are merged.
 const DECLINED_COUNT_MAX: usize = 64;
 
@@ -53,10 +57,10 @@ impl App {
         group_id: GroupId,
         mirror_id: UserId,
     ) -> Result<Vec<DeclinedFile>> {
-        let key = [mirror_id.0, group_id.0];
+        let key = (mirror_id, group_id);
         Ok(self
             .store
-            .get_value(NAMESPACE, key.as_flattened())?
+            .get_row(DECLINED_FILES, &key)?
             .unwrap_or_default())
     }
 
@@ -104,15 +108,10 @@ impl App {
         mirror_id: UserId,
         declined: &[DeclinedFile],
     ) -> Result<()> {
-        let key = [mirror_id.0, group_id.0];
+        let key = (mirror_id, group_id);
         Ok(match declined {
-            [] => self
-                .store
-                .delete_value(NAMESPACE, key.as_flattened())
-                .map(drop),
-            _ => self
-                .store
-                .put_value(NAMESPACE, key.as_flattened(), declined),
+            [] => self.store.delete_row(DECLINED_FILES, &key).map(drop),
+            _ => self.store.put_row(DECLINED_FILES, &key, &declined.to_vec()),
         }?)
     }
 

@@ -8,8 +8,10 @@ use shardfeed_core::{BlobId, GroupId, Topic, UserId};
 use crate::app::attachments::{EntryAddress, Reference, compute_tag};
 use crate::{App, Result};
 
-/// Maps a mirrored group to a random number that changes whenever one of its files is damaged.
-const DAMAGE_NAMESPACE: &str = "volatile/mirror damage ids";
+shardfeed_store::define_tables! {
+    /// Maps a mirrored group to a random number that changes whenever one of its files is damaged.
+    const DAMAGE_IDS: Table<GroupId, u64> = ("volatile/mirror damage ids", Salvaged, User);
+}
 
 /// The first bytes of the id of a file's sealed copy, and those of a hash of the entry that names it.
 pub(in crate::app::groups::mirrors) type FileTag = ([u8; 5], [u8; 3]);
@@ -69,7 +71,7 @@ impl App {
         let kept = references
             .iter()
             .filter(|reference| self.is_file_kept(reference));
-        let damage_id = self.store.get_value(DAMAGE_NAMESPACE, &group_id.0)?;
+        let damage_id = self.store.get_row(DAMAGE_IDS, &group_id)?;
         Ok(compute_file_digest(kept).wrapping_add(damage_id.unwrap_or(0)))
     }
 
@@ -78,18 +80,13 @@ impl App {
         self.renew_start_id();
         self.mark_inventory_changed(group_id);
         let damage_id: u64 = self.rng.random();
-        Ok(self
-            .store
-            .put_value(DAMAGE_NAMESPACE, &group_id.0, &damage_id)?)
+        Ok(self.store.put_row(DAMAGE_IDS, &group_id, &damage_id)?)
     }
 
     pub(in crate::app::groups::mirrors) fn forget_mirror_damage(
         &mut self,
         group_id: GroupId,
     ) -> Result<()> {
-        Ok(self
-            .store
-            .delete_value(DAMAGE_NAMESPACE, &group_id.0)
-            .map(drop)?)
+        Ok(self.store.delete_row(DAMAGE_IDS, &group_id).map(drop)?)
     }
 }

@@ -3,8 +3,8 @@
 //! Once the mirror has joined, the group's channels bring it the keys and the messages. It cannot
 //! read which files those name, so each member asks about the ones that it could supply.
 
-mod declined_files;
-mod file_inventory;
+pub(crate) mod declined_files;
+pub(crate) mod file_inventory;
 
 use std::cmp::Reverse;
 
@@ -22,8 +22,12 @@ use super::start_ids::StartId;
 use crate::app::attachments::{Keeper, Reference};
 use crate::{App, Result};
 
-/// Maps a mirror's user id and a group id to an [`AuditRecord`].
-const NAMESPACE: &str = "volatile/mirror audits";
+shardfeed_store::define_tables! {
+    /// Maps a mirror's user id and a group id to an [`AuditRecord`].
+    const AUDIT_RECORDS: Table<(UserId, GroupId), AuditRecord> =
+        ("volatile/mirror audits", Derived, User);
+}
+
 /// Unless a loss is suspected, an audit covers this many of the newest files, which a rollback
 /// loses first, and of this user's oldest, which an eviction does.
 const SAMPLE_FILE_COUNT: usize = 4;
@@ -377,9 +381,7 @@ impl App {
         group_id: GroupId,
         mirror_id: UserId,
     ) -> Result<AuditRecord> {
-        let record = self
-            .store
-            .get_value(NAMESPACE, [mirror_id.0, group_id.0].as_flattened())?;
+        let record = self.store.get_row(AUDIT_RECORDS, &(mirror_id, group_id))?;
         Ok(record.unwrap_or_default())
     }
 
@@ -389,18 +391,13 @@ impl App {
         mirror_id: UserId,
         record: &AuditRecord,
     ) -> Result<()> {
-        let key = [mirror_id.0, group_id.0];
+        let key = (mirror_id, group_id);
         if *record == self.load_audit_record(group_id, mirror_id)? {
             Ok(())
         } else if *record == AuditRecord::default() {
-            Ok(self
-                .store
-                .delete_value(NAMESPACE, key.as_flattened())
-                .map(drop)?)
+            Ok(self.store.delete_row(AUDIT_RECORDS, &key).map(drop)?)
         } else {
-            Ok(self
-                .store
-                .put_value(NAMESPACE, key.as_flattened(), record)?)
+            Ok(self.store.put_row(AUDIT_RECORDS, &key, record)?)
         }
     }
 
