@@ -8,6 +8,7 @@ use jiff::{Timestamp, tz::Offset};
 use shardfeed_core::blob::{BLOCK_BYTES, Block};
 use shardfeed_core::{BlobId, GroupId, UserId};
 use shardfeed_store::{BlobArea, BlobStore};
+use unicode_normalization::char::is_combining_mark;
 use zip::write::{SimpleFileOptions, StreamWriter};
 use zip::{CompressionMethod, ZipWriter};
 
@@ -23,6 +24,9 @@ const PAGE_HEAD: &str = "<!doctype html><meta charset=utf-8>\
     <style>body{font-family:sans-serif;max-width:40em;margin:auto;padding:1em}\
     p{white-space:pre-wrap;overflow-wrap:anywhere}img{max-width:100%}</style>\n";
 const MAX_FILE_NAME_CHARACTERS: usize = 50;
+/// The characters of a file name that are neither letters, digits nor marks. After the two in ASCII: the
+/// joiners of Persian and Indic spelling, and the signs within Catalan, Hebrew, Tibetan and Japanese words.
+const FILE_NAME_PUNCTUATION: &str = ".-\u{200c}\u{200d}\u{b7}\u{5be}\u{5f3}\u{5f4}\u{f0b}\u{30fb}";
 /// The most bytes of a file in one chunk.
 const CHUNK_BYTES: usize = 32 * BLOCK_BYTES;
 
@@ -335,9 +339,41 @@ fn clean_file_name(name: &str) -> String {
         .chars()
         .count()
         .saturating_sub(MAX_FILE_NAME_CHARACTERS);
-    let is_plain = |character: char| character.is_alphanumeric() || ".-".contains(character);
+    let is_plain = |character: char| {
+        character.is_alphanumeric()
+            || is_combining_mark(character)
+            || FILE_NAME_PUNCTUATION.contains(character)
+    };
     let characters = name.chars().skip(skipped_count);
     characters
         .map(|character| if is_plain(character) { character } else { '_' })
         .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn file_names_in_any_script_are_kept() {
+        for name in [
+            "น้ำท่วม.jpg",
+            "हिन्दी.pdf",
+            "தமிழ்.txt",
+            "မြန်မာ.png",
+            "བོད་ཡིག.txt",
+            "نامه\u{200c}ها.txt",
+            "ශ්\u{200d}රී.txt",
+            "Vie\u{323}\u{302}t.txt",
+            "村委会.doc",
+        ] {
+            assert_eq!(clean_file_name(name), name);
+        }
+    }
+
+    #[test]
+    fn separators_markup_and_direction_controls_are_replaced() {
+        let name = "../a\\<\"#%?\u{ff0f}\u{202e}\n.exe";
+        assert_eq!(clean_file_name(name), ".._a_________.exe");
+    }
 }
