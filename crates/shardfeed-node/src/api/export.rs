@@ -13,7 +13,9 @@ use zip::write::{SimpleFileOptions, StreamWriter};
 use zip::{CompressionMethod, ZipWriter};
 
 use crate::app::attachments::LocalCopy;
-use crate::app::feed::{Entry, EntryOrder, EntryQuery, POSTS_PURPOSE, PageRequest, TimelineQuery};
+use crate::app::feed::{
+    Content, Entry, EntryOrder, EntryQuery, POSTS_PURPOSE, PageRequest, TimelineQuery,
+};
 use crate::handle::run_blocking;
 use crate::{Error, Node, Result};
 
@@ -225,7 +227,10 @@ impl ReadableExport {
                 .purpose
                 .as_deref()
                 .is_some_and(|purpose| purpose != POSTS_PURPOSE)
-                && entry.parse_content()["attachments"].get(0).is_some()
+                && Content::from_entry(entry)
+                    .iter_attachments()
+                    .next()
+                    .is_some()
             {
                 if !std::mem::replace(&mut is_page_open, true) {
                     self.start_page("other files")?;
@@ -245,7 +250,7 @@ impl ReadableExport {
 
     /// Formats `entry`, and schedules its files if this user wrote it or this device has them.
     fn format_entry(&mut self, entry: &Entry, author_name: Option<&str>) -> String {
-        let content = entry.parse_content();
+        let content = Content::from_entry(entry);
         let time = i64::try_from(entry.timestamp)
             .ok()
             .and_then(|time| Timestamp::from_millisecond(time).ok());
@@ -260,13 +265,11 @@ impl ReadableExport {
             html_escape::encode_text(author_name.unwrap_or_default()),
             entry.author.to_string(),
             time.unwrap_or_default(),
-            html_escape::encode_text(content["text"].as_str().unwrap_or_default()),
+            html_escape::encode_text(content.get_text().unwrap_or_default()),
         );
-        for attachment in content["attachments"].as_array().into_iter().flatten() {
-            let name = clean_file_name(attachment["name"].as_str().unwrap_or("file"));
-            let blob_id = attachment["blob_id"]
-                .as_str()
-                .and_then(|text| text.parse::<BlobId>().ok());
+        for attachment in content.iter_attachments() {
+            let name = clean_file_name(attachment.get_name().unwrap_or("file"));
+            let blob_id = attachment.get_blob_id();
             let is_received = |blob_id| {
                 BlobArea::READABLE
                     .iter()
@@ -284,7 +287,7 @@ impl ReadableExport {
                 self.parts.push_back(Part::File(path.clone(), blob_id));
                 path
             });
-            html += &match attachment["media_type"].as_str() {
+            html += &match attachment.get_media_type() {
                 Some(media_type) if media_type.starts_with("image/") => {
                     format!("<p><img src=\"{path}\" alt=\"{name}\"></p>\n")
                 }

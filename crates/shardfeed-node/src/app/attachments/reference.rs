@@ -10,6 +10,7 @@ use shardfeed_core::{BlobId, GroupId, LogId, PeerKey, Topic, UserId};
 use shardfeed_store::{ContentEntry, EntryCursor, RecordOwner, Store, StoreError};
 
 use crate::app::Action;
+use crate::app::feed::Content;
 use crate::{App, Event, Result};
 
 shardfeed_store::define_tables! {
@@ -114,15 +115,7 @@ pub(in crate::app) fn restore_mirrored_references(store: &mut Store) -> Result<(
 }
 
 pub(super) fn parse_attachments(content: &[u8]) -> Vec<BlobId> {
-    const FIELD: &str = "attachments";
-    if !str::from_utf8(content).is_ok_and(|text| text.contains(FIELD)) {
-        return Vec::new();
-    }
-    let content: serde_json::Value = serde_json::from_slice(content).unwrap_or_default();
-    let attachments = content[FIELD].as_array().into_iter().flatten();
-    let blob_ids =
-        attachments.filter_map(|attachment| attachment["blob_id"].as_str()?.parse().ok());
-    blob_ids.take(ATTACHMENT_COUNT_MAX).collect()
+    Content::parse_blob_ids(content, ATTACHMENT_COUNT_MAX)
 }
 
 impl App {

@@ -1,10 +1,13 @@
 //! Validation and decoding of entry content.
 
+mod fields;
+
 use serde_json::value::RawValue;
 use shardfeed_core::Topic;
 use shardfeed_core::log::{MAX_PAYLOAD_BYTES, PayloadHeader};
 use shardfeed_store::{ContentEntry, StoreError};
 
+pub(crate) use self::fields::Content;
 use crate::{App, Error, Reason, Result};
 
 /// The largest `content` of an entry, as JSON text.
@@ -39,6 +42,16 @@ impl App {
 
 /// Checks that `content` is a JSON object within the limits, and returns it unchanged.
 pub(super) fn parse_content(content: &[u8]) -> Result<&RawValue> {
+    check_limits(content)?;
+    // A raw value admits unpaired surrogates and infinite numbers, which would make a whole page
+    // unreadable to a strict client. Parsing into a map refuses them.
+    serde_json::from_slice::<serde_json::Map<_, _>>(content)
+        .and_then(|_| serde_json::from_slice(content))
+        .map_err(|error| Error::InvalidArgument(format!("content must be a JSON object: {error}")))
+}
+
+/// Checks [`MAX_CONTENT_BYTES`] and [`MAX_CONTENT_DEPTH`].
+fn check_limits(content: &[u8]) -> Result<()> {
     if content.len() > MAX_CONTENT_BYTES {
         return Err(Reason::ContentTooLarge.to_error(format!(
             "content is {} bytes, above the limit of {MAX_CONTENT_BYTES}",
@@ -51,11 +64,7 @@ pub(super) fn parse_content(content: &[u8]) -> Result<&RawValue> {
             "content is nested {depth} levels deep, above the limit of {MAX_CONTENT_DEPTH}"
         )));
     }
-    // A raw value admits unpaired surrogates and infinite numbers, which would make a whole page
-    // unreadable to a strict client. Parsing into a map refuses them.
-    serde_json::from_slice::<serde_json::Map<_, _>>(content)
-        .and_then(|_| serde_json::from_slice(content))
-        .map_err(|error| Error::InvalidArgument(format!("content must be a JSON object: {error}")))
+    Ok(())
 }
 
 fn measure_depth(json: &[u8]) -> usize {

@@ -3,13 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use serde_json::Value;
 use shardfeed_store::{
     ContentEntry, EntryFilter, EntryTerms, Relation, UNINDEXED_POSITION_COUNT_MAX,
 };
 
-use super::content::parse_content;
-use super::terms::{extract_terms, read_reference};
+use super::Content;
+use super::terms::extract_terms;
 use super::unindexed::UnindexedEntries;
 use crate::app::{Action, Timer};
 use crate::{App, Event, Result};
@@ -85,19 +84,17 @@ impl App {
     }
 
     /// Returns the content that the index covers, or `None` if this device has no key for it.
-    pub(super) fn read_indexed_content(&mut self, item: &ContentEntry) -> Result<Option<Value>> {
+    pub(super) fn read_indexed_content(&mut self, item: &ContentEntry) -> Result<Option<Content>> {
         if item
             .log
             .get_group_id()
             .is_some_and(|group_id| Some(group_id) == self.get_own_devices_group_id())
         {
-            return Ok(Some(Value::Null));
+            return Ok(Some(Content::default()));
         }
-        Ok(self.read_plaintext(item)?.map(|plaintext| {
-            (parse_content(&plaintext.content).ok())
-                .and_then(|content| content.get().parse().ok())
-                .unwrap_or_default()
-        }))
+        Ok(self
+            .read_plaintext(item)?
+            .map(|plaintext| Content::parse(&plaintext.content)))
     }
 
     /// Prepares the term index for a timeline or search, and returns the relations of the newest
@@ -271,7 +268,7 @@ impl App {
             return Ok(false);
         };
         if item.log.author != self.get_user_id() {
-            let target_ids = ["reply_to", "target"].map(|field| read_reference(&content, field));
+            let target_ids = [content.get_parent_id(), content.get_liked_id()];
             (self.feed.scanned_target_ids).extend(target_ids.into_iter().flatten());
         } else if self.feed.scanned_target_ids.contains(&item.entry.hash) {
             return Ok(true);

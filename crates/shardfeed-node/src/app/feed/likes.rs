@@ -12,8 +12,7 @@ use shardfeed_store::{
 };
 
 use super::reactions::Reactions;
-use super::terms::read_reference;
-use super::{LIKES_PURPOSE, MAX_REACTION_COUNT};
+use super::{Content, LIKES_PURPOSE, MAX_REACTION_COUNT};
 use crate::{App, Result};
 
 shardfeed_store::define_tables! {
@@ -34,14 +33,13 @@ struct Like {
 impl Like {
     fn read(app: &mut App, item: &ContentEntry) -> Result<Option<Self>> {
         let plaintext = app.read_plaintext(item)?;
-        let content =
-            plaintext.and_then(|plaintext| serde_json::from_slice(&plaintext.content).ok());
-        Ok(content.and_then(|content: serde_json::Value| {
+        let content = plaintext.map(|plaintext| Content::parse(&plaintext.content));
+        Ok(content.and_then(|content| {
             Some(Self {
-                target_id: read_reference(&content, "target")?,
+                target_id: content.get_liked_id()?,
                 content_digest: compute_hash(
                     "shardfeed v1 like",
-                    &[content.to_string().as_bytes()],
+                    &[content.to_compact_json().as_bytes()],
                 ),
             })
         }))

@@ -5,7 +5,9 @@
 use std::collections::BTreeMap;
 
 use serde::Deserialize;
-use serde_json::{Map, Value};
+use serde_json::Value;
+
+use super::Content;
 
 /// The member of a profile's content that maps each field to the time of its last change. A field that
 /// it lacks was changed at the entry's timestamp.
@@ -29,7 +31,7 @@ pub(super) struct ProfileFields(BTreeMap<String, (u64, Value)>);
 impl ProfileFields {
     /// Parses the `content` of a profile entry with `timestamp_ms`. It has no fields unless it is an object.
     pub(super) fn parse(content: &[u8], timestamp_ms: u64) -> Self {
-        let mut object: Map<String, Value> = serde_json::from_slice(content).unwrap_or_default();
+        let mut object = Content::parse(content).into_members();
         let change_times = object.remove(CHANGE_TIMES_KEY).unwrap_or_default();
         let fields = object.into_iter().map(|(key, value)| {
             let changed_ms = change_times[&key].as_u64().unwrap_or(timestamp_ms);

@@ -11,9 +11,8 @@ use shardfeed_core::{GroupId, Hash, Topic};
 use shardfeed_store::{ContentEntry, EntryCursor};
 
 use super::content::parse_content;
-use super::terms::read_reference;
 use super::timeline::create_missing_error;
-use super::{POSTS_PURPOSE, PROFILE_PURPOSE, PublishedEntry};
+use super::{Content, POSTS_PURPOSE, PROFILE_PURPOSE, PublishedEntry};
 use crate::app::groups::NameUpdate;
 use crate::{App, Error, Reason, Result};
 
@@ -244,9 +243,8 @@ impl App {
         if let Some((purpose, plaintext)) =
             item.log.scope.as_purpose().zip(self.read_plaintext(item)?)
         {
-            let content = serde_json::from_slice(&plaintext.content).unwrap_or_default();
             // Only the payload connects the answers to a reply with their thread.
-            if let Some(parent_id) = read_reference(&content, "reply_to")
+            if let Some(parent_id) = Content::parse(&plaintext.content).get_parent_id()
                 && purpose == POSTS_PURPOSE
             {
                 self.append_entries(

@@ -6,7 +6,7 @@ use super::paging::encode_cursor;
 use super::profile::omit_replaced_profiles;
 use super::reactions::Reactions;
 use super::terms::{extract_text, normalize_text};
-use super::{Entry, EntryQuery, PageRequest, Timeline};
+use super::{Content, Entry, EntryQuery, PageRequest, Timeline};
 use crate::{App, Error, Result};
 
 /// The longest search text, in characters.
@@ -66,7 +66,7 @@ impl App {
 }
 
 fn contains_words(entry: &Entry, words: &[String]) -> bool {
-    let text = extract_text(&entry.parse_content());
+    let text = extract_text(&Content::from_entry(entry));
     words.iter().all(|word| text.contains(word))
 }
 

@@ -1,11 +1,11 @@
 //! The text and references under which an entry is indexed.
 
-use serde_json::{Map, Value};
-use shardfeed_core::{BlobId, Hash, UserId};
 use shardfeed_store::{EntryTerms, Relation};
 use unicode_normalization::UnicodeNormalization;
 
-pub(super) fn extract_terms(content: &Value) -> EntryTerms {
+use super::Content;
+
+pub(super) fn extract_terms(content: &Content) -> EntryTerms {
     EntryTerms {
         text: extract_text(content),
         relations: extract_relations(content),
@@ -13,15 +13,10 @@ pub(super) fn extract_terms(content: &Value) -> EntryTerms {
 }
 
 /// Lists the entries that `content` replies to or likes.
-pub(super) fn extract_relations(content: &Value) -> Vec<Relation> {
-    let reply = read_reference(content, "reply_to").map(Relation::Reply);
-    let like = read_reference(content, "target").map(Relation::Like);
+pub(super) fn extract_relations(content: &Content) -> Vec<Relation> {
+    let reply = content.get_parent_id().map(Relation::Reply);
+    let like = content.get_liked_id().map(Relation::Like);
     reply.into_iter().chain(like).collect()
-}
-
-/// Returns the entry id in the member `field` of `content`.
-pub(super) fn read_reference(content: &Value, field: &str) -> Option<Hash> {
-    content.get(field)?.as_str()?.parse().ok()
 }
 
 /// Folds letter case, full-width forms and other compatibility forms.
@@ -62,27 +57,15 @@ fn fold_characters(text: &str) -> String {
     folded.replace("i\u{307}", "i")
 }
 
-/// Returns the normalized strings of `content`, one per line, without references to entries and
-/// users, and without the ids, media types and previews of attachments.
-pub(super) fn extract_text(content: &Value) -> String {
-    join_strings(content, normalize_text, |members, name| {
-        let get_text = |name| {
-            members
-                .get(name)
-                .and_then(Value::as_str)
-                .unwrap_or_default()
-        };
-        match name {
-            "reply_to" | "target" => get_text(name).parse::<Hash>().is_ok(),
-            "reply_to_author" => get_text(name).parse::<UserId>().is_ok(),
-            "blob_id" | "media_type" | "preview" => get_text("blob_id").parse::<BlobId>().is_ok(),
-            _ => false,
-        }
-    })
+/// Returns the normalized searchable strings of `content`, one per line.
+pub(super) fn extract_text(content: &Content) -> String {
+    let mut text = String::new();
+    content.visit_searchable_strings(|string| text.extend([&normalize_text(string), "\n"]));
+    text
 }
 
 /// Whether store versions 2 and 3 indexed `content` under another text than [`extract_text`] returns.
-pub(super) fn has_outdated_text(content: &Value) -> bool {
+pub(super) fn has_outdated_text(content: &Content) -> bool {
     let normalize = |text: &str| {
         String::from_iter(
             text.nfkc()
@@ -90,7 +73,9 @@ pub(super) fn has_outdated_text(content: &Value) -> bool {
                 .flat_map(char::to_lowercase),
         )
     };
-    let outdated_text = join_strings(content, normalize, |_, name| {
+    let mut outdated_text = String::new();
+    let append_line = |string: &str| outdated_text.extend([&normalize(string), "\n"]);
+    content.visit_strings(append_line, |_, name| {
         matches!(
             name,
             "reply_to"
@@ -103,31 +88,6 @@ pub(super) fn has_outdated_text(content: &Value) -> bool {
         )
     });
     outdated_text != extract_text(content)
-}
-
-/// `is_omitted` gets an object and the name of one of its members.
-fn join_strings(
-    content: &Value,
-    normalize: fn(&str) -> String,
-    is_omitted: fn(&Map<String, Value>, &str) -> bool,
-) -> String {
-    let mut text = String::new();
-    let mut pending = vec![content];
-    while let Some(value) = pending.pop() {
-        match value {
-            Value::String(string) => {
-                text.push_str(&normalize(string));
-                text.push('\n');
-            }
-            Value::Array(elements) => pending.extend(elements),
-            Value::Object(members) => pending.extend(
-                (members.iter())
-                    .filter_map(|(name, value)| (!is_omitted(members, name)).then_some(value)),
-            ),
-            _ => {}
-        }
-    }
-    text
 }
 
 #[cfg(test)]

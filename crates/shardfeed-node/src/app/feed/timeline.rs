@@ -12,8 +12,7 @@ use shardfeed_store::{
 use super::paging::encode_cursor;
 use super::reactions::Reactions;
 use super::scan::DecodedPage;
-use super::terms::read_reference;
-use super::{Entry, EntryOrder, EntryQuery, LIKES_PURPOSE, POSTS_PURPOSE, PageRequest};
+use super::{Content, Entry, EntryOrder, EntryQuery, LIKES_PURPOSE, POSTS_PURPOSE, PageRequest};
 use crate::{App, Error, Result};
 
 /// Replies and likes of one entry are counted up to this number.
@@ -108,7 +107,7 @@ impl App {
             None => self.scan_entries(
                 range,
                 |store, range| store.list_entries(&filter, range),
-                |entry| !is_home || read_reference(&entry.parse_content(), "reply_to").is_none(),
+                |entry| !is_home || Content::from_entry(entry).get_parent_id().is_none(),
             )?,
         };
         let since_ms = page.next.map_or(0, |cursor| cursor.order_ms + 1);

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use shardfeed_store::{ContentEntry, EntryFilter, LogCache, LogKey, RelatedEntry, Relation};
 
+use super::Content;
 use super::terms::extract_relations;
 use crate::app::social::NotificationRecord;
 use crate::{App, Result};
@@ -29,7 +30,7 @@ impl App {
         &mut self,
         unindexed: &mut UnindexedEntries,
         item: &ContentEntry,
-    ) -> Result<Option<serde_json::Value>> {
+    ) -> Result<Option<Content>> {
         let content = self.read_indexed_content(item)?;
         for relation in content.iter().flat_map(extract_relations) {
             unindexed

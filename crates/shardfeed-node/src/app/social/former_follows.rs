@@ -10,7 +10,7 @@ use shardfeed_store::LogKind;
 
 use super::notice::Hint;
 use super::{NotificationKind, read_reaction};
-use crate::app::feed::{LIKES_PURPOSE, POSTS_PURPOSE};
+use crate::app::feed::{Content, LIKES_PURPOSE, POSTS_PURPOSE};
 use crate::{App, Result};
 
 shardfeed_store::define_tables! {
@@ -88,8 +88,8 @@ impl App {
             };
             self.store.visit_entries(log.key, 1..=u64::MAX, |entry| {
                 if let Ok((_, body)) = PayloadHeader::split_payload(&entry.payload)
-                    && let Ok(content) = serde_json::from_slice(body)
-                    && let Some((kind, target_id, _)) = read_reaction(purpose, &content)
+                    && let Some((kind, target_id, _)) =
+                        read_reaction(purpose, &Content::parse(body))
                 {
                     reactions.push(StoredReaction {
                         kind,

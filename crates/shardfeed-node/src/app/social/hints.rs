@@ -12,7 +12,7 @@ use shardfeed_store::Store;
 use super::notice::{Hint, ThreadTag, compute_thread_tag};
 use super::threads::PostReference;
 use super::{NotificationKind, contacts, read_reaction};
-use crate::app::feed::PublishedEntry;
+use crate::app::feed::{Content, PublishedEntry};
 use crate::{App, Result};
 
 shardfeed_store::define_tables! {
@@ -50,9 +50,8 @@ impl App {
     ) -> Result<()> {
         let mut reactions = BTreeMap::<_, Vec<usize>>::new();
         for (index, content) in contents.iter().enumerate() {
-            if let Ok(content) = serde_json::from_slice(content.as_ref())
-                && let Some(reaction) = read_reaction(Some(purpose), &content)
-            {
+            let content = Content::parse(content.as_ref());
+            if let Some(reaction) = read_reaction(Some(purpose), &content) {
                 reactions.entry(reaction).or_default().push(index);
             }
         }

@@ -37,7 +37,7 @@ use self::notifications::{MAX_NOTIFICATIONS, Notifications, Record};
 pub use self::notifications::{Notification, NotificationKind, NotificationList};
 use self::outbox::Outbox;
 pub use self::threads::{MAX_THREAD_ENTRIES, PostThread};
-use super::feed::{LIKES_PURPOSE, POSTS_PURPOSE, PROFILE_PURPOSE};
+use super::feed::{Content, LIKES_PURPOSE, POSTS_PURPOSE, PROFILE_PURPOSE};
 use super::{Action, Timer};
 use crate::{App, Event, Result};
 
@@ -322,11 +322,7 @@ impl App {
     }
 
     /// Adds the notifications that follow from indexing `item`, which has `content`.
-    pub(crate) fn review_reaction(
-        &mut self,
-        item: &ContentEntry,
-        content: &serde_json::Value,
-    ) -> Result<()> {
+    pub(crate) fn review_reaction(&mut self, item: &ContentEntry, content: &Content) -> Result<()> {
         for record in self.list_reaction_records(item, content)? {
             self.add_notification(record)?;
         }
@@ -338,7 +334,7 @@ impl App {
     pub(in crate::app) fn list_reaction_records(
         &mut self,
         item: &ContentEntry,
-        content: &serde_json::Value,
+        content: &Content,
     ) -> Result<Vec<Record>> {
         let (user_id, entry_id) = (self.get_user_id(), item.entry.hash);
         let (purpose, mut records) = (item.log.scope.as_purpose(), Vec::new());
@@ -425,16 +421,13 @@ impl App {
 /// Returns the kind, the target and the claimed author of the target of a reply or like.
 fn read_reaction(
     purpose: Option<&str>,
-    content: &serde_json::Value,
+    content: &Content,
 ) -> Option<(NotificationKind, Hash, Option<UserId>)> {
     match purpose? {
-        POSTS_PURPOSE => threads::read_parent(content)
+        POSTS_PURPOSE => content
+            .get_parent()
             .map(|(target_id, author)| (NotificationKind::Reply, target_id, author)),
-        LIKES_PURPOSE => Some((
-            NotificationKind::Like,
-            content["target"].as_str()?.parse().ok()?,
-            None,
-        )),
+        LIKES_PURPOSE => Some((NotificationKind::Like, content.get_liked_id()?, None)),
         _ => None,
     }
 }

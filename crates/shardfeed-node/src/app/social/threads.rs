@@ -7,7 +7,7 @@ use serde::Serialize;
 use shardfeed_core::{Hash, Instant, UserId};
 
 use super::notice::{Hint, ThreadTag, compute_thread_tag};
-use crate::app::feed::TimelineEntry;
+use crate::app::feed::{Content, TimelineEntry};
 use crate::{App, Error, Result};
 
 /// The most entries of a thread that one call returns.
@@ -177,19 +177,11 @@ impl App {
                 is_stored: entry.is_some(),
             }));
             next = match (entry, author) {
-                (Some(entry), _) => read_parent(&entry.parse_content()),
+                (Some(entry), _) => Content::from_entry(&entry).get_parent(),
                 (None, author) => (self.find_absent_reply_parent(entry_id, author)?)
                     .map(|parent_id| (parent_id, None)),
             };
         }
         Ok(chain)
     }
-}
-
-/// Returns the post that `content` replies to, and the author that it claims for that post.
-pub(super) fn read_parent(content: &serde_json::Value) -> Option<(Hash, Option<UserId>)> {
-    let author = content["reply_to_author"]
-        .as_str()
-        .and_then(|text| text.parse().ok());
-    Some((content["reply_to"].as_str()?.parse().ok()?, author))
 }
