@@ -3,7 +3,8 @@
 use shardfeed_core::codec::write_varint;
 use shardfeed_core::{Instant, Secret};
 use shardfeed_sync::link::{
-    EgressEvent, EgressScheduler, Link, LinkConfig, LinkEvent, Protocol, RelayChoice, Release,
+    AddressScope, EgressEvent, EgressScheduler, Link, LinkConfig, LinkEvent, Protocol, RelayChoice,
+    Release,
 };
 use shardfeed_sync::{LinkId, MAX_MESSAGE_BYTES, Priority, Role};
 
@@ -25,6 +26,7 @@ impl LinkEnd {
             is_relay: false,
             expected_key: None,
             relay_choice: RelayChoice::Any,
+            address_scope: AddressScope::default(),
             release: Release::CURRENT,
             transport: Default::default(),
         };

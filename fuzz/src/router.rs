@@ -8,7 +8,7 @@ use shardfeed_sync::router::{
     ChannelId, ChannelSpec, CloseReason, DeltaFormat, Demand, Router, RouterConfig, RouterEvent,
     StateId, UpdateKind,
 };
-use shardfeed_sync::{LinkId, MAX_MESSAGE_BYTES, PeerInfo, Role};
+use shardfeed_sync::{LinkId, Locality, MAX_MESSAGE_BYTES, PeerInfo, Role};
 
 use crate::Seeds;
 use crate::fixture::create_rng;
@@ -98,6 +98,7 @@ impl RouterNode {
                 self.flags >> neighbour & 1 != 0,
                 neighbour.min(self.index) == 0,
             ),
+            locality: Locality::Local,
             is_relay: self.flags >> neighbour & 1 != 0,
             is_pinned: neighbour.min(self.index) == 0,
             round_trip_time: Duration::from_millis(10),

@@ -10,7 +10,7 @@ use shardfeed_core::{Hash, Instant, LogId, PeerKey, Secret, Subscription};
 use shardfeed_store::Store;
 use shardfeed_sync::reconcile::{Precision, Requester, Responder, Summary};
 use shardfeed_sync::session::{Replicator, ReplicatorConfig, ReplicatorEvent, SessionId};
-use shardfeed_sync::{CircuitId, LinkId, MAX_MESSAGE_BYTES, PeerInfo, Role};
+use shardfeed_sync::{CircuitId, LinkId, Locality, MAX_MESSAGE_BYTES, PeerInfo, Role};
 
 use crate::Seeds;
 use crate::fixture::{AUTHOR, FIXTURE, MEMBER, create_rng};
@@ -76,6 +76,7 @@ impl<'a> SessionEnd<'a> {
                     false,
                 ),
                 is_relay: is_relay[1 - side],
+                locality: Locality::Local,
                 is_pinned: false,
                 round_trip_time: Duration::from_millis(10),
             },

@@ -24,4 +24,6 @@ pub use byte_causes::{ByteCause, BytesByCause};
 pub use memory::MemoryUsage;
 pub use scheduler::Scheduler;
 pub use token_bucket::TokenBucket;
-pub use types::{CircuitId, LinkId, LinkKind, MAX_MESSAGE_BYTES, PeerInfo, Priority, Role};
+pub use types::{
+    CircuitId, LinkId, LinkKind, Locality, MAX_MESSAGE_BYTES, PeerInfo, Priority, Role,
+};

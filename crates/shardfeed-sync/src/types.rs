@@ -81,6 +81,15 @@ impl LinkKind {
     }
 }
 
+/// Whether a link stays within a local network. Both ends see the same value.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Locality {
+    /// The link's bytes use no backhaul, so they are cheap.
+    Local,
+    /// The link may cross the internet.
+    Remote,
+}
+
 /// What the handshake established about a neighbour.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct PeerInfo {
@@ -92,6 +101,8 @@ pub struct PeerInfo {
     pub handshake_hash: Hash,
     /// What the neighbour is to this node.
     pub kind: LinkKind,
+    /// Whether the link stays within a local network.
+    pub locality: Locality,
     /// Whether the neighbour claims to be a relay.
     pub is_relay: bool,
     /// Whether `key` is pinned for one of this node's configured peers.

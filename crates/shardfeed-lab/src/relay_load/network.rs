@@ -11,7 +11,7 @@ use shardfeed_core::replica::{Replica, TopicChange};
 use shardfeed_core::{Hash, Instant, PeerKey};
 use shardfeed_store::Store;
 use shardfeed_sync::session::{Replicator, ReplicatorConfig, ReplicatorEvent, SessionId};
-use shardfeed_sync::{LinkId, LinkKind, PeerInfo, Role};
+use shardfeed_sync::{LinkId, LinkKind, Locality, PeerInfo, Role};
 
 use super::snapshot::SnapshotReplica;
 use crate::plan::{NodeIndex, derive_bytes, derive_rng};
@@ -106,6 +106,7 @@ impl Endpoint {
                 },
                 handshake_hash: Hash(derive_bytes(time_ms, "handshake", &ends)),
                 kind: LinkKind::from_roles(self.is_relay, end.is_peer_relay, true),
+                locality: Locality::Local,
                 is_relay: end.is_peer_relay,
                 is_pinned: end.is_peer_relay,
                 round_trip_time: Duration::from_secs_f64(end.profile.rtt_ms / 1e3),

@@ -5,7 +5,7 @@ use std::fmt::Display;
 
 use shardfeed_core::replica::{PeerStateKind, Replica};
 use shardfeed_core::{Instant, PeerKey, SeededRng};
-use shardfeed_sync::link::{Link, LinkConfig, RelayChoice, Release};
+use shardfeed_sync::link::{AddressScope, Link, LinkConfig, RelayChoice, Release};
 use shardfeed_sync::session::SessionId;
 use shardfeed_sync::{LinkId, LinkKind, PeerInfo, Role};
 
@@ -13,7 +13,7 @@ use super::failure::{LinkFailure, PeerErrorCode};
 use super::forwarder::LinkNotice;
 use super::peer::DialState;
 use super::relay_info::RelayInfo;
-use super::{Engine, Forwarder, Output, PeerSource, UpgradeSide, log_failure};
+use super::{Address, Engine, Forwarder, Output, PeerSource, UpgradeSide, log_failure};
 use crate::Event;
 
 /// The largest number of connections of a relay.
@@ -27,10 +27,12 @@ pub const MAX_PENDING_HANDSHAKES: usize = 4096;
 pub(super) struct DialRequirements {
     pub(super) expected_key: Option<PeerKey>,
     pub(super) relay_choice: RelayChoice,
+    /// Whether the address was found on the local network.
+    pub(super) is_discovered: bool,
 }
 
 pub(super) struct Connection {
-    pub(super) address: String,
+    pub(super) address: Address,
     pub(super) role: Role,
     /// Set on a dialled link until its stream is open.
     requirements: Option<DialRequirements>,
@@ -55,10 +57,6 @@ pub(super) struct Connections {
     /// Links over a limit that the engine has yet to close.
     evicted_links: BTreeSet<LinkId>,
     last_link: u64,
-}
-
-fn parse_host(address: &str) -> &str {
-    address.rsplit_once(':').map_or(address, |(host, _)| host)
 }
 
 impl Connections {
@@ -88,10 +86,10 @@ impl Connections {
             .copied()
     }
 
-    fn remove_incoming(&mut self, link: LinkId, address: &str) {
+    fn remove_incoming(&mut self, link: LinkId, address: &Address) {
         self.pending_handshakes.remove(&link);
         self.evicted_links.remove(&link);
-        let host = parse_host(address);
+        let host = address.get_host();
         if self
             .incoming_by_host
             .get_mut(host)
@@ -103,7 +101,7 @@ impl Connections {
 
     pub(super) fn insert_outgoing(
         &mut self,
-        address: String,
+        address: Address,
         requirements: DialRequirements,
     ) -> LinkId {
         self.insert_connection(address, Role::Initiator, Some(requirements))
@@ -155,7 +153,7 @@ impl Connections {
 
     fn insert_connection(
         &mut self,
-        address: String,
+        address: Address,
         role: Role,
         requirements: Option<DialRequirements>,
     ) -> LinkId {
@@ -181,14 +179,15 @@ impl Connections {
 
 impl Forwarder<'_> {
     /// Registers an incoming connection from `address` and starts its handshake.
-    pub fn accept_link(&mut self, address: String) -> LinkId {
+    pub fn accept_link(&mut self, address: impl Into<Address>) -> LinkId {
+        let address = address.into();
         let max_links = if self.is_relay {
             MAX_RELAY_LINKS
         } else {
             MAX_DEVICE_LINKS
         };
         let connections = &mut *self.connections;
-        let host = parse_host(&address).to_owned();
+        let host = address.get_host().to_owned();
         let link = connections.insert_connection(address, Role::Responder, None);
         connections
             .incoming_by_host
@@ -229,9 +228,11 @@ impl Forwarder<'_> {
         let DialRequirements {
             expected_key,
             relay_choice,
+            is_discovered,
         } = connection.requirements.take().unwrap_or(DialRequirements {
             expected_key: None,
             relay_choice: RelayChoice::Keys(Vec::new()),
+            is_discovered: false,
         });
         let config = LinkConfig {
             role: connection.role,
@@ -239,6 +240,13 @@ impl Forwarder<'_> {
             is_relay: self.is_relay,
             expected_key,
             relay_choice,
+            address_scope: if is_discovered {
+                AddressScope::Discovered
+            } else if connection.address.has_public_ip() {
+                AddressScope::Public
+            } else {
+                AddressScope::NotPublic
+            },
             release: Release::CURRENT,
             transport: self.links.get_config().clone(),
         };
@@ -265,7 +273,7 @@ impl Engine {
         connection.established = Some((peer.clone(), now));
         self.connections.pending_handshakes.remove(&link);
         self.connections.by_key.insert((peer.key, link));
-        tracing::debug!(link = link.0, address, key = %peer.key, kind = ?peer.kind, "link established");
+        tracing::debug!(link = link.0, address = &*address, key = %peer.key, kind = ?peer.kind, locality = ?peer.locality, "link established");
         if peer.kind == LinkKind::Backhaul {
             self.links.mark_backhaul(link);
         }
@@ -367,7 +375,7 @@ impl Engine {
             let peer = self.peers.get(&connection.address);
             let last_error = peer.and_then(|peer| peer.last_error.as_ref());
             if !is_mismatch || last_error.is_none_or(|(_, message)| *message != failure.message) {
-                tracing::warn!(address = connection.address, reason = %failure.message, "disconnecting peer");
+                tracing::warn!(address = &*connection.address, reason = %failure.message, "disconnecting peer");
             }
             self.traffic.rejected_link_count += u64::from(!is_mismatch);
             self.fail_link(link, failure);
@@ -410,7 +418,7 @@ impl Engine {
         let Some(connection) = self.connections.by_link.remove(&link) else {
             return;
         };
-        tracing::debug!(address = connection.address, reason = %failure.message, "link closed");
+        tracing::debug!(address = &*connection.address, reason = %failure.message, "link closed");
         let code = failure.code.unwrap_or(match connection.established {
             Some(_) => PeerErrorCode::ConnectionLost,
             None if connection.requirements.is_none() => PeerErrorCode::HandshakeFailure,
@@ -427,7 +435,7 @@ impl Engine {
             .and_then(Link::get_refused_version);
         if let Some(version) = refused_version {
             self.refused_hosts
-                .insert_host(now, parse_host(&connection.address), version);
+                .insert_host(now, connection.address.get_host(), version);
         }
         self.links.remove_link(link);
         self.outputs.push_back(Output::Close(link));
@@ -465,6 +473,49 @@ impl Engine {
                 peer.current_key = failure.actual_key.or(peer.current_key);
                 peer.schedule_redial(now, lifetime, &self.dial_config, &mut self.app.rng);
                 self.are_peers_modified = true;
+            }
+        }
+    }
+}
+
+#[cfg(all(test, feature = "testing"))]
+mod tests {
+    use std::time::Duration;
+
+    use serde_json::json;
+    use shardfeed_sync::Locality;
+
+    use super::*;
+    use crate::app::feed::{Audience, EntryQuery, NewEntry, PageRequest};
+    use crate::testing::Network;
+
+    #[test]
+    fn devices_sync_over_a_direct_link_of_any_locality() {
+        for (address, source, expected) in [
+            ("192.168.1.2:1", PeerSource::Saved, Locality::Local),
+            ("203.0.113.1:1", PeerSource::Discovered, Locality::Local),
+            ("203.0.113.1:1", PeerSource::Saved, Locality::Remote),
+        ] {
+            let mut network = Network::new(1);
+            let nodes @ [dialler, listener] = [network.add_device(), network.add_device()];
+            let user_ids = nodes.map(|node| network.get_engine(node).app.get_user_id());
+            let post = NewEntry::new(Audience::Public("posts".into()), &json!({"text": "post"}));
+            for (node, other_id) in [(dialler, user_ids[1]), (listener, user_ids[0])] {
+                (network.call(node, |app| app.follow_user(other_id, None))).unwrap();
+                network.call(node, |app| app.publish_entry(&post)).unwrap();
+            }
+            network.move_node(listener, address);
+            (network.call_engine(dialler, |engine| engine.add_peer(address.parse()?, source)))
+                .unwrap();
+            network.run_for(Duration::from_secs(5));
+            for node in nodes {
+                let connections = &network.get_engine(node).connections;
+                let [link] = connections.list_links().try_into().unwrap();
+                assert_eq!(connections.get_peer(link).unwrap().locality, expected);
+                let page = network.call(node, |app| {
+                    app.list_entries(&EntryQuery::default(), &PageRequest::default())
+                });
+                assert_eq!(page.unwrap().entries.len(), 2, "{address} {source:?}");
             }
         }
     }

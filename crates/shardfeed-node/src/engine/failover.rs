@@ -12,7 +12,7 @@ use shardfeed_sync::LinkId;
 
 use super::peer::{DialState, Peer};
 use super::relay_info::RelayAddress;
-use super::{Engine, PeerAddress, PeerSource, log_failure};
+use super::{Address, Engine, PeerAddress, PeerSource, log_failure};
 
 /// How long open circuits may keep a retained sibling beyond its delay.
 const MAX_DRAIN_DURATION: Duration = Duration::from_secs(60);
@@ -91,7 +91,7 @@ impl Engine {
             let result = self.add_peer(
                 PeerAddress {
                     key: Some(key),
-                    address,
+                    address: address.into(),
                 },
                 PeerSource::Failover,
             );
@@ -146,13 +146,13 @@ impl Engine {
     }
 
     /// Makes a relay that a sibling has just replaced wait, so that a slow one does not get a second link.
-    pub(super) fn postpone_replaced_dials(&mut self, sibling_address: &str) {
+    pub(super) fn postpone_replaced_dials(&mut self, sibling_address: &Address) {
         let is_replaced = |peer: &Peer| {
             peer.is_failing
                 && self
                     .list_alternatives(peer)
                     .iter()
-                    .any(|listed| listed.address == sibling_address)
+                    .any(|listed| listed.address == *sibling_address)
         };
         let replaced = self
             .peers
@@ -238,7 +238,7 @@ impl Engine {
     }
 
     /// A stalled link would keep its transfers from resuming on the sibling's.
-    fn close_replaced_link(&mut self, address: &str) {
+    fn close_replaced_link(&mut self, address: &Address) {
         if let Some(DialState::Established(link)) = self.peers.get(address).map(|peer| peer.state) {
             self.close_link(link, &"the relay stopped answering");
         }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use shardfeed_core::UserId;
 
-use super::{AddressKind, Engine};
+use super::{Address, AddressKind, Engine};
 use crate::Result;
 
 shardfeed_store::define_tables! {
@@ -20,8 +20,8 @@ const MAX_KNOWN_RELAYS: usize = 128;
 pub(super) struct KnownRelay {
     pub(super) user_id: UserId,
     /// The address to show to the user.
-    pub(super) address: String,
-    all_addresses: BTreeSet<String>,
+    pub(super) address: Address,
+    all_addresses: BTreeSet<Address>,
 }
 
 pub(super) struct KnownRelays {
@@ -56,7 +56,7 @@ impl Engine {
             .flat_map(|info| &info.addresses)
             .filter(|listed| listed.kind == AddressKind::Web)
             .min_by_key(|listed| self.connections.find_relay_info(listed.key).is_none())?;
-        Some(listed.address.clone())
+        Some(listed.address.to_string())
     }
 
     pub(super) fn load_known_relays(&self) -> Result<KnownRelays> {

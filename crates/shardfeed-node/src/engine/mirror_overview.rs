@@ -85,7 +85,7 @@ impl Engine {
         let is_neighbour = |user_id| neighbours.iter().any(|(id, _)| *id == user_id);
         let describe_relay = |relay: &KnownRelay| RelayView {
             user_id: relay.user_id,
-            address: relay.address.clone(),
+            address: relay.address.to_string(),
         };
         let mut mirrors = Vec::new();
         let usages = self.call(|app| app.list_mirror_usage())?;
@@ -108,7 +108,7 @@ impl Engine {
                 user_id,
                 address: relays
                     .find_relay(user_id)
-                    .map(|relay| relay.address.clone()),
+                    .map(|relay| relay.address.to_string()),
                 health,
                 is_default: usage.is_default,
                 group_count: usage.group_count,
@@ -124,7 +124,7 @@ impl Engine {
         candidates.retain(|relay| {
             let has_failed = self
                 .peers
-                .get(&relay.address)
+                .get(&*relay.address)
                 .is_some_and(|peer| peer.is_failing || peer.has_key_changed());
             let is_unreachable = find_mirror(relay.user_id)
                 .is_some_and(|mirror| mirror.health == MirrorHealth::Unreachable);

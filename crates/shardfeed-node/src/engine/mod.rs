@@ -5,6 +5,7 @@
 //! step commits before it produces any output, so nothing is sent, shown or acknowledged unless it
 //! is durable.
 
+mod address;
 mod admission;
 mod channels;
 mod connections;
@@ -53,6 +54,7 @@ pub use shardfeed_sync::router::RepairConfig;
 use shardfeed_sync::router::{Router, RouterConfig};
 use shardfeed_sync::session::{Replicator, ReplicatorConfig, SessionConfig, SessionId};
 
+pub use self::address::Address;
 use self::channels::Channels;
 use self::connections::Connections;
 pub use self::connections::{MAX_DEVICE_LINKS, MAX_PENDING_HANDSHAKES, MAX_RELAY_LINKS};
@@ -128,7 +130,7 @@ pub struct Clock {
 #[derive(Debug)]
 pub enum Output {
     /// Connect to the address, then pass in [`Input::Connected`] or [`Input::Disconnected`].
-    Dial(LinkId, String),
+    Dial(LinkId, Address),
     /// Write the bytes to the link's stream.
     Transmit(LinkId, Vec<u8>),
     /// Close the link's stream, or cancel its dial.
@@ -145,11 +147,11 @@ pub struct Engine {
     links: EgressScheduler,
     connections: Connections,
     /// The peers that this node dials, by address.
-    peers: BTreeMap<String, Peer>,
+    peers: BTreeMap<Address, Peer>,
     /// Whether failover and the relay info must be brought up to date.
     are_peers_modified: bool,
     /// The peers that the user changed since the last commit, as they were before.
-    uncommitted_peers: BTreeMap<String, Option<Peer>>,
+    uncommitted_peers: BTreeMap<Address, Option<Peer>>,
     sibling_retention: Option<failover::SiblingRetention>,
     /// Whether a peer that the user added is a relay, or may be one.
     has_chosen_relay: bool,

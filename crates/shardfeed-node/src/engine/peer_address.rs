@@ -1,12 +1,12 @@
 //! The text forms of a peer's address.
 
 use std::fmt;
-use std::num::NonZeroU16;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 use shardfeed_core::PeerKey;
 
+use super::Address;
 use crate::{Error, Reason, Result};
 
 /// The TCP port on which a node accepts peers by default.
@@ -38,7 +38,7 @@ pub struct PeerAddress {
 pub struct PeerCode {
     pub(super) key: Option<PeerKey>,
     /// One address, or one of each kind.
-    pub(super) addresses: Vec<(AddressKind, String)>,
+    pub(super) addresses: Vec<(AddressKind, Address)>,
 }
 
 impl PeerCode {
@@ -57,13 +57,11 @@ impl PeerCode {
     pub(super) fn select_address(&self, kind: AddressKind) -> PeerAddress {
         let derive_address = || {
             let other = &self.addresses[0].1;
-            match (kind, split_address(other)) {
-                (AddressKind::Tcp, Some((host, _))) => format!("{host}:{DEFAULT_TCP_PORT}"),
-                (AddressKind::Web, Some((host, DEFAULT_TCP_PORT))) => {
-                    format!("{host}:{HTTPS_PORT}")
-                }
+            match (kind, other.get_port()) {
+                (AddressKind::Tcp, _) => other.with_port(DEFAULT_TCP_PORT).into(),
+                (AddressKind::Web, Some(DEFAULT_TCP_PORT)) => other.with_port(HTTPS_PORT).into(),
                 // A browser's user may enter the web port as `host:port`.
-                _ => other.clone(),
+                _ => other.to_string(),
             }
         };
         PeerAddress {
@@ -73,17 +71,6 @@ impl PeerCode {
                 .map_or_else(derive_address, Into::into),
         }
     }
-}
-
-/// Returns the host and port if `address` is a valid `host:port`.
-pub(super) fn split_address(address: &str) -> Option<(&str, u16)> {
-    let (host, port) = address.rsplit_once(':')?;
-    let is_valid_host = (1..=255).contains(&host.len())
-        && host.starts_with(|first: char| first.is_ascii_alphanumeric() || "[:_".contains(first))
-        && host
-            .bytes()
-            .all(|byte| byte.is_ascii_alphanumeric() || b".-_:[]%".contains(&byte));
-    is_valid_host.then_some((host, port.parse::<NonZeroU16>().ok()?.get()))
 }
 
 impl FromStr for PeerCode {
@@ -99,7 +86,8 @@ impl FromStr for PeerCode {
                 "invalid peer address {text:?}: it is a link to a person's profile, not to a relay"
             )));
         }
-        let (mut key, mut addresses, mut tcp_part) = (None, Vec::new(), Some(code.as_str()));
+        let (mut key, mut tcp_part) = (None, Some(code.as_str()));
+        let mut addresses: Vec<(AddressKind, Address)> = Vec::new();
         for (scheme, default_port) in URL_SCHEMES {
             if let Some(rest) = code.strip_prefix(scheme) {
                 let authority = rest.split(['/', '#', '?']).next().unwrap_or(rest);
@@ -109,7 +97,7 @@ impl FromStr for PeerCode {
                 } else {
                     format!(":{default_port}")
                 };
-                addresses.push((AddressKind::Web, format!("{authority}{port}")));
+                addresses.push((AddressKind::Web, format!("{authority}{port}").into()));
                 tcp_part = rest.split_once("#peer=").map(|(_, part)| part);
             }
         }
@@ -118,12 +106,9 @@ impl FromStr for PeerCode {
                 key = Some(key_text.parse().map_err(|error| describe(&error))?);
                 address = rest;
             }
-            addresses.push((AddressKind::Tcp, address.to_owned()));
+            addresses.push((AddressKind::Tcp, address.into()));
         }
-        if addresses
-            .iter()
-            .any(|(_, address)| split_address(address).is_none())
-        {
+        if addresses.iter().any(|(_, address)| !address.is_valid()) {
             return Err(describe(
                 &"expected HOST:PORT, KEY@HOST:PORT or a relay's URL in ASCII, with a port from 1 to 65535",
             ));

@@ -9,7 +9,9 @@ use shardfeed_sync::{LinkId, LinkKind};
 use super::connections::DialRequirements;
 use super::peer::{DialState, Peer, PeerRecord};
 use super::relay_info::RelayInfo;
-use super::{AddressKind, Engine, Output, PeerAddress, PeerSource, Suspension, log_failure};
+use super::{
+    Address, AddressKind, Engine, Output, PeerAddress, PeerSource, Suspension, log_failure,
+};
 use crate::{Error, Event, Result};
 
 shardfeed_store::define_tables! {
@@ -28,6 +30,7 @@ impl Engine {
         PeerAddress { key, address }: PeerAddress,
         source: PeerSource,
     ) -> Result<()> {
+        let address = Address::from(address);
         let is_known = self.peers.contains_key(&address);
         if is_known && !source.is_chosen_by_user() {
             return Ok(());
@@ -81,6 +84,7 @@ impl Engine {
 
     /// Disconnects from a peer and deletes its pin.
     pub fn remove_peer(&mut self, address: &str) -> Result<()> {
+        let address = &Address::from(address);
         if (self.peers.get(address)).is_some_and(|peer| peer.source.is_chosen_by_user()) {
             self.record_peer_change(address);
         }
@@ -106,9 +110,9 @@ impl Engine {
     }
 
     /// Keeps the settings of the peer at `address` until the next commit.
-    fn record_peer_change(&mut self, address: &str) {
+    fn record_peer_change(&mut self, address: &Address) {
         let previous = (self.peers.get(address)).map(|peer| peer.copy_settings(self.app.now));
-        (self.uncommitted_peers.entry(address.into())).or_insert(previous);
+        (self.uncommitted_peers.entry(address.clone())).or_insert(previous);
     }
 
     /// Undoes the user's changes of peers whose commit has failed.
@@ -126,7 +130,7 @@ impl Engine {
         self.peers.retain(|address, peer| {
             peer.source != PeerSource::Discovered
                 || peer.get_link().is_some()
-                || addresses.contains(address)
+                || addresses.contains(&**address)
         });
         for address in addresses {
             log_failure(
@@ -184,7 +188,7 @@ impl Engine {
                     PeerSource::Configured,
                 )?;
                 self.peers
-                    .entry(address)
+                    .entry(address.into())
                     .and_modify(|peer| peer.source = PeerSource::Saved);
             }
         }
@@ -301,7 +305,7 @@ impl Engine {
     }
 
     /// Pins `key` on first use.
-    pub(super) fn record_dial_success(&mut self, address: &str, link: LinkId, key: PeerKey) {
+    pub(super) fn record_dial_success(&mut self, address: &Address, link: LinkId, key: PeerKey) {
         let Some(peer) = self
             .peers
             .get_mut(address)
@@ -314,7 +318,7 @@ impl Engine {
         if peer.has_key_changed() {
             // A device keeps dialling the siblings, because this link is no uplink.
             peer.is_failing = !self.app.config.is_relay && peer.relay_info.is_some();
-            tracing::warn!(address, %key, "peer key differs from the pinned key; treating the peer as unpinned");
+            tracing::warn!(address = &**address, %key, "peer key differs from the pinned key; treating the peer as unpinned");
         } else if peer.record.pinned_key.is_none() && peer.source.is_chosen_by_user() {
             self.pin_key(address, key);
         }
@@ -324,7 +328,7 @@ impl Engine {
         );
     }
 
-    pub(super) fn pin_key(&mut self, address: &str, key: PeerKey) {
+    pub(super) fn pin_key(&mut self, address: &Address, key: PeerKey) {
         if let Some(peer) = self.peers.get_mut(address) {
             peer.record.pinned_key = Some(key);
             log_failure(
@@ -341,7 +345,7 @@ impl Engine {
             .any(|peer| peer.record.pinned_key == Some(key))
     }
 
-    pub(super) fn stop_dialling(&mut self, address: &str) -> Option<Peer> {
+    pub(super) fn stop_dialling(&mut self, address: &Address) -> Option<Peer> {
         let peer = self.peers.remove(address)?;
         if let Some(link) = peer.get_link() {
             self.close_link(link, &"the peer was removed");
@@ -410,6 +414,7 @@ impl Engine {
         DialRequirements {
             expected_key: peer.record.pinned_key.filter(|_| is_key_required),
             relay_choice,
+            is_discovered: peer.source == PeerSource::Discovered,
         }
     }
 }

@@ -12,8 +12,7 @@ use shardfeed_store::Store;
 use shardfeed_sync::link::Protocol;
 use shardfeed_sync::{LinkId, LinkKind, Priority, Role};
 
-use super::peer_address::split_address;
-use super::{AddressKind, Engine, Output, PeerAddress, PeerCode, log_failure};
+use super::{Address, AddressKind, Engine, Output, PeerAddress, PeerCode, log_failure};
 use crate::app::groups::StartHint;
 use crate::{Event, Result};
 
@@ -21,7 +20,7 @@ shardfeed_store::define_tables! {
     /// Relay infos by the key of their relay.
     const RELAY_INFOS: Table<PeerKey, RelayInfo> = ("relay info/v2", Copied, User);
     /// The same in release 0.2.0: a user id, and pairs of a key and a TCP address.
-    const LEGACY_RELAY_INFOS: Table<PeerKey, (UserId, Vec<(PeerKey, String)>)> =
+    const LEGACY_RELAY_INFOS: Table<PeerKey, (UserId, Vec<(PeerKey, Address)>)> =
         ("relay info", Copied, User);
 }
 
@@ -43,8 +42,7 @@ pub(super) struct RelayAddress {
     /// `None` for a sibling that the sender has not reached, and in a relay's copy for a second-hand address.
     pub(super) user_id: Option<UserId>,
     pub(super) kind: AddressKind,
-    /// `host:port`.
-    pub(super) address: String,
+    pub(super) address: Address,
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,7 +57,7 @@ impl RelayInfo {
     fn decode(message: &[u8]) -> Result<(Self, u32, u32, Vec<StartHint>), DecodeError> {
         let (relay_info, store_id, unreachable_count, hints): (Self, _, _, _) =
             decode_value(message)?;
-        let is_valid = |listed: &RelayAddress| split_address(&listed.address).is_some();
+        let is_valid = |listed: &RelayAddress| listed.address.is_valid();
         if relay_info.addresses.len() > MAX_ADDRESS_COUNT
             || !relay_info.addresses.iter().all(is_valid)
         {
@@ -144,14 +142,14 @@ impl Engine {
                 .filter_map(|peer| peer.relay_info.as_ref());
             let mut known = relay_infos.flat_map(|relay_info| &relay_info.addresses);
             let is_named =
-                |listed: &&RelayAddress| code.get_address(listed.kind) == Some(&listed.address);
+                |listed: &&RelayAddress| code.get_address(listed.kind) == Some(&*listed.address);
             let key = code
                 .key
                 .or(known.clone().find(is_named).map(|listed| listed.key));
             if let Some(listed) =
                 known.find(|listed| Some(listed.key) == key && listed.kind == kind)
             {
-                peer.address = listed.address.clone();
+                peer.address = listed.address.to_string();
             }
         }
         peer
@@ -319,7 +317,7 @@ impl Engine {
                 key: self.get_peer_key(),
                 user_id: Some(user_id),
                 kind,
-                address: address.clone(),
+                address: address.as_str().into(),
             },
         ));
         let list_pinned_relays = || {
@@ -332,7 +330,11 @@ impl Engine {
                     .filter_map(|(address, peer)| Some((peer.record.pinned_key?, address.clone()))),
             )
         };
-        for (key, address) in config.siblings.clone().unwrap_or_else(list_pinned_relays) {
+        let parse_siblings = |siblings: &[(PeerKey, String)]| {
+            Vec::from_iter((siblings.iter()).map(|(key, address)| (*key, address.as_str().into())))
+        };
+        let siblings = (config.siblings.as_deref()).map_or_else(list_pinned_relays, parse_siblings);
+        for (key, address) in siblings {
             let peer = self.peers.get(&address);
             let key = peer.and_then(|peer| peer.record.pinned_key).unwrap_or(key);
             let relay_info = peer.and_then(|peer| peer.relay_info.as_ref());

@@ -9,8 +9,10 @@ use shardfeed_sync::{LinkId, LinkKind};
 
 use super::connections::Connection;
 use super::peer::Peer;
-use super::peer_address::{AddressKind, DEFAULT_TCP_PORT, split_address};
-use super::{Engine, Output, PeerAddress, PeerErrorCode, PeerSource, RefusedTopics, UpgradeSide};
+use super::peer_address::{AddressKind, DEFAULT_TCP_PORT};
+use super::{
+    Address, Engine, Output, PeerAddress, PeerErrorCode, PeerSource, RefusedTopics, UpgradeSide,
+};
 use crate::Event;
 
 /// A peer that this node dials, or that is connected to it.
@@ -214,7 +216,7 @@ impl Engine {
 
     fn describe_peer(
         &self,
-        address: &str,
+        address: &Address,
         peer: Option<&Peer>,
         link: Option<LinkId>,
         needs_relay: bool,
@@ -227,9 +229,9 @@ impl Engine {
             .map(|info| {
                 let address = match connection.filter(|_| peer.is_none()) {
                     Some(incoming) => find_listen_address(incoming, info.key),
-                    None => address.to_owned(),
+                    None => address.clone(),
                 };
-                let key = Some(info.key);
+                let (key, address) = (Some(info.key), address.into());
                 PeerAddress { key, address }.to_string()
             });
         let error = match info {
@@ -250,7 +252,7 @@ impl Engine {
         PeerStatus {
             refused_by_peer,
             refused_from_peer,
-            address: address.into(),
+            address: address.to_string(),
             connected: established_link.is_some(),
             user_id: connection
                 .filter(|_| is_relay)
@@ -286,11 +288,10 @@ impl Engine {
 
 /// Returns the address that a relay announced on its `incoming` connection, or else the default port
 /// on the source host.
-fn find_listen_address(incoming: &Connection, key: PeerKey) -> String {
+fn find_listen_address(incoming: &Connection, key: PeerKey) -> Address {
     let mut announced = (incoming.relay_info.iter()).flat_map(|info| info.iter_addresses(key));
     if let Some(listed) = announced.find(|listed| listed.kind == AddressKind::Tcp) {
         return listed.address.clone();
     }
-    let host = split_address(&incoming.address).map_or(&*incoming.address, |(host, _)| host);
-    format!("{host}:{DEFAULT_TCP_PORT}")
+    incoming.address.with_port(DEFAULT_TCP_PORT)
 }

@@ -17,7 +17,7 @@ use tokio::task::JoinHandle;
 use super::clock::SystemClock;
 use super::write_queue::WriteQueue;
 use super::{BoxedStream, Transport};
-use crate::engine::Input;
+use crate::engine::{Address, Input};
 
 const MAX_READ_BYTES: usize = 32 * 1024;
 /// How many bytes of read buffers may wait for the engine, per connection and in total.
@@ -118,7 +118,7 @@ impl Drop for Connection {
 pub(super) async fn dial_stream(
     transport: Arc<dyn Transport>,
     link: LinkId,
-    address: String,
+    address: Address,
     inputs: InputSender,
 ) -> io::Result<BoxedStream> {
     let stream = transport.dial(&address).await?;

@@ -11,6 +11,8 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
+use crate::engine::Address;
+
 /// The delay between two attempts that RFC 8305 recommends.
 const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 /// How long the result of a lookup stays usable while no dial with it has finished.
@@ -75,9 +77,10 @@ async fn resolve_address(address: String) -> io::Result<Vec<SocketAddr>> {
     if let Ok(address) = address.parse() {
         return Ok(vec![address]);
     }
-    let (host, port) = address.rsplit_once(':').unwrap_or_default();
-    let port = port.parse::<u16>().map_err(io::Error::other)?;
-    Ok(lookup_host((host.trim_matches(['[', ']']), port))
+    let address = Address::from(address);
+    let port = (address.get_port())
+        .ok_or_else(|| io::Error::other(format!("{address} is not a valid HOST:PORT")))?;
+    Ok(lookup_host((address.get_unbracketed_host(), port))
         .await?
         .collect())
 }

@@ -389,7 +389,7 @@ impl Network {
         while let Some(output) = simulated.engine.as_mut().and_then(Engine::poll_output) {
             match output {
                 Output::Dial(link, address) => {
-                    if let Some(listener) = self.addresses.get(&address) {
+                    if let Some(listener) = self.addresses.get(&*address) {
                         self.streams.dial_stream(self.now, (node, link), *listener);
                     }
                 }

@@ -2,8 +2,10 @@
 
 use shardfeed_core::{Hash, Instant, PeerKey, SeededRng};
 
-use super::{LinkConfig, LinkError, RelayChoice, Release, WIRE_VERSION, WIRE_VERSIONS};
-use crate::{LinkKind, PeerInfo, Role, noise};
+use super::{
+    AddressScope, LinkConfig, LinkError, RelayChoice, Release, WIRE_VERSION, WIRE_VERSIONS,
+};
+use crate::{LinkKind, Locality, PeerInfo, Role, noise};
 
 /// One byte of flags, and the sender's release.
 const PAYLOAD_BYTES: usize = 1 + Release::ENCODED_BYTES;
@@ -12,6 +14,27 @@ const MESSAGE_LENGTHS: [usize; 3] = [32, 96 + PAYLOAD_BYTES, 64 + PAYLOAD_BYTES]
 const RELAY_FLAG: u8 = 1;
 /// The initiator, a device, uses the responder as its relay.
 const UPLINK_FLAG: u8 = 2;
+/// The sender sees the peer at a public IP address.
+const PUBLIC_ADDRESS_FLAG: u8 = 4;
+/// The sender discovered the peer on its local network.
+const DISCOVERED_FLAG: u8 = 8;
+
+fn encode_flags(config: &LinkConfig) -> u8 {
+    let scope_flag = match config.address_scope {
+        AddressScope::Discovered => DISCOVERED_FLAG,
+        AddressScope::NotPublic => 0,
+        AddressScope::Public => PUBLIC_ADDRESS_FLAG,
+    };
+    scope_flag | if config.is_relay { RELAY_FLAG } else { 0 }
+}
+
+/// `combined_flags` is the union of the flags of both ends.
+fn decode_locality(combined_flags: u8) -> Locality {
+    match combined_flags & (PUBLIC_ADDRESS_FLAG | DISCOVERED_FLAG) {
+        PUBLIC_ADDRESS_FLAG => Locality::Remote,
+        _ => Locality::Local,
+    }
+}
 
 pub(super) struct Handshake {
     noise: snow::HandshakeState,
@@ -44,7 +67,7 @@ impl Handshake {
                 Role::Responder => builder.build_responder()?,
             },
             role: config.role,
-            flags: if config.is_relay { RELAY_FLAG } else { 0 },
+            flags: encode_flags(config),
             release: config.release,
             expected_key: config.expected_key,
             relay_choice: config.relay_choice.clone(),
@@ -113,6 +136,7 @@ impl Handshake {
                     } else {
                         LinkKind::Lan
                     },
+                    locality: decode_locality(self.flags | peer_flags),
                     is_relay: is_peer_relay,
                     is_pinned: self.expected_key.is_some(),
                     round_trip_time,

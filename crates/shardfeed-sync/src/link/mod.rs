@@ -78,6 +78,8 @@ pub struct LinkConfig {
     pub expected_key: Option<PeerKey>,
     /// Which responders this node, if it is a device, uses as its relay.
     pub relay_choice: RelayChoice,
+    /// What this end knows about the peer's address.
+    pub address_scope: AddressScope,
     /// The tuning values.
     pub transport: Arc<TransportConfig>,
 }
@@ -89,6 +91,18 @@ pub enum RelayChoice {
     Any,
     /// The address was found by other means. These are the keys of the user's relays.
     Keys(Vec<PeerKey>),
+}
+
+/// One end's evidence for the link's [`Locality`](crate::Locality). The handshake combines both ends.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum AddressScope {
+    /// This end found the peer on its local network. The link is local whatever the addresses are.
+    Discovered,
+    /// The peer has a private IP address or a host name. The link is local unless the peer reports `Public`.
+    #[default]
+    NotPublic,
+    /// The peer has a public IP address. The link is remote unless the peer reports `Discovered`.
+    Public,
 }
 
 /// An output of [`Link::poll_event`].

@@ -45,7 +45,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use shardfeed_core::{Instant, SeededRng, Subscription, Topic};
 
-use crate::{BytesByCause, LinkId, PeerInfo, Priority};
+use crate::{BytesByCause, LinkId, Locality, PeerInfo, Priority};
 pub use channel::{ChunkId, DeltaFormat, Demand, UpdateKind};
 use circuit::Circuits;
 pub use config::RepairConfig;
@@ -195,7 +195,9 @@ impl Router {
         self.neighbours.insert(link, neighbour);
         self.add_link_refusals(link);
         self.review_pseudonyms(link);
-        self.add_lan_link(link);
+        if peer.locality == Locality::Local {
+            self.add_lan_link(link);
+        }
         if self.is_congested() {
             self.announce_congestion(link);
         }

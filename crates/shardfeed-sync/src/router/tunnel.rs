@@ -50,6 +50,7 @@ pub(super) fn describe_tunnel_peer(
         role,
         handshake_hash,
         kind: crate::LinkKind::Mesh,
+        locality: crate::Locality::Remote,
         is_relay: true,
         is_pinned: false,
         round_trip_time: ASSUMED_ROUND_TRIP_TIME,

@@ -7,7 +7,7 @@ use rand::SeedableRng;
 use shardfeed_core::codec::{Reader, write_varint};
 use shardfeed_core::{Instant, Secret, SeededRng};
 use shardfeed_sync::link::{
-    EgressEvent, EgressScheduler, Link, LinkConfig, Protocol, RelayChoice, Release,
+    AddressScope, EgressEvent, EgressScheduler, Link, LinkConfig, Protocol, RelayChoice, Release,
 };
 use shardfeed_sync::{LinkId, Priority, Role};
 
@@ -42,6 +42,7 @@ impl RawPeer {
             is_relay,
             expected_key: None,
             relay_choice: RelayChoice::Any,
+            address_scope: AddressScope::default(),
             release: Release::CURRENT,
             transport: Default::default(),
         };

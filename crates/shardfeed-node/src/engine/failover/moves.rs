@@ -5,13 +5,13 @@
 use shardfeed_core::PeerKey;
 
 use crate::Result;
-use crate::engine::Engine;
 use crate::engine::peer::Peer;
 use crate::engine::relay_info::RelayAddress;
+use crate::engine::{Address, Engine};
 
 shardfeed_store::define_tables! {
     /// Maps the address of a peer to the one at which it answers now.
-    const MOVED_ADDRESSES: Table<String, String> = ("peers/moved/v1", Copied, Machine);
+    const MOVED_ADDRESSES: Table<String, Address> = ("peers/moved/v1", Copied, Machine);
     /// Maps that address to a key that it presented while the relay was answering elsewhere.
     const FOREIGN_KEYS: Table<String, PeerKey> = ("peers/foreign keys/v1", Copied, Machine);
 }
@@ -20,7 +20,7 @@ impl Engine {
     /// Returns the `moved_address` of the peer at `address`, which is about to pin `key`.
     pub(in crate::engine) fn load_moved_address(
         &mut self,
-        address: &str,
+        address: &Address,
         key: PeerKey,
     ) -> Result<Option<RelayAddress>> {
         if let Some((moved_address, _)) = (self.peers.get(address))
@@ -35,14 +35,12 @@ impl Engine {
 
     pub(in crate::engine) fn save_moved_address(
         &mut self,
-        address: &str,
-        moved_address: Option<&str>,
+        address: &Address,
+        moved_address: Option<&Address>,
     ) -> Result<()> {
         let store = &mut self.app.store;
         match moved_address {
-            Some(moved_address) => {
-                store.put_row(MOVED_ADDRESSES, address, &moved_address.to_owned())?
-            }
+            Some(moved_address) => store.put_row(MOVED_ADDRESSES, address, moved_address)?,
             None => {
                 store.delete_row(MOVED_ADDRESSES, address)?;
                 store.delete_row(FOREIGN_KEYS, address)?;
@@ -54,21 +52,21 @@ impl Engine {
     /// Records that the node with `key` answered a dial of `dialled_address`.
     pub(in crate::engine) fn record_relay_address(
         &mut self,
-        dialled_address: &str,
+        dialled_address: &Address,
         key: PeerKey,
     ) -> Result<()> {
         let is_announced = |peer| {
             let mut alternatives = self.list_alternatives(peer).into_iter();
-            alternatives.any(|listed| listed.key == key && listed.address == dialled_address)
+            alternatives.any(|listed| listed.key == key && listed.address == *dialled_address)
         };
         let peers = self.peers.iter().filter(|(address, peer)| {
             peer.record.pinned_key == Some(key)
                 && (*address == dialled_address || is_announced(peer))
         });
         for address in Vec::from_iter(peers.map(|(address, _)| address.clone())) {
-            let moved_address = (address != dialled_address).then_some(dialled_address);
+            let moved_address = (address != *dialled_address).then_some(dialled_address);
             let updated =
-                moved_address.map(|address| self.create_relay_address(address.into(), key));
+                moved_address.map(|address| self.create_relay_address(address.clone(), key));
             if let Some(peer) = self.peers.get_mut(&address)
                 && peer.moved_address != updated
             {
@@ -111,13 +109,13 @@ impl Engine {
             .is_some_and(|key| self.connections.find_links(key).next().is_some())
     }
 
-    fn has_foreign_key(&self, address: &str, peer: &Peer) -> bool {
+    fn has_foreign_key(&self, address: &Address, peer: &Peer) -> bool {
         (self.app.store.get_row(FOREIGN_KEYS, address)).is_ok_and(|key| key == peer.current_key)
     }
 
     /// Returns the address at which the relay `peer` last answered after a move, if it presents another
     /// key. An address that the relay has only announced may always have belonged to another node.
-    pub(in crate::engine) fn find_replacement(&self, peer: &Peer) -> Option<(&String, &Peer)> {
+    pub(in crate::engine) fn find_replacement(&self, peer: &Peer) -> Option<(&Address, &Peer)> {
         let key = peer.record.pinned_key?;
         (self
             .peers
@@ -129,18 +127,18 @@ impl Engine {
     /// `address` since. A key that appeared there only after the relay's last answer may be its new one.
     pub(in crate::engine) fn find_move_from_reused_address<'a>(
         &self,
-        address: &str,
+        address: &Address,
         peer: &'a Peer,
-    ) -> Option<&'a str> {
+    ) -> Option<&'a Address> {
         let moved = peer
             .moved_address
             .as_ref()
             .filter(|_| peer.has_key_changed())
             .filter(|_| self.is_pinned_key_connected(peer) || self.has_foreign_key(address, peer));
-        moved.map(|moved| moved.address.as_str())
+        moved.map(|moved| &moved.address)
     }
 
-    fn create_relay_address(&self, address: String, key: PeerKey) -> RelayAddress {
+    fn create_relay_address(&self, address: Address, key: PeerKey) -> RelayAddress {
         RelayAddress {
             key,
             user_id: None,

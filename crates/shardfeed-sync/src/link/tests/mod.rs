@@ -7,7 +7,7 @@ use proptest::test_runner::RngSeed;
 use rand::SeedableRng;
 
 use super::*;
-use crate::{LinkId, MAX_MESSAGE_BYTES};
+use crate::{LinkId, Locality, MAX_MESSAGE_BYTES};
 
 const ID: LinkId = LinkId(0);
 
@@ -23,6 +23,7 @@ fn create_link_with(role: Role, modify_config: impl FnOnce(&mut LinkConfig)) -> 
         is_relay: role == Role::Responder,
         expected_key: None,
         relay_choice: RelayChoice::Any,
+        address_scope: AddressScope::default(),
         release: Release::CURRENT,
         transport: Arc::default(),
     };
@@ -62,11 +63,15 @@ impl Pair {
 
     /// Returns what the initiator and the responder learn about each other.
     fn establish(choice: RelayChoice, relay_role: Role) -> [PeerInfo; 2] {
+        Self::establish_with(|config| {
+            (config.is_relay, config.relay_choice) = (config.role == relay_role, choice.clone())
+        })
+    }
+
+    fn establish_with(modify_config: impl Fn(&mut LinkConfig)) -> [PeerInfo; 2] {
         let mut pair = Self::new(None, None);
         for (end, role) in pair.ends.iter_mut().zip([Role::Initiator, Role::Responder]) {
-            let link = create_link_with(role, |config| {
-                (config.is_relay, config.relay_choice) = (role == relay_role, choice.clone())
-            });
+            let link = create_link_with(role, &modify_config);
             end.remove_link(ID);
             end.insert_link(ID, link);
         }
@@ -369,5 +374,23 @@ proptest! {
             });
         }
         prop_assert!(pair.events[1] == expected);
+    }
+}
+
+#[test]
+fn both_ends_agree_on_the_locality() {
+    use AddressScope::{Discovered, NotPublic, Public};
+    for (scopes, expected) in [
+        ([NotPublic, NotPublic], Locality::Local),
+        ([Discovered, NotPublic], Locality::Local),
+        ([Discovered, Public], Locality::Local),
+        ([Public, NotPublic], Locality::Remote),
+        ([NotPublic, Public], Locality::Remote),
+        ([Public, Public], Locality::Remote),
+    ] {
+        let peers = Pair::establish_with(|config| {
+            (config.is_relay, config.address_scope) = (false, scopes[config.role as usize])
+        });
+        assert_eq!(peers.map(|peer| peer.locality), [expected; 2], "{scopes:?}");
     }
 }

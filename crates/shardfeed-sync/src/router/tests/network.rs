@@ -12,7 +12,7 @@ use super::node::{GroupIndex, Node};
 use crate::router::DeltaFormat;
 use crate::router::topology::TopologyFrame;
 use crate::router::wire::Frame;
-use crate::{LinkId, LinkKind, PeerInfo, Priority, Role};
+use crate::{LinkId, LinkKind, Locality, PeerInfo, Priority, Role};
 
 const DELAY_PER_PRIORITY: Duration = Duration::from_millis(25);
 
@@ -40,6 +40,8 @@ pub(super) struct Network {
     /// The additional delay of catch-up messages.
     pub(super) backlog_delay: Duration,
     pub(super) unpinned_relays: BTreeSet<NodeIndex>,
+    /// Nodes whose new links are [`Locality::Remote`].
+    pub(super) remote_nodes: BTreeSet<NodeIndex>,
     /// What the channels of new nodes import.
     pub(super) format: DeltaFormat,
     pub(super) sent_bytes: BTreeMap<LinkId, usize>,
@@ -107,6 +109,13 @@ impl Network {
                 role,
                 handshake_hash: compute_handshake_hash(link),
                 kind,
+                locality: match [local, remote]
+                    .iter()
+                    .any(|node| self.remote_nodes.contains(node))
+                {
+                    true => Locality::Remote,
+                    false => Locality::Local,
+                },
                 is_relay: config.is_relay,
                 is_pinned: !self.unpinned_relays.contains(&remote),
                 round_trip_time: DELAY_PER_PRIORITY * 2,

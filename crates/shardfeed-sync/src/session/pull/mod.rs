@@ -357,8 +357,7 @@ impl Session {
         let is_shareable = !node.config.is_relay
             && !shared.is_interactive()
             && recency.is_none()
-            && self.kind != SessionKind::Lan
-            && !self.is_lan_circuit
+            && !self.is_local()
             && remote.weight > local.weight;
         if let Some(pull) = self.pulls.queue.get_pull_mut(target)
             && is_shareable

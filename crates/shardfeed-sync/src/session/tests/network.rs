@@ -13,7 +13,7 @@ use super::model::ModelReplica;
 use crate::session::{
     Replicator, ReplicatorConfig, ReplicatorEvent, SessionConfig, SessionError, SessionId,
 };
-use crate::{CircuitId, LinkId, MAX_MESSAGE_BYTES, PeerInfo, Priority, Role};
+use crate::{CircuitId, LinkId, Locality, MAX_MESSAGE_BYTES, PeerInfo, Priority, Role};
 
 const LAN_DELAY: Duration = Duration::from_millis(5);
 const RELAY_DELAY: Duration = Duration::from_millis(50);
@@ -52,6 +52,8 @@ pub(super) struct Network {
     pub(super) rng: SeededRng,
     /// Every message sent so far.
     pub(super) messages: Vec<Vec<u8>>,
+    /// The locality of new links.
+    pub(super) link_locality: Locality,
     connections: BTreeMap<SessionId, Connection>,
     /// Keyed by arrival time and index in `messages`; the value is the receiver.
     in_flight: BTreeMap<(Instant, usize), (usize, SessionId)>,
@@ -64,6 +66,7 @@ impl Network {
             now: Instant::ZERO,
             rng: SeededRng::seed_from_u64(seed),
             messages: Vec::new(),
+            link_locality: Locality::Local,
             connections: BTreeMap::new(),
             in_flight: BTreeMap::new(),
         }
@@ -155,6 +158,7 @@ impl Network {
                     false,
                 ),
                 is_relay,
+                locality: self.link_locality,
                 is_pinned: false,
                 round_trip_time: delay * 2,
             };

@@ -7,6 +7,7 @@ use shardfeed_core::{Hash, Selection, Subscription, Topic, UserId};
 
 use super::network::{Network, create_group_topic, create_key, create_user_topic};
 use super::{create_pair, create_user_topics};
+use crate::Locality;
 use crate::session::ReplicatorEvent;
 
 #[test]
@@ -390,5 +391,22 @@ fn a_reconnection_reports_unchanged_topics_as_synced_again() {
             assert_ne!(event_count, 0, "connection {connection_index}");
         }
         network.close_session(link);
+    }
+}
+
+#[test]
+fn a_pull_on_a_direct_link_needs_a_claim_only_if_the_link_is_remote() {
+    for (locality, expected_count) in [(Locality::Local, 0), (Locality::Remote, 1)] {
+        let topics = create_user_topics(1);
+        let mut network = create_pair(&topics);
+        network.fill_topics(0, &topics, 3, 20);
+        network.link_locality = locality;
+        network.open_link(0, 1);
+        network.run_seconds(2);
+        network.assert_converged(&[0, 1], &topics);
+        let request_count = network.count_events(1, |event| {
+            matches!(event, ReplicatorEvent::ClaimRequested { .. })
+        });
+        assert_eq!(request_count, expected_count, "{locality:?}");
     }
 }
