@@ -28,6 +28,8 @@ only those of the handover have typed names (`GroupValue<T>`); most others have 
 
 ## Checks of the stored bytes
 
+- A temporary trace recorded the namespace and the checksums of the key and value of every write, before and after the conversion, in the
+  734 tests of `tests/node`: 754,438 writes to 126 namespaces. 726 tests wrote the same rows. The other 8 run real nodes with random keys.
 - A temporary check at each start decoded every row with its declared types and encoded it again. In the 41 process tests of upgrades and
   rebuilds and the 927 tests of the node and the store, the keys and values of 106 namespaces came out equal. `volatile/checkpoints`
   is not postcard. Three namespaces in the stores of releases are no longer read, and have no declaration.
