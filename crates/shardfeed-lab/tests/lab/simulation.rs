@@ -72,4 +72,11 @@ fn large_write_during_concurrent_removals_passes_with_every_seed() {
     println!("convergence times by seed offset: {times:.0?}");
     let failed_count = times.iter().filter(|time| time.is_none()).count();
     assert_eq!(failed_count, 0, "seeds miss the delivery time");
+    let slow_count = (times.iter().flatten())
+        .filter(|time| time.as_secs() >= 45)
+        .count();
+    assert!(
+        slow_count <= 8,
+        "{slow_count} of 100 seeds take 45 s or more"
+    );
 }

@@ -386,6 +386,9 @@ impl Engine {
             .subscribe(self.app.now, subscription.clone(), key.clone());
         let channel = self.acquire_topic_channel(subscription, key);
         self.channels.subscribed.insert(topic, channel);
+        if self.channels.rekeyed_topics.contains(&topic) {
+            self.router.suspend_claims(self.app.now, channel);
+        }
         (self.channels.unsynced_topics).extend(topic.is_public().then_some(topic));
         self.read_fingerprint(channel);
         if !topic.is_public() && self.replicator.is_refused(None, &topic) {

@@ -67,6 +67,8 @@ pub(super) struct LanSharing {
     /// The first generation of each channel whose holder this phone has not heard from, and when that
     /// returns to 0. `None` means that the next claim is granted at once.
     generations: BTreeMap<ChannelId, (Option<u32>, Instant)>,
+    /// Until when each channel's claims are granted at once. See [`Router::suspend_claims`].
+    suspension_deadlines: BTreeMap<ChannelId, Instant>,
     /// The circuits that this phone opened to a holder.
     circuits: BTreeMap<CircuitId, ChannelId>,
     rate_limits: BTreeMap<LinkId, TokenBucket>,
@@ -83,6 +85,7 @@ impl LanSharing {
             own: OwnClaims::new(config),
             rounds: LinkedHashMap::new(),
             generations: BTreeMap::new(),
+            suspension_deadlines: BTreeMap::new(),
             circuits: BTreeMap::new(),
             rate_limits: BTreeMap::new(),
             congested_links: BTreeSet::new(),
@@ -181,6 +184,14 @@ impl Router {
         }
     }
 
+    /// Grants the claims of `channel` at once for [`ClaimConfig::suspension_duration`], unless the relay is
+    /// congested. After a change of key, subscribers arrive seconds apart and authors publish their writes
+    /// again. A holder then waits for those updates, and its reply repeats them.
+    pub fn suspend_claims(&mut self, now: Instant, channel: ChannelId) {
+        let deadline = now + self.lan.config.suspension_duration;
+        self.lan.suspension_deadlines.insert(channel, deadline);
+    }
+
     /// Withdraws a request, or ends its fetch once the data has been imported.
     pub fn release_claim(&mut self, now: Instant, channel: ChannelId, claimant: Claimant) {
         self.now = now;
@@ -195,6 +206,7 @@ impl Router {
 
     /// Ends the claim of an unsubscribed `channel`, which would otherwise keep its part of the window.
     pub(super) fn cancel_claim(&mut self, channel: ChannelId) {
+        self.lan.suspension_deadlines.remove(&channel);
         self.end_claim(channel);
         self.flush_claims();
     }
@@ -416,7 +428,9 @@ impl Router {
 
     fn start_round(&mut self, channel: ChannelId) {
         let (now, lan) = (self.now, &mut self.lan);
-        let generation = lan.get_generation(now, channel);
+        let is_suspended = !lan.own.is_congested(now)
+            && (lan.suspension_deadlines.get(&channel)).is_some_and(|deadline| now < *deadline);
+        let generation = lan.get_generation(now, channel).filter(|_| !is_suspended);
         let key = self.channels.get_key(channel);
         let claim = lan
             .own

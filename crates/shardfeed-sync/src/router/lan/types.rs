@@ -38,6 +38,8 @@ pub struct ClaimConfig {
     pub max_round_count: usize,
     /// How long a holder can be found. A fetch may take half of it.
     pub lifetime: Duration,
+    /// How long a phone waits for no holder after a group's key has changed.
+    pub suspension_duration: Duration,
 }
 
 impl Default for ClaimConfig {
@@ -57,6 +59,7 @@ impl Default for ClaimConfig {
             congested_bytes_per_second: 8 * 1024,
             max_round_count: 4,
             lifetime: Duration::from_secs(180),
+            suspension_duration: Duration::from_secs(60),
         }
     }
 }

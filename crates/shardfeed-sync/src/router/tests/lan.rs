@@ -373,3 +373,31 @@ fn one_of_the_waiting_phones_takes_over_from_a_stalling_holder() {
         [vec![], vec![true]]
     );
 }
+
+#[test]
+fn a_suspended_channel_waits_for_no_holder_until_the_suspension_ends() {
+    let duration = ClaimConfig::default().suspension_duration;
+    for (delay, expected_answers) in [(duration - seconds(5), vec![true]), (duration, vec![])] {
+        let (mut network, phones) = create_chain(1);
+        let node = &mut network.nodes[phones[4]];
+        node.router.suspend_claims(network.now, node.channels[&0]);
+        network.run_for(delay);
+        for index in [0, 4] {
+            request_claim(&mut network, phones[index], 0, Claimant::Offer);
+            network.run_for(STEP);
+        }
+        assert_eq!(list_answers(&network, phones[4]), expected_answers);
+    }
+}
+
+#[test]
+fn a_suspended_channel_waits_for_its_holder_while_the_relay_is_congested() {
+    let (mut network, phones) = create_congested_chain(0, 0);
+    let node = &mut network.nodes[phones[4]];
+    node.router.suspend_claims(network.now, node.channels[&0]);
+    for index in [0, 4] {
+        request_claim(&mut network, phones[index], 0, Claimant::Offer);
+        network.run_for(STEP);
+    }
+    assert_eq!(list_answers(&network, phones[4]), [false; 0]);
+}
