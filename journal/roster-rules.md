@@ -37,6 +37,18 @@ Two properties passed with 256 cases and failed with 1,500.
 | Any member can start a safe epoch | An admin excluded a member although it knew of its own late demotion or suspension. The exclusion had no effect, but its cut-offs still voided all that the member did afterwards. | Such a removal cuts operations of version 3 only once it is valid with the late restrictions in force. |
 | A user that a roster lost holds no safe epoch | The test was wrong. An admin that invites the user again gives it every key, and a view that lacks the invitation cannot know. | The test allows a key only from a view whose further operations put the user on the roster again. |
 
-All properties pass with 5,000 cases. A run with 50,000 found the suspension in the first row, and one case that stays: a member without rights signs an exclusion,
-a concurrent appointment happens to precede it in replay order, and a concurrent demotion then voids it (`merging_views_readmits_no_excluded_member`, case 25,038).
-Only a modified client signs such an exclusion, and it never had authority in its own past, so the roster is right to drop it.
+A run with 50,000 cases found the suspension in the first row, and case 25,038 of `merging_views_readmits_no_excluded_member`: a member without rights signs
+an exclusion, a concurrent appointment happens to precede it in replay order, and a concurrent demotion then voids it. Only a modified client signs one.
+
+| Option | Outcome |
+|---|---|
+| Keep it as a suspension | Rejected. It has authority neither in its own past nor in the merged order, so only the order of arrival would distinguish it from any other forged exclusion. |
+| Void each version 3 exclusion that lacks authority in its own past | Rejected. A modified client chooses its version, and gains nothing that the appointment did not give it. |
+| The test was wrong | Chosen. The property covers each membership whose exclusion took effect in its author's view. |
+
+`exclusion_without_authority_in_its_past_is_void_after_a_concurrent_demotion` has the case, and the same steps with authority, in which the exclusion stays.
+
+Case 35,289 then showed a fault of the rules. A junior admin signed an exclusion of a senior one, who ignored it and excluded a member. A concurrent demotion made the
+first exclusion valid, and the second counted as informed of it, so the member returned. An operation of version 3 now follows a removal only if that had authority
+in its own past or in the operation's. That gives a modified client nothing, because it can omit the removal from its predecessors
+(`exclusion_after_a_removal_without_authority_becomes_a_suspension`).

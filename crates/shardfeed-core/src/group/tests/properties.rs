@@ -67,6 +67,46 @@ fn exclusion_in_knowledge_of_a_late_restriction_voids_no_operation() {
     }
 }
 
+/// The additions of the founder only set the replay order: appointment, demotion, exclusion.
+#[test]
+fn exclusion_without_authority_in_its_past_is_void_after_a_concurrent_demotion() {
+    let (target, target_membership) = (4, Membership::from(get_user_id(4)));
+    for knows_appointment in [false, true] {
+        let mut views = run_steps(&[(1, 1, 3)]);
+        let merge = knows_appointment.then_some((5, 3, 1));
+        let steps = [
+            (0, 3, 0),
+            (0, 3, 0),
+            (0, 0, 0),
+            (0, 0, 0),
+            (9, 0, 3),
+            (2, 3, target),
+        ];
+        (merge.into_iter().chain(steps)).for_each(|step| run_step(&mut views, step));
+        let is_excluded = |authors: &[usize]| {
+            let merged = merge_views(authors.iter().map(|author| &views[*author]));
+            merged.compute_roster().is_removed(&target_membership)
+        };
+        assert_eq!(is_excluded(&[3]), knows_appointment);
+        assert!(is_excluded(&[1, 3]));
+        assert_eq!(is_excluded(&[0, 1, 3]), knows_appointment);
+    }
+}
+
+/// A junior admin excludes a senior one, which only a concurrent demotion makes valid.
+#[test]
+fn exclusion_after_a_removal_without_authority_becomes_a_suspension() {
+    for (version, expected_users) in [(3, vec![3]), (2, vec![])] {
+        let mut views = run_steps(&[(9, 0, 1), (0, 2, 0), (2, 2, 1), (5, 1, 2)]);
+        views[1].version = Some(version);
+        views[1].remove_user(1, 3);
+        assert_eq!(
+            merge_views(views.iter()).list_suspended_users(),
+            expected_users
+        );
+    }
+}
+
 fn generate_steps() -> impl Strategy<Value = Vec<(u8, u8, u8)>> {
     prop::collection::vec((0..11_u8, 0..USER_COUNT, 0..USER_COUNT), 0..40)
 }
@@ -164,14 +204,22 @@ proptest! {
         prop_assert_eq!(view.list_users(Role::Member), expected);
     }
 
+    /// An exclusion is permanent if it took effect in its author's view, as that of any unmodified client does.
     #[test]
     fn merging_views_readmits_no_excluded_member(steps in generate_steps()) {
-        let steps: Vec<_> = steps.into_iter().filter(|(action, ..)| *action != 8).collect();
-        let views = run_steps(&steps);
+        let mut views = run_steps(&[]);
+        let mut authorized_targets = BTreeSet::new();
+        for step @ (action, author, target) in steps.into_iter().filter(|(action, ..)| *action != 8) {
+            run_step(&mut views, step);
+            let (view, membership) = (&views[usize::from(author)], Membership::from(get_user_id(target)));
+            if matches!(action, 2 | 3) && view.compute_roster().is_removed(&membership) {
+                authorized_targets.insert(membership);
+            }
+        }
         let merged = merge_views(views.iter()).compute_roster();
         for roster in views.iter().map(View::compute_roster) {
             // Users above 2 are not admins at first, so they removed nobody unless appointed.
-            for membership in (3..USER_COUNT).map(|user| Membership::from(get_user_id(user))) {
+            for membership in (3..USER_COUNT).map(|user| Membership::from(get_user_id(user))).filter(|membership| authorized_targets.contains(membership)) {
                 prop_assert!(!roster.is_removed(&membership) || merged.is_removed(&membership) || merged.was_admin(&membership));
             }
         }
