@@ -1,6 +1,6 @@
 # A large write during concurrent removals misses the delivery time
 
-**Status:** open for about one seed in 200.
+**Status:** fixed. [The last cause](#claims-after-a-change-of-key) was claims.
 
 **Found by** the simulation.
 
@@ -42,10 +42,41 @@ The costs: a small channel holds up to 40 s of backlog in memory; a repaired por
 Reducing the window from a delay of 200 ms starved a link whose delay had risen for another reason. Reducing it toward a relay failed two tests of prefetching, and a retained backlog delayed
 the first message of a joiner, which therefore gets none. Claims still make members wait for holders several slow hops away.
 
-**Test.** `large_write_during_concurrent_removals_passes_with_every_seed` runs 100 seeds. It is expected to fail again, with at most two of them. `groups::slow_links::a_delta_crosses_a_slow_link_once`,
+**Test.** `large_write_during_concurrent_removals_passes_with_every_seed` runs 100 seeds. All must pass, and at most 8 may take 45 s or more. `groups::slow_links::a_delta_crosses_a_slow_link_once`,
 `a_post_passes_a_backlog_on_a_slow_link` and `large_write_during_concurrent_removals_mostly_arrives_within_45_s` cover the earlier changes.
 
-**Remaining failures.** About one seed in 200 still misses 60 s: 2 of 500 at 0fe6f77 (offsets 157 and 231; mean 37.0 s), and 2 of 156 at 5a5bebb (offsets 99 and 152; mean 36.3 s).
+**Later failures.** About one seed in 200 still missed 60 s: 2 of 500 at 0fe6f77 (offsets 157 and 231; mean 37.0 s), and 2 of 156 at 5a5bebb (offsets 99 and 152; mean 36.3 s).
 In offset 99 the author's upload slows its control sessions while members start further epochs, so it gets the last key 32 s after healing.
 A rekey jitter 4 or 8 times as long had no failure in 200 seeds each, but raised the mean to 38.4 and 38.0 s, and the runs above 50 s from 19 of 500 to 16 and 9 of 200.
 That adds no margin and delays every rekey, so it was not kept.
+
+## Claims after a change of key
+
+300 kB need 9.4 s on one slow link, and 12 to 15 s as fragments over four. The author gets the last key 10 to 27 s after healing, so 25 to 42 s is the least for these keys.
+In most of the slowest runs the updates had reached nearly every member by then. The rest of the time went into claims:
+
+- A holder's pull waited for the updates, and other members waited two timeouts of 3 to 4 s for it, again for each pull of a few hundred bytes.
+- A reply holds all that the holder has stored since its claim, crosses each hop whole, and cannot be cancelled. Replies arrived up to 31 s after their claim. One link carried 1.2 MB
+  of them, and the author got 320 kB of them.
+
+The check samples the time in steps of an eighth, so 47 s means 42 to 47 s.
+
+| Change | Seeds | Mean | Over 42 s | Slowest |
+|---|--:|--:|--:|--:|
+| None | 200 | 37.2 s | 30 | One failed |
+| A late port starts from the first version that had its digest | 48 | 36.5 s | 6 | 53 s |
+| That, and no claim for 30 s after a timeout | 48 | 34.7 s | 3 | 59 s |
+| That first change, and replies of at most 32 KiB | 48 | 35.0 s | 4 | 47 s |
+| The same with 64 KiB | 100 | 35.5 s | 12 | One failed |
+| The first three together | 48 | 34.0 s | 2 | 47 s |
+| Only: no claims at all | 100 | 32.3 s | 1 | 47 s |
+| Only: no claims for 60 s after a change of key, unless the relay is congested (kept) | 337 | 32.5 s | 2 | 47 s |
+
+A smaller reply only moved the bytes into a circuit to the same distant holder, although the waiter had a fast link to a mirror.
+The cost: for that minute, each phone of a LAN fetches the group through its relay. That was not measured in a scenario.
+
+What remains for another design of catch-up:
+
+- A claim compares neither the path to its holder with that to the relay, nor the reply with what the waiter holds. That also applies without a change of key.
+- Each key restarts the upload, so the author's link carries 0.6 to 1.1 MB. Chunks that are named under an epoch's key keep that cost.
+- A member that missed the first 17 kB could link none of the next 297 kB, and pulled them again. Backlog that does not attach should be kept like a live entry.
