@@ -59,5 +59,5 @@ The first version checked all partitions in each of the 16 rounds. The lab's mir
 
 ## Left open
 
-- By reading, a join may still run two control sessions, one from the link session and one from the router.
+- A join ran two control sessions, one from the link session and one from the router: [fixed](bugs/lan_pair_runs_two_control_sessions.md).
 - An id from before release 0.3.0 is a keyed hash of the name. Proving it would reveal the name and the control secret, so those ids stay unverified.

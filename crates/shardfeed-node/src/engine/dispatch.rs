@@ -154,15 +154,15 @@ impl Engine {
         (self.disk_probe.unrecorded_refusals).extend(outcome.is_none().then_some((link, topic)));
     }
 
-    /// Whether a direct circuit of the service `channel` on `link` would repeat a mirror's repair. Each
+    /// Whether a direct circuit of the service `channel` on `link` would repeat the router's repair. Each
     /// member that met a joining mirror would seal and send it all key packages.
     fn is_repaired_by_router(&self, link: LinkId, channel: ChannelId) -> bool {
-        self.app.config.is_relay
-            && (self.router.has_channel_circuit(channel, link)
-                || matches!(
+        self.router.has_channel_circuit(channel, link)
+            || self.app.config.is_relay
+                && matches!(
                     self.channels.get_content(channel),
                     Some(Content::Service(Service::GroupControl(group_id))) if self.app.is_joining(*group_id)
-                ))
+                )
     }
 
     fn handle_router_event(&mut self, event: RouterEvent) {

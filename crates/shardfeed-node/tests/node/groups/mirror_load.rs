@@ -122,7 +122,11 @@ fn new_epoch_waits_for_no_timeout_at_any_forwarder() {
 
 #[test]
 fn new_epoch_takes_at_most_two_control_sessions_per_member_of_a_lan() {
-    let mut fixture = Fixture::new(7);
+    (0..8).for_each(check_control_sessions_of_new_epoch);
+}
+
+fn check_control_sessions_of_new_epoch(seed: u64) {
+    let mut fixture = Fixture::new(seed);
     create_mirrored_group(&mut fixture, &[RIGHT_RELAY]);
     let mut members = vec![FOUNDER];
     for _ in 0..11 {
@@ -145,7 +149,10 @@ fn new_epoch_takes_at_most_two_control_sessions_per_member_of_a_lan() {
     fixture.network.run_for(Duration::from_secs(10));
     assert_eq!(fixture.get_view(members[11]).unwrap().mirror_ids, []);
     let session_count = count_sessions(&mut fixture) - initial_count;
-    assert!(session_count <= 2 * 11, "{session_count} sessions");
+    assert!(
+        session_count <= 2 * 11,
+        "{session_count} sessions with seed {seed}"
+    );
 }
 
 #[test]
