@@ -199,17 +199,13 @@ impl Link {
         self.events.pop_front()
     }
 
-    /// Queues a message. Messages of one priority arrive in order. A message of an optional protocol
-    /// is dropped unless the peer announced it.
+    /// Queues a message. Messages of one priority arrive in order.
     pub fn send_message(
         &mut self,
         priority: Priority,
         protocol: Protocol,
         message: Vec<u8>,
     ) -> Result<(), LinkError> {
-        if !self.get_peer_features().allows_protocol(protocol) {
-            return Ok(());
-        }
         self.lanes.push_message(priority, protocol, message)
     }
 

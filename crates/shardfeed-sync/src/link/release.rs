@@ -5,37 +5,13 @@
 
 use std::fmt;
 
-use super::Protocol;
-
 /// A set of optional frames. A node sends one only to a peer that announced it.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Features(pub u32);
 
 impl Features {
-    /// [`Protocol::Directory`].
-    pub const DIRECTORY: Self = Self(1);
-    /// [`Protocol::RelayInfo`].
-    pub const RELAY_INFO: Self = Self(1 << 1);
-    /// The directory message that asks for the age of keyring entries.
-    pub const KEYRING_QUERY: Self = Self(1 << 4);
-    /// The directory messages that ask for single public entries, and for the deletions in excerpts.
-    pub const ENTRY_QUERY: Self = Self(1 << 5);
-    /// The features of this release.
-    pub const SUPPORTED: Self =
-        Self(Self::DIRECTORY.0 | Self::RELAY_INFO.0 | Self::KEYRING_QUERY.0 | Self::ENTRY_QUERY.0);
-
-    /// Whether this set includes all of `other`.
-    pub fn contains(self, other: Self) -> bool {
-        self.0 & other.0 == other.0
-    }
-
-    pub(super) fn allows_protocol(self, protocol: Protocol) -> bool {
-        match protocol {
-            Protocol::Directory => self.contains(Self::DIRECTORY),
-            Protocol::RelayInfo => self.contains(Self::RELAY_INFO),
-            Protocol::Session | Protocol::Router | Protocol::File => true,
-        }
-    }
+    /// The features of this release. Every frame of the current wire version is required so far.
+    pub const SUPPORTED: Self = Self(0);
 }
 
 /// The major, minor and patch number of a release. It is only displayed; no protocol rule uses it.

@@ -1,11 +1,11 @@
 use super::*;
 
 #[test]
-fn releases_with_different_features_exchange_the_frames_that_both_know() {
-    let unknown_feature = 1 << 31;
+fn release_with_an_unknown_feature_links_and_receives_every_protocol() {
+    let unknown_feature = Features(1 << 31);
     let other_release = Release {
         version: Version([9, 8, 7]),
-        features: Features(Features::RELAY_INFO.0 | unknown_feature),
+        features: unknown_feature,
     };
     let mut pair = Pair::new(None, None);
     pair.ends[1].remove_link(ID);
@@ -22,6 +22,7 @@ fn releases_with_different_features_exchange_the_frames_that_both_know() {
     assert_eq!(versions, ["9.8.7", env!("CARGO_PKG_VERSION")]);
 
     let link = pair.ends[0].get_link_mut(ID).unwrap();
+    assert_eq!(link.get_peer_features(), unknown_feature);
     for (priority, protocol) in [
         (Priority::Interactive, Protocol::Directory),
         (Priority::CatchUp, Protocol::RelayInfo),
@@ -32,7 +33,7 @@ fn releases_with_different_features_exchange_the_frames_that_both_know() {
     pair.exchange_bytes().unwrap();
     assert_eq!(
         pair.events[1],
-        [Protocol::RelayInfo, Protocol::Session]
+        [Protocol::Directory, Protocol::RelayInfo, Protocol::Session]
             .map(|protocol| LinkEvent::Message(protocol, vec![1]))
     );
 }
