@@ -1,6 +1,6 @@
 # The last member deleted messages that the invitee of its stale device needed
 
-**Status:** fixed for the last member's own devices. Open for what only a mirror or another leaver holds.
+**Status:** fixed for the last member's own devices. No fix exists for what only a mirror or another leaver holds. The invitee is told so, except in the open case below.
 
 **Found by** an independent check of the core at 5727263, by a model that wrote none of the code.
 
@@ -18,6 +18,12 @@ until every device of every other user has reported.
 In an attempt, a mirror used the fallback roster if all void additions were by the user of the last departure. The mirror's test then got its message, and no other
 test of groups failed; the other leaver's still lacked it. That pass is itself the leak: the test invites after the mirror has stored the departure, so a departed user
 obtains messages that it never received by inviting a second account. It was not kept.
+
+**What the invitee sees:** once it holds the departure that emptied the group, its chat has the event `ended`: "The group had ended; earlier messages may be missing."
+That departure arrives at a removal check of its device, in the test after more than a minute and within two hours.
+
+Without a mirror it did not arrive in three simulated days. The other leaver, on the same relay, answers each removal check of that device first, which ends the check, and it refuses the invitee without
+a notice. The invitee then lists that leaver as a member and shows no event. A fix needs a check that goes on to another partner after a former member's verdict; none was built.
 
 **Test:** `last_member_keeps_its_messages_for_the_invitee_of_a_stale_device`, its variant for a mirrored group, and
 `last_members_devices_serve_an_invitee_without_having_been_online_together`. Expected to fail: `invitee_of_a_stale_device_is_told_that_a_group_without_a_mirror_had_ended`.
