@@ -1,9 +1,9 @@
 //! Public entries that a revocation from an outdated view does not cover.
 
 use shardfeed_core::Hash;
-use shardfeed_node::Error;
-use shardfeed_node::app::feed::{PageRequest, StorageLimits};
+use shardfeed_node::app::feed::{Audience, NewEntry, PageRequest, StorageLimits};
 use shardfeed_node::testing::NodeIndex;
+use shardfeed_node::{Error, Reason};
 
 use super::fixture::{FOLLOWER, Fixture, PRIMARY, RELAY};
 
@@ -121,4 +121,40 @@ fn revoked_device_cannot_use_up_the_quota_of_its_user() {
     fixture.publish_post(PRIMARY, "b");
     fixture.run_sync();
     assert_eq!(fixture.list_posts(FOLLOWER, |_| true), ["a", "b"]);
+}
+
+#[test]
+fn deletion_of_a_suspended_device_is_ignored_only_after_its_revocation() {
+    let mut fixture = Fixture::new(4);
+    let tablet = fixture.pair_device();
+    let content = serde_json::json!({"text": "a"});
+    let post = NewEntry::new(Audience::Public("posts".into()), &content);
+    let entry = fixture.call(tablet, |app| app.publish_entry(&post));
+    fixture.run_sync();
+    let recovered = fixture.start_recovery();
+    fixture.connect_and_sync(recovered, RELAY);
+    for node in [PRIMARY, tablet] {
+        fixture.network.disconnect(node, RELAY);
+    }
+    fixture.call(tablet, |app| app.delete_entry(entry.entry_id));
+    fixture.revoke_device(recovered, PRIMARY);
+    fixture.run_sync();
+    fixture.connect_and_sync(tablet, RELAY);
+    let late_entries = fixture.list_late_entries(recovered);
+    let entry_ids = Vec::from_iter(late_entries.iter().map(|late| late.entry.entry_id));
+    assert_eq!(entry_ids.len(), 1);
+    let result = (fixture.network).call(recovered, |app| app.ignore_late_deletions(&entry_ids));
+    assert!(matches!(
+        result,
+        Err(Error::Refused(Reason::SuspensionUndecided, _))
+    ));
+    assert_eq!(fixture.list_late_entries(recovered).len(), 1);
+
+    fixture.revoke_device(recovered, tablet);
+    fixture.call(recovered, |app| app.ignore_late_deletions(&entry_ids));
+    fixture.run_sync();
+    assert!(fixture.list_late_entries(recovered).is_empty());
+    for node in [recovered, FOLLOWER] {
+        assert_eq!(fixture.list_posts(node, |_| true), ["a"]);
+    }
 }

@@ -117,6 +117,8 @@ export default {
     "Not connected. {cause} Correct the address, or choose “Not now” to keep it and continue.",
   error_already_linked:
     "This device already belongs to that account. Enter the code or phrase on the new device.",
+  error_suspension_undecided:
+    "This comes from a suspended device. Revoke that device first, or confirm it to accept all that it did.",
   error_late_deletion_undecided:
     "The device deleted something before it wrote this. Keep or undo that deletion first.",
   errorFileChanged: "{name} was changed or deleted. Remove it here and attach it again.",

@@ -109,6 +109,8 @@ const messages = {
     "这是个人主页的链接，不是中继站的地址。请向中继站的管理者索取它的二维码。",
   errorRelayConnection: "未能连接。{cause}请更正地址，或暂时跳过，保留这个地址并继续。",
   error_already_linked: "本设备已经属于该账号。请在新设备上输入。",
+  error_suspension_undecided:
+    "这来自一台已暂停的设备。请先吊销该设备，或确认它以接受它的全部操作。",
   error_late_deletion_undecided: "该设备在写这一条之前删除过内容。请先保留或撤销那次删除。",
   errorFileChanged: "{name} 已被修改或删除。请先移除，再重新添加。",
   errorFileCount: "最多只能添加 {count} 个文件。",

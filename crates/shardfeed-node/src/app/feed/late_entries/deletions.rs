@@ -2,6 +2,8 @@
 //!
 //! Some peers have erased its target and others have not. Nothing changes that without the user.
 
+use std::collections::BTreeSet;
+
 use shardfeed_core::{GroupId, Hash};
 
 use super::PublicItem;
@@ -19,6 +21,7 @@ impl App {
 
     /// Ends the review of the late deletions `entry_ids` and changes nothing else. Each target keeps
     /// its id, replies and likes, and stays erased on the peers that applied the deletion.
+    /// Fails for the deletion of a suspended device, which its confirmation would apply.
     pub fn ignore_late_deletions(&mut self, entry_ids: &[Hash]) -> Result<()> {
         let (items, settings) = self.find_late_entries(entry_ids)?;
         let entries = items.iter().filter(|item| item.target.is_none());
@@ -28,7 +31,12 @@ impl App {
             Some(entry_id) => Err(Error::InvalidArgument(format!(
                 "late entry {entry_id} is not a deletion; keep or delete it"
             ))),
-            None => self.share_ignored_deletions(entry_ids),
+            None => {
+                let device_ids =
+                    BTreeSet::from_iter(items.iter().map(|item| item.source.device_id));
+                (device_ids.into_iter()).try_for_each(|id| self.require_final_cutoffs(id))?;
+                self.share_ignored_deletions(entry_ids)
+            }
         }
     }
 
