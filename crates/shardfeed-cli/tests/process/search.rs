@@ -66,6 +66,16 @@ fn repeated_likes_do_not_displace_those_of_other_users() {
 }
 
 #[test]
+fn deleting_a_like_withdraws_the_equal_ones() {
+    let node = TestNode::start_device(&[]);
+    let post_id = get_string(&node.publish_post("post"), "entry_id");
+    let like = json!({"purpose": "likes", "content": {"target": post_id}});
+    let likes = [(); 2].map(|()| node.post("/v1/entries", like.clone()));
+    node.run_text_command(&["delete", &get_string(&likes[0], "entry_id")]);
+    assert_eq!(node.get(&format!("/v1/entries/{post_id}"))["like_count"], 0);
+}
+
+#[test]
 fn text_is_found_under_any_member_name() {
     let node = TestNode::start_device(&[]);
     let names = ["preview", "target", "author_name", "media_type", "reply_to"];

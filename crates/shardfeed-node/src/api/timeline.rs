@@ -106,7 +106,10 @@ impl Node {
 
     /// Deletes one of this user's entries on every honest peer.
     pub async fn delete_entry(&self, entry_id: Hash) -> Result<()> {
-        match self.call_with_entry(entry_id, App::append_tombstone).await {
+        match self
+            .call_with_entry(entry_id, App::delete_shown_entry)
+            .await
+        {
             Err(crate::Error::NotFound(_)) => {
                 self.call(move |app| app.delete_hidden_entry(entry_id))
                     .await

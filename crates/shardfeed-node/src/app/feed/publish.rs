@@ -173,12 +173,15 @@ impl App {
     /// Deletes one of this user's entries. It appends a signed tombstone, on which every honest
     /// peer erases the payload and keeps its hash.
     pub fn delete_entry(&mut self, entry_id: Hash) -> Result<()> {
-        let item = match self.find_entry(entry_id) {
-            Err(Error::NotFound(_)) => return self.delete_hidden_entry(entry_id),
-            result => result?,
-        };
-        self.append_tombstone(&item)?;
-        self.withdraw_equal_likes(&item)?;
+        match self.find_entry(entry_id) {
+            Err(Error::NotFound(_)) => self.delete_hidden_entry(entry_id),
+            result => self.delete_shown_entry(&result?),
+        }
+    }
+
+    pub(crate) fn delete_shown_entry(&mut self, item: &ContentEntry) -> Result<()> {
+        self.append_tombstone(item)?;
+        self.withdraw_equal_likes(item)?;
         if item.log.scope.as_purpose() == Some(PROFILE_PURPOSE) {
             self.announce_name_everywhere()?;
         }
@@ -218,7 +221,7 @@ impl App {
         Err(create_missing_error(entry_id))
     }
 
-    pub(crate) fn append_tombstone(&mut self, item: &ContentEntry) -> Result<()> {
+    pub(super) fn append_tombstone(&mut self, item: &ContentEntry) -> Result<()> {
         let entry_id = item.entry.hash;
         if item.log.author != self.get_user_id() {
             return Err(Error::Forbidden(format!(
