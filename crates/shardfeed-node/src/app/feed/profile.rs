@@ -10,9 +10,10 @@ use shardfeed_store::{
     ContentEntry, EntryFilter, EntryPage, EntryRange, LogKind, Order, Store, StoreError,
 };
 
+use super::content::parse_content;
 use super::profile_fields::ProfileFields;
 use super::{Audience, NewEntry, PROFILE_PURPOSE, ProfileUpdate};
-use crate::{App, ErrorKind, Result};
+use crate::{App, Result};
 
 shardfeed_store::define_tables! {
     /// Maps a user whose public profile is not stored to the last name that they signed.
@@ -21,6 +22,8 @@ shardfeed_store::define_tables! {
     const OUTDATED_PROFILES: Table<UserId, ()> = ("outdated profiles/v1", Copied, User);
     /// Holds the id of the last profile that this device published.
     const LAST_OWN_PROFILE: Table<(), Hash> = ("last own profile/v1", Copied, User);
+    /// Maps each field that this device removed, by publishing a profile without it, to that profile's timestamp.
+    const REMOVED_FIELDS: Table<String, u64> = ("removed profile fields/v1", Copied, User);
 }
 
 /// A longer profile name is cut, because a timeline repeats it for every entry.
@@ -163,14 +166,10 @@ impl App {
         if update.name.is_some() || update.about.is_some() {
             let mut fields = merge_fields(&select_log_heads(&self.list_own_profiles()?));
             fields.apply_update(update, self.wall_clock_ms);
-            self.publish_profile(&fields)?;
+            let audience = Audience::Public(PROFILE_PURPOSE.into());
+            self.publish_entry(&NewEntry::new(audience, &fields.to_content()))?;
         }
         self.get_profile(self.get_user_id())
-    }
-
-    fn publish_profile(&mut self, fields: &ProfileFields) -> Result<()> {
-        let audience = Audience::Public(PROFILE_PURPOSE.into());
-        (self.publish_entry(&NewEntry::new(audience, &fields.to_content()))).map(drop)
     }
 
     fn list_own_profiles(&mut self) -> Result<Vec<ContentEntry>> {
@@ -223,23 +222,30 @@ impl App {
         Ok(())
     }
 
-    /// Deletes this user's profiles other than `current_id`, so that peers erase their text.
+    /// Deletes this user's profiles other than `current_id`, which the user has just published, so that
+    /// peers erase their text.
     pub(super) fn delete_replaced_profiles(&mut self, current_id: Hash) -> Result<()> {
         self.store.put_row(LAST_OWN_PROFILE, &(), &current_id)?;
+        let (current, replaced): (Vec<_>, Vec<_>) =
+            (self.list_own_profiles()?.into_iter()).partition(|item| item.entry.hash == current_id);
+        if let Some(current) = current.first() {
+            let previous = merge_fields(&select_log_heads(&replaced));
+            for key in previous.list_keys_missing_from(&read_fields(current)) {
+                (self.store).put_row(REMOVED_FIELDS, &key, &read_timestamp(current))?;
+            }
+        }
         if !self.is_device_linked() {
             return Ok(());
         }
-        for item in self.list_own_profiles()? {
-            if item.entry.hash != current_id {
-                self.append_tombstone(&item)?;
-            }
-        }
-        Ok(())
+        (replaced.iter()).try_for_each(|item| self.append_tombstone(item))
     }
 
     /// Merges this device's last profile with those that it did not hold or could not delete at that
-    /// time. If the newest one has all values, its writer only deletes the others. Order times differ
-    /// between devices, so each could take its own for the newest; the signed timestamps decide.
+    /// time, and deletes the replaced ones. Order times differ between devices, so each could take its
+    /// own for the newest; the signed timestamps decide.
+    ///
+    /// Only the primary deletes another log's profile from which a current value comes. Any other device
+    /// may have been revoked, which would hide its merge and leave no profile.
     pub(crate) fn review_replaced_profiles(&mut self) -> Result<()> {
         let Some(entry_id) = self.store.get_row(LAST_OWN_PROFILE, &())? else {
             return Ok(());
@@ -247,20 +253,33 @@ impl App {
         let items = self.list_own_profiles()?;
         let heads = select_log_heads(&items);
         let newest = (heads.iter()).max_by_key(|item| (read_timestamp(item), item.entry.hash));
-        let Some(newest) = newest.filter(|_| items.len() > 1 && self.is_device_linked()) else {
+        let Some(newest) = newest.filter(|_| self.is_device_linked()) else {
             return Ok(());
         };
-        let fields = merge_fields(&heads);
+        let own = heads.iter().find(|item| item.entry.hash == entry_id);
+        let (mut fields, mut is_writer) = (merge_fields(&heads), own.is_some());
+        for (key, removed_ms) in self.store.list_rows(REMOVED_FIELDS)? {
+            is_writer |= fields.apply_removal(&key, removed_ms);
+        }
+        let (mut current_id, is_primary) = (newest.entry.hash, self.is_primary());
         if !fields.has_same_values(&read_fields(newest)) {
-            if heads.iter().any(|item| item.entry.hash == entry_id) {
-                return match self.publish_profile(&fields) {
-                    // Profiles that are too large to merge stay until the user publishes another.
-                    Err(error) if error.kind() == ErrorKind::LimitExceeded => Ok(()),
-                    result => result,
-                };
+            let content = fields.to_content().to_string();
+            // Profiles that are too large to merge stay until the user publishes another.
+            if !is_writer || parse_content(content.as_bytes()).is_err() {
+                return Ok(());
             }
-        } else if newest.entry.hash == entry_id {
-            self.delete_replaced_profiles(entry_id)?;
+            let audience = Audience::Public(PROFILE_PURPOSE.into());
+            current_id = self.publish_bytes(&audience, &[content])?[0].entry_id;
+            self.store.put_row(LAST_OWN_PROFILE, &(), &current_id)?;
+            self.announce_name_everywhere()?;
+        } else if current_id != entry_id && !is_primary {
+            return Ok(());
+        }
+        for item in items.iter().filter(|item| item.entry.hash != current_id) {
+            let is_own = own.is_some_and(|own| own.log.key == item.log.key);
+            if is_primary || is_own || !read_fields(item).contributes_to(&fields) {
+                self.append_tombstone(item)?;
+            }
         }
         Ok(())
     }

@@ -62,6 +62,25 @@ impl ProfileFields {
         }
     }
 
+    /// Lists the fields that `other` lacks.
+    pub(super) fn list_keys_missing_from(&self, other: &Self) -> Vec<String> {
+        Vec::from_iter((self.0.keys().filter(|key| !other.0.contains_key(*key))).cloned())
+    }
+
+    /// Empties the field `key` if it was last changed before `removed_ms`, and returns whether it had a value.
+    pub(super) fn apply_removal(&mut self, key: &str, removed_ms: u64) -> bool {
+        let field = self.0.get_mut(key);
+        let outdated = field.filter(|(changed_ms, value)| *changed_ms < removed_ms && *value != "");
+        outdated
+            .map(|field| *field = (removed_ms, "".into()))
+            .is_some()
+    }
+
+    /// Whether a field of `merged` has its value from these.
+    pub(super) fn contributes_to(&self, merged: &Self) -> bool {
+        (self.0.iter()).any(|(key, field)| merged.0.get(key) == Some(field))
+    }
+
     pub(super) fn has_same_values(&self, other: &Self) -> bool {
         self.iter_values().eq(other.iter_values())
     }

@@ -60,7 +60,7 @@ fn update_profile(fixture: &mut Fixture, node: NodeIndex, update: Value) {
     fixture.run_sync();
 }
 
-/// Also asserts that no replaced profile remains.
+/// If `nodes` has the primary, this also asserts that no replaced profile remains.
 #[track_caller]
 fn assert_profile(fixture: &mut Fixture, nodes: &[NodeIndex], name: &str, about: Option<&str>) {
     for &node in nodes.iter().chain(&[FOLLOWER, RELAY]) {
@@ -79,7 +79,7 @@ fn assert_profile(fixture: &mut Fixture, nodes: &[NodeIndex], name: &str, about:
     let page = fixture.call(RELAY, |app| {
         Ok(app.get_store().list_entries(&filter, range)?)
     });
-    assert_eq!(page.items.len(), 1);
+    assert!(page.items.len() == 1 || !nodes.contains(&PRIMARY));
 }
 
 #[test]
@@ -134,4 +134,40 @@ fn concurrent_edits_of_different_fields_both_apply() {
         fixture.sync_sequentially(&[PRIMARY]);
         assert_profile(&mut fixture, &[PRIMARY], "new", about);
     }
+}
+
+/// Returns a phone that has changed the name offline, after the profile had an About text.
+fn edit_name_offline(fixture: &mut Fixture) -> NodeIndex {
+    publish_profile(fixture, PRIMARY, &json!({"name": "old", "about": "text"}));
+    let phone = fixture.pair_device();
+    fixture.sync_and_disconnect(&[phone]);
+    update_profile(fixture, phone, json!({"name": "new"}));
+    phone
+}
+
+#[test]
+fn merge_by_a_revoked_device_erases_no_profile() {
+    let mut fixture = Fixture::new(5);
+    let phone = edit_name_offline(&mut fixture);
+    update_profile(&mut fixture, PRIMARY, json!({"about": "later"}));
+    fixture.sync_and_disconnect(&[PRIMARY]);
+    fixture.revoke_device(PRIMARY, phone);
+    fixture.sync_sequentially(&[phone, PRIMARY]);
+    let (author, follower) = (fixture.author, fixture.network.add_device());
+    fixture.call(follower, |app| app.follow_user(author, None));
+    fixture.connect_and_sync(follower, RELAY);
+    let profile = fixture.call(follower, |app| app.get_profile(author));
+    assert_eq!(
+        (profile.name.as_deref(), profile.about.as_deref()),
+        (Some("old"), Some("later"))
+    );
+}
+
+#[test]
+fn field_that_a_whole_profile_omits_stays_removed_after_a_merge() {
+    let mut fixture = Fixture::new(6);
+    let phone = edit_name_offline(&mut fixture);
+    publish_profile(&mut fixture, PRIMARY, &json!({"name": "whole"}));
+    fixture.connect_and_sync(phone, RELAY);
+    assert_profile(&mut fixture, &[PRIMARY, phone], "whole", None);
 }
