@@ -436,6 +436,8 @@ No sweep of 20,000 fresh seeds has passed yet. These are all that followed the 2
 | `592f0b0` | 8000000 | 5,500 | 8001788, 8002615 and 8003856, [recovered admins](bugs/recovered_admin_never_joins.md); 8002552, a [defect of the simulation](bugs/simulated_user_skips_late_deletion.md) |
 | `5a5bebb`, with a rule for recovered admins that was then undone | 8100000 | 11,500 | 8104197, fixed; 8107272, [fixed later](bugs/restored_revoker_omits_mirror.md) |
 | `c5d5635` | 8300000 | 4,500 | 8303384, in which a device stays `joining`, and 8303658, in which a node misses a public entry; both [fixed](bugs/recovered_admin_never_joins.md) [later](bugs/both_ends_wait_after_a_refusal.md) |
+| `0331c2a`, with retirement and the `review` check | 23000000 | 2,000 | None; one took 59.2 s |
+| `c2e8450` | 23002000 | 1,750 | None |
 
 Of the row of `9f83b5f`, 7103689, 7104672 and 7111881 pass at `592f0b0`, which [fixed](bugs/simulated_relay_misses_public_entry.md) the reduced scripts of the first two. 7112348 is
 [fixed](bugs/simulated_device_misses_group_message.md). The other seven reduce to [an admin that excludes the only other member and loses its disk](bugs/recovered_admin_never_joins.md).
