@@ -249,11 +249,13 @@ impl Simulation<'_> {
         } else {
             &witnesses
         };
-        // Each member keeps what it shows of a revoked device's deletion until the user decides. A user
+        // Each member keeps what it shows of a late deletion until the user decides. A user
         // that is no member gets no entry, so it may never learn of that deletion.
         let is_undecidable = entry.deleter.is_some_and(|deleter| {
             deleter.user == entry.author.user
                 && self.model.may_be_revoked(deleter.device_id)
+                && (!entry.is_deletion_within_cutoff
+                    || self.model.may_repeat_revocation(deleter.device_id))
                 && model.has_removal(deleter.user)
                 && (members.iter()).all(|node| self.model.nodes[node].user != deleter.user)
         });

@@ -8,7 +8,7 @@ use shardfeed_node::app::identity::DeviceState;
 
 use super::model::{Actor, Model};
 use super::script::{NodeId, UserIndex};
-use super::{Simulation, require};
+use super::{Feed, Simulation, require};
 
 /// A revocation or a retirement.
 pub(super) struct DeviceRemoval {
@@ -78,6 +78,18 @@ impl Model {
         for (index, entry) in self.entries.iter_mut().enumerate() {
             if device_ids.contains(&entry.author.device_id) {
                 entry.is_within_cutoff &= shown.is_some_and(|shown| shown.contains(&index));
+            }
+            if let Some(deleter) = entry.deleter
+                && let Feed::Group(group) = entry.feed
+                && device_ids.contains(&deleter.device_id)
+            {
+                entry.is_deletion_within_cutoff &= revoker.is_some_and(|node| {
+                    let state = &self.nodes[&node];
+                    entry.readers_at_deletion.contains(&node)
+                        && !state.view.shown.contains(&index)
+                        && state.get_member_view(group).is_some()
+                        && !self.groups[&group].has_removal(state.user)
+                });
             }
         }
     }

@@ -131,6 +131,10 @@ pub(super) struct EntryModel {
     pub(super) causal_past: Vec<EntryIndex>,
     /// Who deleted or hid it.
     pub(super) deleter: Option<Actor>,
+    /// The nodes that showed it when its author deleted it.
+    pub(super) readers_at_deletion: BTreeSet<NodeId>,
+    /// Whether every revocation of the deleting device was made by a node that had applied the deletion.
+    pub(super) is_deletion_within_cutoff: bool,
     /// The indexes of the changes of its group that the author held.
     pub(super) known_changes: BTreeSet<usize>,
     /// Users and devices whose removal the author knew of.
@@ -285,8 +289,14 @@ impl Model {
     pub(super) fn record_deletion(&mut self, index: EntryIndex, actor: Actor) {
         let get_address = |entry: &EntryModel| (entry.receipt.log_id, entry.receipt.sequence);
         let address = get_address(&self.entries[index]);
-        for entry in &mut self.entries {
+        let is_trusted =
+            !self.nodes[&actor.node].is_doubtful && !self.may_be_revoked(actor.device_id);
+        for (index, entry) in self.entries.iter_mut().enumerate() {
             if get_address(entry) == address {
+                let readers =
+                    (self.nodes.iter()).filter(|(_, node)| node.view.shown.contains(&index));
+                entry.readers_at_deletion = readers.map(|(&node, _)| node).collect();
+                entry.is_deletion_within_cutoff = is_trusted;
                 entry.deleter = Some(actor);
             }
         }
@@ -311,6 +321,7 @@ impl Model {
         state.is_doubtful |= state.linker.is_some() && was_linked && !is_listed;
         for entry in &mut self.entries {
             entry.informed_nodes.remove(&node);
+            entry.readers_at_deletion.remove(&node);
             if let Some(void) = &mut entry.void_message {
                 void.informed_nodes.remove(&node);
             }

@@ -349,6 +349,8 @@ impl Simulation<'_> {
                 parent,
                 causal_past: causal_past.clone(),
                 deleter: None,
+                readers_at_deletion: BTreeSet::new(),
+                is_deletion_within_cutoff: false,
                 keeper: None,
                 known_changes: known_changes.clone(),
                 hidden_from_users: hidden_from_users.clone(),

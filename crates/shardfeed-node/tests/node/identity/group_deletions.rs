@@ -280,10 +280,15 @@ fn departure_before_the_late_deletion_arrives_restores_nothing() {
     fixture.connect_and_sync(PRIMARY, RELAY);
     fixture.run_sync();
     assert_eq!(fixture.list_messages(admin, group_id), [""; 0]);
+    assert_eq!(fixture.list_messages(PRIMARY, group_id), ["first"]);
 
     fixture.add_member(group_id, admin, PRIMARY);
     assert_eq!(fixture.list_late_entries(PRIMARY).len(), 1);
     assert_eq!(fixture.list_messages(admin, group_id), [""; 0]);
+    fixture.decide_late_entries(PRIMARY, false);
+    for node in [admin, PRIMARY] {
+        assert_eq!(fixture.list_messages(node, group_id), ["first"]);
+    }
 }
 
 #[test]
