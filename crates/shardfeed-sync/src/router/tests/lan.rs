@@ -401,3 +401,23 @@ fn a_suspended_channel_waits_for_its_holder_while_the_relay_is_congested() {
     }
     assert_eq!(list_answers(&network, phones[4]), [false; 0]);
 }
+
+#[test]
+fn a_remote_direct_link_joins_no_claim_tree() {
+    for (is_remote, expected_answers) in [(false, vec![]), (true, vec![true])] {
+        let (mut network, phones) = create_chain(0);
+        let relay = network.add_relay(&[]);
+        network.nodes[relay].router.set_forwarding_limit(Some(0));
+        let member = network.add_member(&[relay], &[]);
+        network.remote_nodes.extend(is_remote.then_some(member));
+        network.connect_nodes(member, phones[4]);
+        network.run_for(seconds(10));
+        for node in [phones[0], member] {
+            request_claim(&mut network, node, 0, Claimant::Offer);
+            network.run_for(STEP);
+        }
+        assert_eq!(list_answers(&network, phones[0]), [true]);
+        // In the tree, `member` waits for the holder.
+        assert_eq!(list_answers(&network, member), expected_answers);
+    }
+}
