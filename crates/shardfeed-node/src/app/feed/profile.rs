@@ -12,7 +12,7 @@ use shardfeed_store::{
 
 use super::content::parse_content;
 use super::profile_fields::ProfileFields;
-use super::{Audience, NewEntry, PROFILE_PURPOSE, ProfileUpdate};
+use super::{Audience, Content, NewEntry, PROFILE_PURPOSE, ProfileUpdate};
 use crate::{App, Result};
 
 shardfeed_store::define_tables! {
@@ -114,11 +114,15 @@ fn merge_fields(heads: &[&ContentEntry]) -> ProfileFields {
 }
 
 fn parse_profile(user_id: UserId, item: Option<&ContentEntry>) -> Profile {
-    let content: serde_json::Value = item
+    let content = item
         .and_then(|item| PayloadHeader::split_payload(&item.entry.payload).ok())
-        .and_then(|(_, body)| serde_json::from_slice(body).ok())
+        .map(|(_, body)| Content::parse(body))
         .unwrap_or_default();
-    Profile::new(user_id, content["name"].as_str(), content["about"].as_str())
+    Profile::new(
+        user_id,
+        content.get_profile_name(),
+        content.get_profile_about(),
+    )
 }
 
 /// Reads the newest stored public profile of `user_id`. Its fields are empty if there is none.

@@ -13,6 +13,7 @@ const REPLY_TO: &str = "reply_to";
 const REPLY_TO_AUTHOR: &str = "reply_to_author";
 const TARGET: &str = "target";
 const NAME: &str = "name";
+const ABOUT: &str = "about";
 const ATTACHMENTS: &str = "attachments";
 const BLOB_ID: &str = "blob_id";
 const MEDIA_TYPE: &str = "media_type";
@@ -76,6 +77,14 @@ impl Content {
     /// Returns the entry that this one likes.
     pub(crate) fn get_liked_id(&self) -> Option<Hash> {
         parse_id(self.0.get(TARGET))
+    }
+
+    pub(crate) fn get_profile_name(&self) -> Option<&str> {
+        self.0[NAME].as_str()
+    }
+
+    pub(crate) fn get_profile_about(&self) -> Option<&str> {
+        self.0[ABOUT].as_str()
     }
 
     pub(crate) fn iter_attachments(&self) -> impl Iterator<Item = Attachment<'_>> {
@@ -163,6 +172,8 @@ mod tests {
         .to_string();
         let content = Content::parse(json.as_bytes());
         assert_eq!(content.get_text(), None);
+        assert_eq!(content.get_profile_name(), Some("Mei"));
+        assert_eq!(content.get_profile_about(), None);
         assert_eq!(content.get_parent(), Some((entry_id, None)));
         assert_eq!(content.get_liked_id(), None);
         let file = content.iter_attachments().nth(2).unwrap();
