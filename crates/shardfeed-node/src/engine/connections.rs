@@ -439,6 +439,8 @@ impl Engine {
         }
         self.links.remove_link(link);
         self.outputs.push_back(Output::Close(link));
+        self.are_peers_modified |=
+            (connection.established.as_ref()).is_some_and(|(peer, _)| peer.kind.is_peer_relay());
         let (key, lifetime) = connection
             .established
             .map(|(peer, established_at)| (peer.key, now - established_at))

@@ -162,6 +162,8 @@ pub struct Engine {
     relay_info_config: RelayInfoConfig,
     /// The relay info that this relay last sent.
     relay_info_message: Vec<u8>,
+    /// Whether this relay has had a link to another since its start.
+    has_linked_relay: bool,
     replicator: Replicator,
     router: Router,
     channels: Channels,
@@ -220,6 +222,7 @@ impl Engine {
             session_config: config.session,
             relay_info_config: config.relay_info,
             relay_info_message: Vec::new(),
+            has_linked_relay: false,
             replicator,
             router,
             channels: Channels::default(),

@@ -52,18 +52,28 @@ pub(super) struct RelayInfo {
     pub(super) addresses: Vec<RelayAddress>,
 }
 
+/// What a relay reports about the other relays that it cannot reach.
+#[derive(Serialize, Deserialize)]
+struct UnreachableRelays {
+    /// Its own neighbours.
+    direct_count: u32,
+    /// The smallest `direct_count` of its connected neighbours. It is not passed on, so it cannot loop.
+    indirect_count: u32,
+}
+
 impl RelayInfo {
     /// Also returns the sender's store id, its number of unreachable relays and its start hints.
-    fn decode(message: &[u8]) -> Result<(Self, u32, u32, Vec<StartHint>), DecodeError> {
-        let (relay_info, store_id, unreachable_count, hints): (Self, _, _, _) =
-            decode_value(message)?;
+    fn decode(
+        message: &[u8],
+    ) -> Result<(Self, u32, UnreachableRelays, Vec<StartHint>), DecodeError> {
+        let (relay_info, store_id, unreachable, hints): (Self, _, _, _) = decode_value(message)?;
         let is_valid = |listed: &RelayAddress| listed.address.is_valid();
         if relay_info.addresses.len() > MAX_ADDRESS_COUNT
             || !relay_info.addresses.iter().all(is_valid)
         {
             return Err(DecodeError::Invalid("relay info"));
         }
-        Ok((relay_info, store_id, unreachable_count, hints))
+        Ok((relay_info, store_id, unreachable, hints))
     }
 
     pub(super) fn load(store: &Store, key: PeerKey) -> Result<Option<Self>> {
@@ -162,8 +172,8 @@ impl Engine {
         }
         // Every restore renews the lower 32 bits.
         let store_id = self.app.store.read_cursor().incarnation as u32;
-        let unreachable_count = self.count_unreachable_relays();
-        let message = encode_value(&(self.compile_relay_info(), store_id, unreachable_count));
+        let unreachable = self.count_unreachable_relays();
+        let message = encode_value(&(self.compile_relay_info(), store_id, unreachable));
         if message != self.relay_info_message {
             self.relay_info_message = message;
             for link in self.connections.list_links() {
@@ -173,8 +183,16 @@ impl Engine {
     }
 
     /// Counts the peers that this relay is set to dial and has not reached for a while, except those
-    /// that have answered as devices.
-    fn count_unreachable_relays(&self) -> u32 {
+    /// that have answered as devices. A relay that dials none counts the loss of its last relay link.
+    fn count_unreachable_relays(&mut self) -> UnreachableRelays {
+        let relay_links = self.connections.by_link.values().filter(|connection| {
+            (connection.established.as_ref()).is_some_and(|(peer, _)| peer.kind.is_peer_relay())
+        });
+        let indirect_count = relay_links.map(|link| link.unreachable_relay_count).min();
+        self.has_linked_relay |= indirect_count.is_some();
+        let is_cut_off = self.has_linked_relay
+            && indirect_count.is_none()
+            && self.peers.values().all(|peer| peer.relay_info.is_none());
         let unreachable = self.peers.values().filter(|peer| {
             peer.source.is_chosen_by_user()
                 && (peer.relay_info.is_some() || peer.current_key.is_none())
@@ -182,7 +200,10 @@ impl Engine {
                 && (peer.get_key())
                     .is_none_or(|key| self.connections.find_links(key).next().is_none())
         });
-        unreachable.count() as u32
+        UnreachableRelays {
+            direct_count: (unreachable.count() as u32).max(is_cut_off.into()),
+            indirect_count: indirect_count.unwrap_or(0),
+        }
     }
 
     /// Sends the info again to all relays or to all devices, because its start hints have changed.
@@ -213,11 +234,16 @@ impl Engine {
 
     pub(super) fn handle_relay_info(&mut self, link: LinkId, message: &[u8]) {
         match RelayInfo::decode(message) {
-            Ok((relay_info, store_id, unreachable_count, hints)) => {
+            Ok((relay_info, store_id, unreachable, hints)) => {
+                let unreachable_count = match self.app.config.is_relay {
+                    true => unreachable.direct_count,
+                    false => (unreachable.direct_count).saturating_add(unreachable.indirect_count),
+                };
                 if let Some(connection) = self.connections.by_link.get_mut(&link)
                     && std::mem::replace(&mut connection.unreachable_relay_count, unreachable_count)
                         != unreachable_count
                 {
+                    self.are_peers_modified |= self.app.config.is_relay;
                     self.outputs.push_back(Output::Event(Event::Peers));
                 }
                 if let Some(peer) = self.connections.get_peer(link) {

@@ -39,7 +39,7 @@ pub struct PeerStatus {
     /// Set if none of the user's relays is connected and this peer is another relay, which exchanges
     /// no posts with the device: the `KEY@host:port` that adds it. It then learns whom the user follows.
     pub suggested_relay: Option<String>,
-    /// How many of the relays that this relay dials it has not reached for 20 s. Entries from behind
+    /// How many other relays this relay, or all of its neighbours, cannot reach. Entries from behind
     /// them may be missing, although the peer is `synced`.
     pub unreachable_relay_count: u32,
     /// The user id of a relay, by which a group can name it as a mirror.

@@ -317,6 +317,30 @@ fn a_device_learns_that_its_relay_cannot_reach_another() {
 }
 
 #[test]
+fn a_device_learns_of_a_partition_that_its_relay_does_not_dial_across() {
+    for is_behind_neighbour in [false, true] {
+        let mut valley = Valley::new(1, 1);
+        let (own, neighbour) = (valley.relays[0], valley.network.add_relay());
+        valley.network.connect(neighbour, own);
+        let remote = valley.network.add_relay();
+        valley.network.connect(neighbour, remote);
+        valley.network.run_for(seconds(60));
+        assert_eq!(valley.list_peers()[0].unreachable_relay_count, 0);
+        let stopped = if is_behind_neighbour {
+            remote
+        } else {
+            neighbour
+        };
+        let store = valley.network.stop_node(stopped);
+        valley.network.run_for(seconds(50));
+        assert_eq!(valley.list_peers()[0].unreachable_relay_count, 1);
+        valley.network.start_node(stopped, store).unwrap();
+        valley.network.run_for(seconds(10));
+        assert_eq!(valley.list_peers()[0].unreachable_relay_count, 0);
+    }
+}
+
+#[test]
 fn a_discovered_address_of_the_users_own_relay_is_an_uplink() {
     let mut valley = Valley::new(1, 1);
     let relay = valley.relays[0];
