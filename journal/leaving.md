@@ -21,6 +21,12 @@ A leaver keeps the chat read-only and offers its logs again at each removal chec
 
 The reports between a user's devices, their wait and their repair for 0.3.0 are gone.
 
+## A former member's deletion
+
+Only a handover carried its tombstone, and the user's other devices receive none, so they kept the message. A setting now carries the signed proof
+(`former_members_deletion_reaches_its_users_other_device`). Letting each device sign a tombstone of its own was rejected: one that did not yet know of a revocation
+would turn a thief's deletion into a valid one. A deletion on a full disk writes no setting.
+
 ## Cost
 
 - The last member, and members that leave at the same moment, choose **Erase now** on each device.

@@ -70,7 +70,7 @@ The check samples the time in steps of an eighth, so 47 s means 42 to 47 s.
 | The same with 64 KiB | 100 | 35.5 s | 12 | One failed |
 | The first three together | 48 | 34.0 s | 2 | 47 s |
 | Only: no claims at all | 100 | 32.3 s | 1 | 47 s |
-| Only: no claims for 60 s after a change of key, unless the relay is congested (kept) | 337 | 32.5 s | 2 | 47 s |
+| Only: no claims for 60 s after a change of key, unless the relay is congested (kept) | 400 | 32.3 s | 2 | 47 s |
 
 A smaller reply only moved the bytes into a circuit to the same distant holder, although the waiter had a fast link to a mirror.
 The cost: for that minute, each phone of a LAN fetches the group through its relay. That was not measured in a scenario.

@@ -6,12 +6,12 @@ use std::ops::{ControlFlow, RangeInclusive};
 use shardfeed_core::batch::{
     BatchLength, BatchWriter, DeltaAnnouncement, MAX_BATCH_BYTES, RootHistory,
 };
-use shardfeed_core::log::{Run, RunEntry, SIGNATURE_INTERVAL_BYTES};
+use shardfeed_core::log::{Run, RunEntry, SIGNATURE_INTERVAL_BYTES, Tombstone};
 use shardfeed_core::replica::{ExcerptMode, Export, LogRequest};
 use shardfeed_core::tree::{
     DeviceCertificate, ForkProof, MetafeedEntry, Record, RootEntry, ShardEntry, Verified,
 };
-use shardfeed_core::{DeviceId, Hash, LogId, Selection, Topic, UserId};
+use shardfeed_core::{DeviceId, GroupId, Hash, LogId, Selection, Topic, UserId};
 
 use super::export_plan::compute_certificate_key;
 use super::markers::Marker;
@@ -113,6 +113,30 @@ pub(super) fn export_batch(
         }
     }
     Ok(Some(exporter.writer.into_bytes()).filter(|batch| !batch.is_empty()))
+}
+
+impl Store {
+    /// Returns a batch with the stored proof of `tombstone`, and the announcement of the log that has it.
+    pub fn export_tombstone_batch(
+        &self,
+        group_id: GroupId,
+        tombstone: &Tombstone,
+    ) -> Result<Option<Vec<u8>>, StoreError> {
+        let (topic, mut writer) = (Topic::Group(group_id), BatchWriter::default());
+        if let Some(target_log) = self.get_log(&topic, &tombstone.log_id)?
+            && let Some(proof) = self.read_deletion_proof(&target_log, tombstone)?
+            && let Some(log) = self.get_log(&topic, &proof.log_id)?
+        {
+            let entry = self.read_announcement(&log)?;
+            let (user_id, device_id) = (&entry.shard.user_id, &entry.shard.device_id);
+            if let Some(certificate) = self.read_member_certificate(user_id, device_id)? {
+                writer.write_certificate(certificate);
+            }
+            writer.write_shard_entry(&entry);
+            writer.write_tombstone(&proof);
+        }
+        Ok(Some(writer.into_bytes()).filter(|batch| !batch.is_empty()))
+    }
 }
 
 impl Exporter<'_> {

@@ -6,7 +6,7 @@ use std::ops::ControlFlow;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use shardfeed_core::log::{EntryKind, Tombstone};
-use shardfeed_core::tree::{KEYRING_PURPOSE, Record, validate_purpose};
+use shardfeed_core::tree::{KEYRING_PURPOSE, validate_purpose};
 use shardfeed_core::{GroupId, Hash, Topic};
 use shardfeed_store::{ContentEntry, EntryCursor};
 
@@ -263,8 +263,7 @@ impl App {
             sequence: item.entry.sequence,
             entry_hash: Some(entry_id),
         };
-        self.append_entries(&spec, EntryKind::Tombstone, &[tombstone.to_bytes()])
-            .map(drop)
+        self.append_deletion(&spec, item.log.get_group_id(), &tombstone)
     }
 }
 

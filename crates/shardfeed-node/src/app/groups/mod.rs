@@ -53,6 +53,7 @@ mod revocations;
 pub(crate) mod root_watches;
 mod secret_requests;
 pub(crate) mod settings;
+mod shared_deletions;
 pub(crate) mod shared_state;
 pub(crate) mod succession;
 mod unconfirmed_admissions;

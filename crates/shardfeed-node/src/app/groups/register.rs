@@ -65,6 +65,8 @@ pub(super) enum Setting {
     IgnoredDeletion(Hash),
     /// What becomes of the chat once the user has left the membership with this admission.
     ChatRetention(GroupId, u32, Retention),
+    /// A former member has deleted the message with this id. The batch holds the proof.
+    MessageDeletion(GroupId, Hash, Vec<u8>),
 }
 
 /// What another device of the user needs to join or leave a group. It holds no epoch key.
@@ -188,6 +190,7 @@ impl Settings {
                 Setting::DefaultMirrors(_)
                 | Setting::ChatDeletion(..)
                 | Setting::IgnoredDeletion(_)
+                | Setting::MessageDeletion(..)
                 | Setting::ChatRetention(..)
                 | Setting::DeviceDeparture(..) => false,
                 _ => true,
@@ -285,6 +288,7 @@ impl Setting {
             }
             Self::GroupProperties(group_id, ..) => (9, group_id.0),
             Self::IgnoredDeletion(entry_id) => (12, entry_id.0),
+            Self::MessageDeletion(_, entry_id, _) => (30, entry_id.0),
             Self::LateChange(key_hash, ..) => (LATE_CHANGE_TAG, key_hash.0),
             Self::DeviceDeparture(group_id, author, _) => {
                 return encode_value(&(DEVICE_DEPARTURE_TAG, group_id.0, author.device_id.0));

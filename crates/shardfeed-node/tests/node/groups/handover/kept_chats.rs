@@ -184,3 +184,33 @@ fn leaver_deletes_its_message_on_the_members() {
         fixture.wait_for_texts(node, &[]);
     }
 }
+
+#[test]
+fn former_members_deletion_reaches_its_users_other_device() {
+    for (is_excluded, is_author_deleting) in
+        [(false, true), (false, false), (true, true), (true, false)]
+    {
+        let mut fixture = Fixture::new(7);
+        let phone = fixture.add_member(LEFT_RELAY);
+        let tablet = fixture.link_device(phone, RIGHT_RELAY);
+        fixture.send_message(phone, "regretted");
+        for node in [tablet, FOUNDER] {
+            fixture.wait_for_texts(node, &["regretted"]);
+        }
+        let user_id = fixture.call(phone, |app, _| Ok(app.get_user_id()));
+        match is_excluded {
+            true => fixture.call(FOUNDER, |app, group_id| {
+                app.exclude_member(group_id, user_id)
+            }),
+            false => fixture.call(phone, App::leave_group),
+        }
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        fixture.wait_for_texts(tablet, &["regretted"]);
+        let entry_id = fixture.list_entries(FOUNDER)[0].entry_id;
+        let deleter = if is_author_deleting { phone } else { tablet };
+        fixture.call(deleter, |app, _| app.delete_entry(entry_id));
+        for node in [phone, tablet, FOUNDER] {
+            fixture.wait_for_texts(node, &[]);
+        }
+    }
+}
