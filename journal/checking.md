@@ -1,7 +1,7 @@
 # Checking the promises
 
 A check that passes means little until it has been seen to fail. This page records what the checks in
-[docs/guarantees.md](../docs/guarantees.md) found, and which deliberate defects they catch.
+[docs/checks.md](../docs/checks.md) found, and which deliberate defects they catch.
 
 ## Deliberate defects
 
@@ -131,7 +131,7 @@ entries, slowest delivery 30.8 s) and 5,000 simulation seeds passed. So did as m
 At `2b6a4bd`, history seeds 8501 to 8512 (861 faults, 63 restores, 39,012 acknowledged entries, slowest of 113 deliveries 28.5 s),
 upgrade seeds 8601 to 8604 (305 faults, 22 restores, 13,066 entries, slowest of 41 deliveries 29.6 s) and 5,000 simulation seeds
 from 8500000 (45,873 faults, 359,604 entries, slowest convergence 27 s) passed.
-The latest runs are in [docs/guarantees.md](../docs/guarantees.md#results).
+The latest runs are [below](#latest-runs).
 
 ## Second review of those fixes
 
@@ -269,7 +269,7 @@ rule of sequence 1 alone failed 28 of 100 seeds.
 | A clock that leads by at most 10 minutes misorders posts for that long | Order is none of the four promises. The check waits out the lead. |
 
 One exemption does not follow from the promises: the simulated devices add every relay that they have a link to. P4 says "any path",
-and a relay that the user did not add carries no public logs. docs/guarantees.md lists that as a shortfall.
+and a relay that the user did not add carries no public logs. That was [fixed later](bugs/posts_do_not_cross_unadded_relay.md).
 
 ### What the stricter checks found
 
@@ -457,3 +457,15 @@ At `6a649cf`, every earlier failed seed passed except 3052418. With the last row
 | 3213352 | Roster | A device is linked while its primary is forked, and is then forked too. The primary never learns of its group. The script also fails at `70c6968`. Not traced. |
 | 3217248 | Devices | A device is linked just before its primary is restored, and stays unlinked. The script also fails at `70c6968`. Not traced. |
 | 3220280 | Roster | A device stays excluded although another member lists its user. The short script has no disk fault, and the seed also fails at `4d73fea`. Not traced. |
+
+## Latest runs
+
+| Command | Extent | Result |
+|---|---|---|
+| `check-history --seed N`, for 27001 and 27002 at `592f0b0` | 162 faults; 12,230 acknowledged entries | No violation; slowest delivery 13.1 s |
+| An independent model's own recorder and checker, at `c5d5635` | 24 runs with 933 faults; 17,847 acknowledged writes | No violation |
+| `simulate --seed 23000000`: 2,000 seeds at `0331c2a`, and the next 1,750 at `c2e8450` | Every kind of fault | No violation; slowest agreement 59.2 s |
+| `check-history write`, `verify` at `6ad6993` | 60 power losses on 10 machines; 65,067 acknowledged entries | No violation; slowest delivery after a restart 12.8 s |
+
+The first three ran on one virtual machine with 32 cores, beside other tests. The power losses used virtual machines
+with one core and ext4, which drop unsynced writes but never tear a 4 KiB block, and predate store format 2. Physical disks were not tested.

@@ -57,7 +57,7 @@ The last four were narrowed later. [checking.md](checking.md#kept) lists what re
 
 ## Claims and their checks
 
-The history checker's conditions match its P1, P3, P4 and order rows in [docs/guarantees.md](../docs/guarantees.md#history-checker),
+The history checker's conditions match its P1, P3, P4 and order rows in [docs/checks.md](../docs/checks.md#history-checker),
 and the rule that a list is gapless from sequence 1. Its fork and deletion phases ran, but were not read.
 
 | Claim | Limit of the history checker |
