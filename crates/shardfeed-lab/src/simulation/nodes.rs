@@ -71,6 +71,7 @@ impl Simulation<'_> {
             return Ok(());
         };
         let linker = self.model.get_actor(primary);
+        self.model.former_primaries.insert(linker.device_id);
         let config = AppConfig {
             identity: IdentitySource::Link(code),
             ..AppConfig::default()
