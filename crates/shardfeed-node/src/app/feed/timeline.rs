@@ -301,15 +301,17 @@ impl App {
         });
         let (like_count, own_like_id) = reactions.count_likes(self, entry.entry_id, likes)?;
         let reply_count = reactions.count_replies(self, entry.entry_id, &posts)?;
-        let stored_elsewhere =
+        let has_receipt =
             self.is_stored_elsewhere(item) && self.are_attachments_stored_elsewhere(item)?;
+        let stored_elsewhere = has_receipt
+            && (item.log.author != self.get_user_id() || !self.is_empty_group(item.log.topic)?);
         Ok(TimelineEntry {
             author_name,
             reply_count,
             like_count,
             own_like_id,
             stored_elsewhere,
-            is_receipt_withdrawn: !stored_elsewhere && self.was_confirmed(item)?,
+            is_receipt_withdrawn: !stored_elsewhere && (has_receipt || self.was_confirmed(item)?),
             lacks_file: self.lacks_unconfirmed_file(item)?,
             logical_clock: item.cursor.order_ms.min(shardfeed_core::log::MAX_CLOCK),
             forked: item.log.fork_sequence.is_some(),

@@ -182,6 +182,7 @@ impl App {
         };
         let mirror_ids = self.list_shown_mirror_ids(group_id)?;
         let has_role = record.is_active() || record.state == GroupState::Invited;
+        let can_write = self.require_active_device().is_ok();
         Ok(GroupView {
             group_id,
             name: details.name.as_ref().unwrap_or(&descriptor.name).clone(),
@@ -192,7 +193,8 @@ impl App {
             waiting_for: self.find_merged_waiting_reason(group_id, record),
             inviter_name: details.inviter_name.clone(),
             role: has_role.then(|| record.role.into()),
-            can_invite: record.state == GroupState::Member
+            can_invite: can_write
+                && record.state == GroupState::Member
                 && descriptor.allows_addition(record.role, &UserId::default().into(), Role::Member),
             direct_user_id,
             partner_state: direct_user_id.map(|_| details.partner_state),
@@ -208,7 +210,7 @@ impl App {
             refused_members: self.list_refused_members(group_id)?,
             epoch_id: record.current_epoch,
             only_admins_post: details.only_admins_post,
-            can_post: self.check_posting_right(group_id).is_ok(),
+            can_post: can_write && self.check_posting_right(group_id).is_ok(),
             is_hidden: record.state == GroupState::Member && self.is_user_hidden(group_id)?,
             is_partner_blocked: self.is_partner_blocked(group_id)?,
             undecided_count: details.undecided_count,
@@ -245,6 +247,13 @@ impl App {
                 Some(WaitingFor::Delivery)
             }
             GroupState::Joining => Some(WaitingFor::Admission),
+            // It gets neither the next epoch nor further history.
+            GroupState::Member if self.is_local_device_removed() => {
+                match self.has_undelivered_writes(group_id) {
+                    Ok(true) => Some(WaitingFor::Delivery),
+                    _ => (self.has_unreadable_message(group_id, record)).then_some(WaitingFor::Key),
+                }
+            }
             GroupState::Member if lacks_key => Some(WaitingFor::Key),
             GroupState::Member
                 if !record.has_synced

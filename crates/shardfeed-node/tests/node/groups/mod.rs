@@ -8,6 +8,7 @@ mod chats;
 mod concurrent_joins;
 mod control;
 mod cursors;
+mod delivery_states;
 mod departure_waits;
 mod departures;
 mod device_removals;

@@ -109,6 +109,11 @@ impl SealedFile {
         self.reference.blob_id
     }
 
+    /// Whether this user wrote the file's entry.
+    pub(super) fn is_own(&self) -> bool {
+        self.reference.is_own
+    }
+
     pub(super) fn encode_reference_key(&self) -> Vec<u8> {
         self.reference.encode_key()
     }

@@ -43,14 +43,22 @@ pub(super) enum Handover {
     None,
     Sending(Box<Sender>),
     Receiving(Box<Receiver>),
-    /// The peer holds everything up to this position of the group's topic.
-    Confirmed(u64, Receipt),
+    Confirmed(Confirmation),
     /// The peer stated that no member remains.
     GroupEmpty {
         is_sender_listed: bool,
     },
     /// Messages that were in flight are ignored.
     Ended,
+}
+
+/// A positive receipt, and the offer that it answers.
+pub(super) struct Confirmation {
+    receipt: Receipt,
+    /// The position of the group's topic when its logs were listed.
+    topic_position: u64,
+    /// The keys of the references to the offered files of this user's entries.
+    reference_keys: Vec<Vec<u8>>,
 }
 
 impl Handover {
@@ -160,11 +168,15 @@ impl App {
         }
         let position = self.store.read_topic_position(&Topic::Group(group_id))?;
         match session.handover {
-            Handover::Confirmed(confirmed_position, _) if confirmed_position != position => Ok(()),
+            Handover::Confirmed(ref confirmation) if confirmation.topic_position != position => {
+                Ok(())
+            }
             Handover::Confirmed(..) if self.is_repeating_handover(group_id)? => {
                 self.finish_repetition(group_id, peer.membership.user_id)
             }
-            Handover::Confirmed(_, receipt) => self.record_holder(session, (peer, role), receipt),
+            Handover::Confirmed(ref confirmation) => {
+                self.record_holder(session, (peer, role), confirmation)
+            }
             Handover::GroupEmpty { is_sender_listed }
                 if !is_sender_listed || self.holds_own_departure(group_id)? =>
             {

@@ -10,10 +10,10 @@ use shardfeed_core::replica::{Export, LogRequest, Replica};
 use shardfeed_core::{BlobId, DeviceId, GroupId, Instant, LogId, Topic};
 use shardfeed_store::{LogKind, LogRow, Scope};
 
-use super::Handover;
 use super::files::{FileUpload, SealedFile};
 use super::message::{Gap, GapStart, HandoverMessage, Item, OfferedFile, OfferedLog, Receipt};
 use super::progress::{FAILED_UPLOADS_RECORD, FailedUploads};
+use super::{Confirmation, Handover};
 use crate::app::groups::control::ControlSession;
 use crate::app::groups::control_message::{
     BlindedHead, ControlMessage, blind_id, create_protocol_error,
@@ -72,6 +72,8 @@ pub(in crate::app::groups) struct Sender {
     /// Whether the receiver's receipt would not count.
     is_receiver_unattested: bool,
     offered_file_bytes: u64,
+    /// The keys of the references to the offered files of this user's entries.
+    reference_keys: Vec<Vec<u8>>,
     /// Whether the files are offered only if the receiver lacks an entry, because it verifies each one.
     omits_files: bool,
     has_sealed_keys: bool,
@@ -121,7 +123,11 @@ impl Sender {
                     Receipt::Incomplete => Handover::Ended,
                     // The user may have deleted the chat since, which needs a receipt for the files too.
                     _ if self.omits_files => Handover::Ended,
-                    _ => Handover::Confirmed(self.topic_position, receipt),
+                    _ => Handover::Confirmed(Confirmation {
+                        receipt,
+                        topic_position: self.topic_position,
+                        reference_keys: self.reference_keys,
+                    }),
                 })
             }
             _ => Err(create_protocol_error("it answers no offer")),
@@ -229,6 +235,9 @@ impl Sender {
             {
                 file.size = size;
                 self.offered_file_bytes += size;
+                if copy.is_own() {
+                    self.reference_keys.push(copy.encode_reference_key());
+                }
                 items.push(Item::File(file));
                 self.offered.push(Source::File(file));
             }
