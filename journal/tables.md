@@ -36,13 +36,15 @@ only those of the handover have typed names (`GroupValue<T>`); most others have 
 - A listing now fails on a key of the wrong length. For each table that is listed with a typed key, the key expressions of aebb704, f8e484f, fc745e9 and e8a4fc6
   were compared with the declaration.
 
-## Derived tables that nothing derives
+## Derived tables that nothing derived
 
-These keep their class, because a change needs a test of the rebuild for each:
+Five tables were `Derived` only by the former prefix rule. A simulated test of each failed after a rebuild, so they are `Salvaged`. None refers to an arrival position or a log key.
 
-| Table | Lost in a rebuild |
+| Table | Effect of its loss |
 |---|---|
-| `volatile/confirmed notices` | The notices that are repeated if a relay loses them |
-| `volatile/blocked replies`, `volatile/blocked reply parents` | The positions of a blocked user's deleted replies in a thread |
-| `volatile/own setting changes` | Which versions of the settings this device wrote |
-| `volatile/forwarding usage` | The bytes that count toward the forwarding limit. A change of user also resets them. |
+| `volatile/confirmed notices` | A reply or follow whose notice an inbox evicted never reached its recipient |
+| `volatile/blocked replies`, `volatile/blocked reply parents` | An answer to a blocked user's reply left its thread, and lost its ancestors |
+| `volatile/own setting changes` | A follow made offline was undone by an older decision of another device |
+| `volatile/forwarding usage` | The hourly limit was renewed: 50 of 50 messages passed, instead of under 30. A change of user and a restart did the same, so the machine owns it. |
+
+`volatile/repeated notices` stays `Derived`. Its loss repeats each old notice once, which an inbox ignores.

@@ -7,7 +7,7 @@ use super::Engine;
 use crate::Result;
 
 shardfeed_store::define_tables! {
-    const FORWARDING_USAGE: Table<(), Usage> = ("volatile/forwarding usage", Derived, User);
+    const FORWARDING_USAGE: Table<(), Usage> = ("volatile/forwarding usage", Salvaged, Machine);
 }
 
 /// The usage is saved whenever this many further bytes have been forwarded.

@@ -2,7 +2,7 @@
 
 use rand::SeedableRng;
 use shardfeed_core::SeededRng;
-use shardfeed_store::Store;
+use shardfeed_store::{Durability, Store, Table, TableOwner};
 
 use super::{Network, NodeIndex, PathConditions};
 use crate::engine::{Engine, EngineConfig};
@@ -46,6 +46,17 @@ impl Network {
     pub fn stop_node(&mut self, node: NodeIndex) -> Store {
         drop(self.run_step(node, Engine::shut_down));
         self.crash_node(node)
+    }
+
+    /// Restarts `node` as after a rebuild that found all of its rows intact.
+    pub fn restart_node_after_rebuild(&mut self, node: NodeIndex) -> Result<()> {
+        const REBUILD_MARK: Table<(), ()> =
+            Table::declare("volatile/rebuilt", Durability::Derived, TableOwner::User);
+        let mut store = self.stop_node(node);
+        store.put_row(REBUILD_MARK, &(), &())?;
+        store.commit()?;
+        assert!(store.has_rebuild_mark()?);
+        self.start_node(node, store)
     }
 
     /// Cuts the power of `node` and returns its store. Peers notice only when they next send.

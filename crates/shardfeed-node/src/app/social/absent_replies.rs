@@ -14,9 +14,9 @@ use crate::{App, Result};
 shardfeed_store::define_tables! {
     /// Maps the id of a blocked user's reply to that of its parent.
     const BLOCKED_REPLY_PARENTS: Table<Hash, Hash> =
-        ("volatile/blocked reply parents", Derived, User);
+        ("volatile/blocked reply parents", Salvaged, User);
     /// Maps the ids of the parent and of such a reply to the latter.
-    const BLOCKED_REPLIES: Table<(Hash, Hash), Hash> = ("volatile/blocked replies", Derived, User);
+    const BLOCKED_REPLIES: Table<(Hash, Hash), Hash> = ("volatile/blocked replies", Salvaged, User);
 }
 
 impl App {

@@ -14,7 +14,7 @@ use crate::Result;
 shardfeed_store::define_tables! {
     /// Maps a recipient and a receipt to the time of the first receipt in milliseconds, and the notice.
     const CONFIRMED_NOTICES: Table<(UserId, Hash), (u64, Notice)> =
-        ("volatile/confirmed notices", Derived, User);
+        ("volatile/confirmed notices", Salvaged, User);
     /// Maps the same key to how many of [`REPETITION_AGES_MS`] had passed at the last receipt.
     const REPEATED_NOTICES: Table<(UserId, Hash), usize> =
         ("volatile/repeated notices", Derived, User);

@@ -7,6 +7,7 @@ use rand::distr::{Alphanumeric, SampleString};
 use shardfeed_core::{SeededRng, UserId};
 use shardfeed_node::app::feed::StorageLimits;
 use shardfeed_node::app::groups::NewGroup;
+use shardfeed_node::app::identity::IdentitySource;
 use shardfeed_node::testing::{Network, NodeIndex, PathConditions, format_address};
 use shardfeed_node::{App, Error};
 use shardfeed_sync::session::limits::MAX_TABLE_PURPOSES;
@@ -126,6 +127,34 @@ fn a_node_that_does_not_forward_does_not_separate_its_neighbours() {
 
 #[test]
 fn a_restart_does_not_renew_the_forwarding_limit() {
+    assert_forwarding_limit_holds(restart_node);
+}
+
+#[test]
+fn a_rebuild_does_not_renew_the_forwarding_limit() {
+    assert_forwarding_limit_holds(|network, node| {
+        network.restart_node_after_rebuild(node).unwrap();
+    });
+}
+
+#[test]
+fn a_change_of_user_does_not_renew_the_forwarding_limit() {
+    assert_forwarding_limit_holds(|network, node| {
+        let other = network.add_device();
+        let phrase = (network.call(other, |app| app.get_recovery_phrase())).unwrap();
+        let source = IdentitySource::Recover(phrase);
+        (network.call_engine(node, |engine| engine.join_user(source, true))).unwrap();
+        restart_node(network, node);
+    });
+}
+
+fn restart_node(network: &mut Network, node: NodeIndex) {
+    let store = network.crash_node(node);
+    network.start_node(node, store).unwrap();
+}
+
+/// Calls `inject_fault` with the forwarding node after each batch of messages.
+fn assert_forwarding_limit_holds(inject_fault: impl Fn(&mut Network, NodeIndex)) {
     let mut network = Network::new(1);
     let [author, metered, reader] = [(); 3].map(|()| network.add_device());
     connect_pairs(&mut network, &[(author, metered), (reader, metered)]);
@@ -138,8 +167,7 @@ fn a_restart_does_not_renew_the_forwarding_limit() {
         }
         fixture.network.run_for(SETTLING_DURATION);
         forwarded_count = fixture.count_ciphertexts(reader);
-        let store = fixture.network.crash_node(metered);
-        fixture.network.start_node(metered, store).unwrap();
+        inject_fault(&mut fixture.network, metered);
         fixture.network.run_for(SETTLING_DURATION);
     }
     assert!((10..30).contains(&forwarded_count), "{forwarded_count}");

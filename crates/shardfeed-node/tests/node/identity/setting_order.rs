@@ -4,7 +4,7 @@ use super::fixture::{FOLLOWER, Fixture, PRIMARY, RELAY};
 
 #[test]
 fn later_change_wins_over_a_longer_history() {
-    for has_decision in [false, true] {
+    for (has_decision, is_rebuilt) in [(false, false), (true, false), (true, true)] {
         let mut fixture = Fixture::new(1);
         let user_id = fixture.follow_new_user(PRIMARY);
         if has_decision {
@@ -21,12 +21,15 @@ fn later_change_wins_over_a_longer_history() {
         assert_eq!(fixture.list_follows(PRIMARY), []);
         let recovered = fixture.start_recovery();
         fixture.call(recovered, |app| app.follow_user(user_id, None));
+        if is_rebuilt {
+            (fixture.network.restart_node_after_rebuild(recovered)).unwrap();
+        }
         fixture.connect_and_sync(recovered, RELAY);
         for node in [recovered, PRIMARY] {
             assert_eq!(
                 fixture.list_follows(node),
                 [user_id],
-                "has_decision: {has_decision}"
+                "has_decision: {has_decision}, is_rebuilt: {is_rebuilt}"
             );
         }
     }

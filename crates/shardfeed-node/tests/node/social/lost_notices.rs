@@ -189,6 +189,18 @@ fn evicted_request_and_refusal_are_sent_again() {
 
 #[test]
 fn evicted_reply_hint_and_follow_notice_are_sent_again() {
+    assert_evicted_notices_arrive(|_, _| {});
+}
+
+#[test]
+fn evicted_notices_are_sent_again_after_a_rebuild_of_their_sender() {
+    assert_evicted_notices_arrive(|network, sender| {
+        network.restart_node_after_rebuild(sender).unwrap();
+    });
+}
+
+/// Calls `inject_fault` with the sender between the receipt and the eviction.
+fn assert_evicted_notices_arrive(inject_fault: impl FnOnce(&mut Network, NodeIndex)) {
     let mut village = Village::new();
     let (author, post_id, []) = village.create_post([]);
     let (reader, author_id) = (village.add_user("Lan"), village.get_user_id(author));
@@ -196,6 +208,8 @@ fn evicted_reply_hint_and_follow_notice_are_sent_again() {
     village.call(reader, |app| app.follow_user(author_id, None));
     village.settle();
     village.reply(reader, post_id, "reply");
+    village.settle();
+    inject_fault(&mut village.network, reader);
     village.settle();
     evict_envelopes(&mut village, author_id, 0);
     village.network.connect(author, village.relay);

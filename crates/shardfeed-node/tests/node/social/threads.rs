@@ -20,6 +20,26 @@ fn answers_to_a_deleted_reply_stay_in_the_thread() {
 }
 
 #[test]
+fn answers_to_a_blocked_reply_stay_in_the_thread_after_a_rebuild() {
+    let mut village = Village::new();
+    let (author, post_id, [replier]) = village.create_post(["Lan"]);
+    let question_id = village.reply(replier, post_id, "question");
+    village.settle();
+    let answer_id = village.reply(author, question_id, "answer");
+    let replier_id = village.get_user_id(replier);
+    village.call(author, |app| app.block_user(replier_id));
+    village.settle();
+    village.network.restart_node_after_rebuild(author).unwrap();
+    village.settle();
+    let ancestors = (village.call(author, |app| app.get_thread(answer_id))).ancestors;
+    let ancestor_texts = Vec::from_iter(ancestors.iter().map(get_text));
+    assert_eq!(
+        [ancestor_texts, village.list_replies(author, post_id)],
+        [["post"], ["answer"]]
+    );
+}
+
+#[test]
 fn reply_reaches_a_thread_whose_first_post_its_author_lacked() {
     let mut village = Village::new();
     let (author, post_id, []) = village.create_post([]);
