@@ -21,6 +21,7 @@ import {
   statfsSync,
   writeFileSync,
 } from "node:fs";
+import { createServer as createHttpServer, request } from "node:http";
 import { createRequire } from "node:module";
 import { connect, createServer } from "node:net";
 import { tmpdir } from "node:os";
@@ -261,7 +262,7 @@ export class Browser extends ApiClient {
 }
 
 /** Opens appUrl in a new Firefox profile. The browser is /usr/bin/firefox or $FIREFOX. */
-export async function createFirefoxDevice(appUrl, profileDirectory, firefoxUserPrefs) {
+export async function startFirefox(appUrl, profileDirectory, firefoxUserPrefs) {
   mkdirSync(profileDirectory);
   const context = await firefox.launchPersistentContext(profileDirectory, {
     channel: "moz-firefox",
@@ -273,11 +274,18 @@ export async function createFirefoxDevice(appUrl, profileDirectory, firefoxUserP
   const page = await context.newPage();
   const device = Object.assign(new Browser(), { appUrl, profileDirectory, context, page });
   await device.loadApp();
+  return device;
+}
+
+/** Calls `startFirefox`, names the user, and waits until the app is installed. */
+export async function createFirefoxDevice(appUrl, profileDirectory, firefoxUserPrefs) {
+  const device = await startFirefox(appUrl, profileDirectory, firefoxUserPrefs);
   await device.call("POST", "/v1/entries", { purpose: "profile", content: { name: "phone" } });
   await device.page.evaluate(async () => {
-    // An origin with little quota left installs no service worker.
+    // An origin with little quota left should register no service worker. One that does must finish.
     const { quota } = await navigator.storage.estimate();
-    if (quota >= 600 * 2 ** 20) await navigator.serviceWorker.ready;
+    if (quota >= 600 * 2 ** 20 || (await navigator.serviceWorker.getRegistration()))
+      await navigator.serviceWorker.ready;
   });
   await device.loadApp();
   return device;
@@ -410,6 +418,28 @@ export async function startShapedProxy(relay) {
   });
   await once(server.listen(port, "127.0.0.1"), "listening");
   return proxy;
+}
+
+/**
+ * Starts an HTTP proxy for the files of a relay's app. It awaits `interceptRequest` before it forwards each request,
+ * and `sendBody` writes the body of the response.
+ */
+export async function startFileProxy(
+  relay,
+  interceptRequest,
+  sendBody = (outgoing, body) => outgoing.end(body),
+) {
+  const port = await allocatePort();
+  const server = createHttpServer(async (incoming, outgoing) => {
+    await interceptRequest(incoming);
+    const { url, method, headers } = incoming;
+    request(relay.appUrl + url, { method, headers }, async (response) => {
+      const body = Buffer.concat(await response.toArray());
+      sendBody(outgoing.writeHead(response.statusCode, response.headers), body);
+    }).end();
+  });
+  await once(server.listen(port, "127.0.0.1"), "listening");
+  return { appUrl: `http://127.0.0.1:${port}`, stop: () => server.close().closeAllConnections() };
 }
 
 /**

@@ -40,14 +40,31 @@ async function findServedCacheName() {
   return location.pathname === OWN_PATH ? VERSION : ((await caches.keys())[0] ?? VERSION);
 }
 
-/** @param {string} path */
-async function fetchFile(path) {
-  const response = await fetch(path, { cache: "no-cache", signal: download.signal });
+/**
+ * @param {string} path
+ * @param {RequestCache} cache
+ */
+async function fetchFile(path, cache = "no-cache") {
+  const response = await fetch(path, { cache, signal: download.signal });
   if (!response.ok || !response.headers.get("etag")?.includes(VERSION)) {
     throw new Error(`${path} is not of release ${VERSION}`);
   }
   progressTime = performance.now();
   return response;
+}
+
+/**
+ * Firefox ends a truncated Brotli body without an error. The second request bypasses the HTTP cache,
+ * which may hold that body.
+ * @param {string} path
+ */
+async function fetchCompleteFile(path) {
+  for (const cache of /** @type {const} */ (["no-cache", "reload"])) {
+    const response = await fetchFile(path, cache);
+    const { size } = await response.clone().blob();
+    if (size >= Number(response.headers.get("decoded-length"))) return response;
+  }
+  throw new Error(`the body of ${path} is shorter than its decoded-length header`);
 }
 
 /**
@@ -89,8 +106,7 @@ async function downloadEngine(cache) {
   const parts = [];
   for (const [index, path] of PART_PATHS.entries()) {
     const cached = await findCached(cache, path);
-    const part = await (cached ?? (await fetchFile(path))).blob();
-    // Firefox ends a compressed body that was cut without an error.
+    const part = await (cached ?? (await fetchCompleteFile(path))).blob();
     if (part.size !== computePartSize(index))
       throw new Error(`${path} has only ${part.size} bytes`);
     if (!cached) await cache.put(path, new Response(part));
@@ -104,7 +120,8 @@ async function downloadRelease() {
   const cache = await caches.open(VERSION);
   const downloads = PATHS.map(async (path) => {
     if (await findCached(cache, path)) return;
-    await cache.put(path, await (path === ENGINE_PATH ? downloadEngine(cache) : fetchFile(path)));
+    const response = path === ENGINE_PATH ? downloadEngine(cache) : fetchCompleteFile(path);
+    await cache.put(path, await response);
   });
   await Promise.all(downloads);
   for (const path of PART_PATHS) await cache.delete(path);
@@ -118,7 +135,7 @@ async function installRelease() {
   const downloadOnce = () => navigator.locks.request(DOWNLOAD_LOCK, downloadRelease);
   if ((await findServedCacheName()) === VERSION) return downloadOnce();
   const timeout = new Promise((resolve) => setTimeout(resolve, TRANSITIONAL_DOWNLOAD_TIMEOUT_MS));
-  await (await caches.open(VERSION)).put(UPDATES_PATH, await fetchFile(UPDATES_PATH));
+  await (await caches.open(VERSION)).put(UPDATES_PATH, await fetchCompleteFile(UPDATES_PATH));
   const completion = downloadOnce().then(() => true);
   completion.catch(() => download.abort());
   if (await Promise.race([completion, timeout])) return;

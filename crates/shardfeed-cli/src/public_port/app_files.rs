@@ -7,7 +7,7 @@ use std::sync::{LazyLock, OnceLock};
 
 use axum::Router;
 use axum::body::Bytes;
-use axum::http::{HeaderMap, StatusCode, Uri, header};
+use axum::http::{HeaderMap, HeaderName, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use data_encoding::HEXLOWER;
@@ -36,6 +36,8 @@ const HOST_TAGS: &str = r#"<link rel="manifest" href="/host/manifest.webmanifest
 const ENGINE_PATH: &str = "/host/engine_bg.wasm";
 const ENGINE_PART_PREFIX: &str = "/host/engine-parts/";
 const ENGINE_PART_BYTES: usize = 256 << 10;
+/// The size of a body before its compression, by which the service worker detects a truncated one.
+const DECODED_LENGTH: HeaderName = HeaderName::from_static("decoded-length");
 /// A service worker controls only the paths below its own.
 const SERVICE_WORKER_PATH: &str = "/service-worker.js";
 pub(crate) const MISSING_APP_MESSAGE: &str = "this build of shardfeed lacks the browser app; \
@@ -204,6 +206,7 @@ async fn serve_file(uri: Uri, request_headers: HeaderMap) -> Response {
         (header::CACHE_CONTROL, "no-cache"),
         (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY),
         (header::CONTENT_TYPE, &file.media_type),
+        (DECODED_LENGTH, &file.content.len().to_string()),
         (header::ETAG, &entity_tag),
         (header::REFERRER_POLICY, "no-referrer"),
         (header::VARY, "accept-encoding"),
