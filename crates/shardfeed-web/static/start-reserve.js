@@ -19,7 +19,7 @@ let partNames = [...PART_NAMES];
 
 async function listParts() {
   const databases = await indexedDB.databases?.().catch(() => undefined);
-  return databases?.flatMap(({ name = "" }) => (PART_NAMES.includes(name) ? [name] : []));
+  return databases && PART_NAMES.filter((name) => databases.some((info) => info.name === name));
 }
 
 /**
@@ -63,7 +63,7 @@ export async function createStartReserve() {
   if (missingNames.length > 0 && (await createDatabase(MARGIN_NAME, MARGIN_BYTES))) {
     for (const name of missingNames) {
       if (!(await createDatabase(name, PART_BYTES))) break;
-      if (!partNames.includes(name)) partNames.push(name);
+      partNames = [...new Set([...partNames, name])].sort();
     }
     indexedDB.deleteDatabase(MARGIN_NAME);
   }
@@ -73,4 +73,18 @@ export async function createStartReserve() {
 export function releaseStartReserve() {
   const name = partNames.shift();
   if (name) indexedDB.deleteDatabase(name);
+}
+
+/**
+ * Deletes the last part, which the page would release last. Resolves to whether that has freed space.
+ * @returns {Promise<boolean>}
+ */
+export async function deleteLastReservePart() {
+  const name = (await listParts())?.at(-1);
+  if (!name) return false;
+  return new Promise((resolve) => {
+    const deletion = indexedDB.deleteDatabase(name);
+    deletion.onsuccess = () => resolve(true);
+    deletion.onerror = deletion.onblocked = () => resolve(false);
+  });
 }

@@ -14,6 +14,7 @@ import { openCommitRecord } from "./commit-record.js";
 import { EngineDownload } from "./engine-download.js";
 import { readFilePrefix, recordAccessHandles } from "./pool-reader.js";
 import { repairPool } from "./pool-repair.js";
+import { deleteLastReservePart, isFirefox } from "./start-reserve.js";
 
 const ENGINE_URL = "./engine.js";
 /** The relay replaces these. `Content-Length` is the compressed size, which a script cannot count. */
@@ -186,6 +187,22 @@ function servePages(device) {
   announceNode({ nodeId });
 }
 
+/**
+ * Makes each opening of a file that fails repeat at once with space from the reserve. Other programs
+ * would take that space before a new worker had loaded the engine.
+ */
+function retryOpeningsWithReserve() {
+  const { prototype } = FileSystemFileHandle;
+  const createHandle = prototype.createSyncAccessHandle;
+  prototype.createSyncAccessHandle = function () {
+    return createHandle.call(this).catch(async (error) => {
+      const isLocked = error.name === "NoModificationAllowedError";
+      if (isLocked || !(await deleteLastReservePart())) throw error;
+      return createHandle.call(this);
+    });
+  };
+}
+
 async function runNode() {
   postMessage({ type: "starting" });
   announceNode({ nodeId: "" });
@@ -197,6 +214,7 @@ async function runNode() {
   /** @type {[EngineModule, WebAssembly.Module]} */
   const [engine, module] = await Promise.all([import(ENGINE_URL), download.compileEngine()]);
   await engine.default({ module_or_path: module });
+  if (isFirefox) retryOpeningsWithReserve();
   await repairPool();
   const commitRecord = await openCommitRecord();
   recordAccessHandles();
