@@ -109,7 +109,7 @@ async fn lift_suspensions(
 
 /// List the stored messages of removed members that no member shows.
 ///
-/// Only admins can. Such a message may have been written before or after the removal.
+/// Only admins can, and the user that remains in a direct conversation. Such a message may have been written before or after the removal.
 #[utoipa::path(get, path = "/v1/groups/{group_id}/late-messages", tag = "groups",
     params(("group_id" = String, Path), PageRequest),
     responses((status = OK, body = LateEntryList)))]

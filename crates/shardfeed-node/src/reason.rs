@@ -74,6 +74,8 @@ define_reasons! {
     DeviceRemoved: Forbidden,
     /// A late deletion must be decided before leaving its group, or before keeping a late entry after it.
     LateDeletionUndecided: Conflict,
+    /// A late message of a revoked device must be kept or deleted before leaving its group.
+    LateMessageUndecided: Conflict,
     /// The late entry is that of a suspended device, which must be confirmed or revoked first.
     SuspensionUndecided: Conflict,
     /// No reachable peer holds the file.

@@ -102,10 +102,14 @@ impl App {
         Ok(members.into_values().collect())
     }
 
-    /// Stores the length of [`Self::list_undecided_members`] in the group's details.
+    /// Stores the length of [`Self::list_undecided_members`] in the details of the group and of its twins,
+    /// which list the same late messages.
     pub(super) fn update_undecided_count(&mut self, group_id: GroupId) -> Result<()> {
-        let count = self.collect_undecided_members(group_id)?.len();
-        self.update_details(group_id, |details| details.undecided_count = count)
+        for group_id in [vec![group_id], self.list_active_twins(group_id)].concat() {
+            let count = self.collect_undecided_members(group_id)?.len();
+            self.update_details(group_id, |details| details.undecided_count = count)?;
+        }
+        Ok(())
     }
 
     /// Invites those of `user_ids` who are [unconfirmed](UndecidedKind::Unconfirmed) and not blocked, and

@@ -1,12 +1,13 @@
 //! The stored messages beyond a cut-off that no member has accepted, and the decisions on them.
 //!
 //! An honest message that raced with a removal cannot be told from a backdated one. Its user decides on
-//! that of a revoked device, and an admin on that of a removed member.
+//! that of a revoked device, and an admin on that of a removed member. The user that remains in a direct
+//! conversation is its admin.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
-use shardfeed_core::group::{AdminAction, Author, CutOff, Membership, OperationBody};
+use shardfeed_core::group::{AdminAction, Author, CutOff, Membership, OperationBody, Role};
 use shardfeed_core::log::{EntryKind, PayloadHeader};
 use shardfeed_core::{GroupId, Hash, Topic, UserId};
 use shardfeed_store::{LogKey, LogKind, LogRow};
@@ -21,6 +22,7 @@ const ENTRY_OVERHEAD_BYTES: usize = 128;
 /// A message that awaits a decision.
 pub(crate) struct LateMessage {
     pub(crate) entry_id: Hash,
+    pub(crate) group_id: GroupId,
     pub(crate) log_key: LogKey,
     pub(crate) membership: Membership,
     pub(crate) source: LateSource,
@@ -74,25 +76,78 @@ impl App {
         Ok(messages)
     }
 
+    /// Fails while a message of one of the user's revoked devices in the group awaits a decision. After a
+    /// departure, the user could not keep it.
+    pub(in crate::app::groups) fn require_decided_messages(
+        &mut self,
+        group_id: GroupId,
+    ) -> Result<()> {
+        if self.require_active_device().is_err()
+            || !self.list_reviewable_group_ids().contains(&group_id)
+        {
+            return Ok(());
+        }
+        match self.list_own_late_messages(group_id)?.first() {
+            Some(message) => Err(Reason::LateMessageUndecided.to_error(format!(
+                "a revoked device wrote a message in group {group_id}; keep or delete the late entry {} first",
+                message.entry_id
+            ))),
+            None => Ok(()),
+        }
+    }
+
+    /// Fails unless this device can decide on the messages of the group's removed members.
+    fn require_late_message_admin(&self, group_id: GroupId) -> Result<()> {
+        let record = self.get_listed_record(group_id)?;
+        self.require_active_device()?;
+        record.require_role(Role::Admin)
+    }
+
+    /// Lists the groups of the conversation `group_id` that pass [`Self::require_late_message_admin`].
+    fn list_administered_groups(&self, group_id: GroupId) -> Vec<GroupId> {
+        let mut group_ids = self.list_merged_groups(group_id);
+        group_ids.retain(|id| self.require_late_message_admin(*id).is_ok());
+        group_ids
+    }
+
+    /// Like [`Self::require_late_message_admin`], for any group of the conversation `group_id`.
+    fn require_conversation_admin(&self, group_id: GroupId) -> Result<()> {
+        match self.list_administered_groups(group_id).is_empty() {
+            true => self.require_late_message_admin(group_id),
+            false => Ok(()),
+        }
+    }
+
     /// Lists the undecided messages of removed members. Fails unless this user is an admin.
     pub(crate) fn list_admins_late_messages(
         &mut self,
         group_id: GroupId,
     ) -> Result<Vec<LateMessage>> {
-        self.require_group_admin(group_id)?;
+        self.require_conversation_admin(group_id)?;
         self.list_removed_members_messages(group_id, usize::MAX)
     }
 
-    /// Lists up to `limit_per_log` undecided messages of each log of a removed member, if this user is an admin.
+    /// Lists up to `limit_per_log` undecided messages of each log of a removed member, in the groups of the
+    /// conversation `group_id` whose admin this user is.
     pub(in crate::app::groups) fn list_removed_members_messages(
         &mut self,
         group_id: GroupId,
         limit_per_log: usize,
     ) -> Result<Vec<LateMessage>> {
         let mut messages = Vec::new();
-        if self.require_group_admin(group_id).is_err() {
-            return Ok(messages);
+        for group_id in self.list_administered_groups(group_id) {
+            self.push_removed_members_messages(group_id, limit_per_log, &mut messages)?;
         }
+        messages.sort_by_key(LateMessage::get_position);
+        Ok(messages)
+    }
+
+    fn push_removed_members_messages(
+        &mut self,
+        group_id: GroupId,
+        limit_per_log: usize,
+        messages: &mut Vec<LateMessage>,
+    ) -> Result<()> {
         let (topic, ledger) = (Topic::Group(group_id), self.load_ledger(group_id)?);
         let logs = self.store.list_logs_of_kind(&topic, LogKind::Group)?;
         for log in logs.iter().filter(|log| has_hidden_entries(log)) {
@@ -105,11 +160,10 @@ impl App {
                 && !roster.get_moderation().is_dismissed(&author.membership)
                 && !self.is_author_hidden(log)?
             {
-                self.push_late_messages(group_id, (author, log), limit_per_log, &mut messages)?;
+                self.push_late_messages(group_id, (author, log), limit_per_log, messages)?;
             }
         }
-        messages.sort_by_key(LateMessage::get_position);
-        Ok(messages)
+        Ok(())
     }
 
     /// Adds to `messages` up to `limit` messages of `log` that this device has not accepted.
@@ -129,6 +183,7 @@ impl App {
             {
                 messages.push(LateMessage {
                     entry_id: entry.hash,
+                    group_id,
                     log_key: log.key,
                     membership: author.membership,
                     source: LateSource {
@@ -198,20 +253,27 @@ impl App {
                 "entry {entry_id} is not a late message of group {group_id}"
             )));
         }
-        let messages = (messages.iter()).map(|message| (message.entry_id, message.source));
-        (collect_prefixes(messages).chunks(MAX_CUT_OFFS)).try_for_each(|prefixes| {
-            self.administer_group(group_id, AdminAction::KeepMessages(prefixes.to_vec()))
-        })
+        for group_id in BTreeSet::from_iter(messages.iter().map(|message| message.group_id)) {
+            let messages = (messages.iter())
+                .filter(|message| message.group_id == group_id)
+                .map(|message| (message.entry_id, message.source));
+            for prefixes in collect_prefixes(messages).chunks(MAX_CUT_OFFS) {
+                self.administer_group(group_id, AdminAction::KeepMessages(prefixes.to_vec()))?;
+            }
+        }
+        Ok(())
     }
 
     /// Leaves the late messages of the removed `user_id` hidden, and lists neither them nor further ones.
     pub fn dismiss_late_messages(&mut self, group_id: GroupId, user_id: UserId) -> Result<()> {
-        self.require_group_admin(group_id)?;
+        self.require_conversation_admin(group_id)?;
         let messages = self.list_removed_members_messages(group_id, 1)?;
-        let memberships = messages.iter().map(|message| message.membership);
-        BTreeSet::from_iter(memberships.filter(|membership| membership.user_id == user_id))
+        let memberships = messages
+            .iter()
+            .map(|message| (message.group_id, message.membership));
+        BTreeSet::from_iter(memberships.filter(|(_, membership)| membership.user_id == user_id))
             .into_iter()
-            .try_for_each(|membership| {
+            .try_for_each(|(group_id, membership)| {
                 self.administer_group(group_id, AdminAction::DismissMessages(membership))
             })
     }
