@@ -46,6 +46,12 @@ The options below were compared by argument unless a result is given.
 The bound of 4 MiB applies to each membership, and so also to a user's revoked devices together, because a stolen primary can certify any number of them.
 It bounds a handover. What members then replicate among themselves falls under the quota of its author.
 
+## A departure with undecided messages
+
+A user that has left lists no late messages, and a direct conversation refused the admin's list, so nobody listed them there. Leaving now fails while the user lists one,
+in groups too, because only that user knows whether its device was stolen. That alone misses a device that reconnects after the departure, so the partner,
+which the roster makes an admin, decides on those. Its list covers every group of the conversation.
+
 ## A second fault
 
 A witness counted by its sequence alone. By the code, a modified client could name a high sequence of its own log before its removal, and every later message would be

@@ -83,3 +83,55 @@ test("a recovery asks about the lost phone, whose message and exclusion are revi
   await followLinks(phonePage, "Chats", "Tea growers");
   await expect(phonePage.getByText(/This device removed .*Lan/)).toBeVisible();
 });
+
+for (const isListedFirst of [true, false])
+  test(`a revoked device's direct message is decided by ${isListedFirst ? "its user before leaving" : "the partner after the departure"}`, async ({
+    cluster,
+  }) => {
+    const mei = await cluster.startMember("Mei");
+    const lan = await cluster.startMember("Lan", mei);
+    const { group_id } = await lan.callApi("POST", "/v1/groups/direct", { user_id: mei.userId });
+    const path = `/v1/groups/${group_id}`;
+    await expect.poll(() => mei.callApi("GET", path).catch(() => null)).toBeTruthy();
+    await mei.callApi("POST", "/v1/groups/join", { group_id });
+    await waitUntilMember(mei, group_id);
+    const { code } = await mei.callApi("POST", "/v1/devices/link-codes", {});
+    const tablet = await cluster.startNode("--link", code, "--peer", mei.endpoint.listen);
+    await tablet.callApi("POST", "/v1/peers", { address: lan.endpoint.listen });
+    await waitUntilMember(tablet, group_id);
+    const { device_id } = await tablet.callApi("GET", "/v1/status");
+    await Promise.all([mei.stop(), lan.stop()]);
+    await tablet.callApi("POST", "/v1/entries", { group_id, content: { text: "Unsent" } });
+    await tablet.stop();
+    await mei.start();
+    await mei.callApi("DELETE", `/v1/devices/${device_id}`);
+    await lan.start();
+    const getEpochId = async (/** @type {TestNode} */ node) =>
+      (await node.callApi("GET", path)).epoch_id;
+    await expect.poll(async () => (await getEpochId(lan)) === (await getEpochId(mei))).toBe(true);
+    if (!isListedFirst) {
+      await mei.callApi("POST", `${path}/leave`, {});
+      await expect.poll(() => lan.callApi("GET", path)).toMatchObject({ partner_state: "left" });
+    }
+    await tablet.start();
+
+    const [decider, list] = isListedFirst
+      ? [mei, "/v1/late-entries"]
+      : [lan, `${path}/late-messages`];
+    await expect.poll(async () => (await decider.callApi("GET", list)).entries).toHaveLength(1);
+    const page = await cluster.openApp(decider);
+    await page.goto(`/#/${isListedFirst ? "members" : "groups"}/${group_id}`);
+    if (isListedFirst) {
+      await clickButton(page, "Leave");
+      await clickButton(page.locator("dialog"), "Leave");
+      await clickButton(page.locator("dialog"), "Review messages");
+    } else {
+      await page
+        .locator(".notice", { hasText: /decision|arrived late/ })
+        .getByRole("link")
+        .click();
+    }
+    await expect(page.getByRole("article")).toContainText("Unsent");
+    await submitDialog(page, "Keep");
+    await lan.waitForEntries(`group_id=${group_id}`, 1);
+  });

@@ -79,7 +79,9 @@ fn assert_profile(fixture: &mut Fixture, nodes: &[NodeIndex], name: &str, about:
     let page = fixture.call(RELAY, |app| {
         Ok(app.get_store().list_entries(&filter, range)?)
     });
-    assert!(page.items.len() == 1 || !nodes.contains(&PRIMARY));
+    // Only the primary deletes the profile from which another device's merge took a field.
+    let expected_count = if nodes.contains(&PRIMARY) { 1 } else { 2 };
+    assert_eq!(page.items.len(), expected_count);
 }
 
 #[test]

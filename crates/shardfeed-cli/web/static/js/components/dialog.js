@@ -89,23 +89,30 @@ export function runCommand({ label, action, consequence }) {
     try {
       await action();
     } catch (error) {
-      offerDeletionReview(error);
+      offerLateEntryReview(error);
     }
   });
 }
 
 /**
- * Leads to the deletions on which the user must decide before leaving a chat. It throws any other `error`.
+ * The keys of the label and the hint for each reason that refuses a departure.
+ * @type {Map<string, Parameters<typeof translate>[0][]>}
+ */
+const REVIEW_KEYS = new Map([
+  ["late_deletion_undecided", ["reviewDeletions", "reviewDeletionsHint"]],
+  ["late_message_undecided", ["reviewMessages", "error_late_message_undecided"]],
+]);
+
+/**
+ * Leads to the late entries on which the user must decide before leaving a chat. It throws any other `error`.
  * @param {unknown} error
  */
-function offerDeletionReview(error) {
+function offerLateEntryReview(error) {
   const reviewHash = "#/devices";
-  const isUndecided = error instanceof ApiError && error.reason === "late_deletion_undecided";
-  if (!isUndecided || location.hash === reviewHash) throw error;
-  const label = translate("reviewDeletions");
-  showFormDialog(label, label, html`<p>${translate("reviewDeletionsHint")}</p>`, () =>
-    location.assign(reviewHash),
-  );
+  const keys = error instanceof ApiError && REVIEW_KEYS.get(error.reason ?? "");
+  if (!keys || location.hash === reviewHash) throw error;
+  const [label, hint] = keys.map((key) => translate(key));
+  showFormDialog(label, label, html`<p>${hint}</p>`, () => location.assign(reviewHash));
 }
 
 /** @param {Command | false | null | undefined} command */

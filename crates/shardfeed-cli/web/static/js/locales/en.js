@@ -119,6 +119,8 @@ export default {
     "This device already belongs to that account. Enter the code or phrase on the new device.",
   error_suspension_undecided:
     "This comes from a suspended device. Revoke that device first, or confirm it to accept all that it did.",
+  error_late_message_undecided:
+    "A device that you revoked wrote messages in this chat. Keep or delete each one before you leave.",
   error_late_deletion_undecided:
     "The device deleted something before it wrote this. Keep or undo that deletion first.",
   errorFileChanged: "{name} was changed or deleted. Remove it here and attach it again.",
@@ -298,6 +300,9 @@ export default {
   lateMessages: "Messages from former members",
   lateMessagesHint:
     "These arrived after their author was removed, and may have been written before or after that. No member sees them until an admin keeps them.",
+  latePartnerMessages: "Messages that arrived late",
+  latePartnerMessagesHint:
+    "These arrived after their author left, and may come from a device that was lost or stolen. The chat shows only those that you keep.",
   lateMissingEntry: "an entry that is not on this device",
   latePost: "Written on a device that its owner has since revoked.",
   lateProfile: "Your profile, with the name “{name}”",
@@ -491,6 +496,7 @@ export default {
   reviewDeletions: "Review deletions",
   reviewDeletionsHint:
     "A device that you revoked deleted messages of yours in this chat. Keep or undo each deletion before you leave.",
+  reviewMessages: "Review messages",
   reviewDeviceHint:
     "A revoked device linked this one, so it is suspended. A thief may have added it: revoke it unless you recognise its ID.",
   reviewDeviceKeep: "This is mine",

@@ -111,6 +111,8 @@ const messages = {
   error_already_linked: "本设备已经属于该账号。请在新设备上输入。",
   error_suspension_undecided:
     "这来自一台已暂停的设备。请先吊销该设备，或确认它以接受它的全部操作。",
+  error_late_message_undecided:
+    "你吊销的一台设备在这个聊天里写了消息。退出之前，请先保留或删除每一条。",
   error_late_deletion_undecided: "该设备在写这一条之前删除过内容。请先保留或撤销那次删除。",
   errorFileChanged: "{name} 已被修改或删除。请先移除，再重新添加。",
   errorFileCount: "最多只能添加 {count} 个文件。",
@@ -260,6 +262,9 @@ const messages = {
   lateMessages: "前成员的消息",
   lateMessagesHint:
     "这些消息在作者被移出之后才送达，可能写于移出之前，也可能写于之后。管理员保留之前，成员都看不到。",
+  latePartnerMessages: "迟到的消息",
+  latePartnerMessagesHint:
+    "这些消息在对方退出之后才送达，可能来自丢失或被盗的设备。聊天里只显示你保留的消息。",
   lateMissingEntry: "一条不在本设备上的内容",
   latePost: "这条内容写于一台现已被主人吊销的设备。",
   lateProfile: "你的个人资料，名字为“{name}”",
@@ -435,6 +440,7 @@ const messages = {
   reviewDeletions: "查看删除",
   reviewDeletionsHint:
     "你吊销的一台设备删除了你在这个聊天里的消息。退出之前，请先保留或撤销每一次删除。",
+  reviewMessages: "查看消息",
   reviewDeviceHint:
     "这台设备是由已吊销的设备关联的，因此已暂停。它可能是别人加的；如果不认识它的 ID，请吊销。",
   reviewDeviceKeep: "这是我的设备",

@@ -16,9 +16,9 @@ import { fetchProfile, fetchUsers } from "../users.js";
 
 /**
  * Lists for an admin the messages of removed members that no member shows.
- * @param {{path: string}} props `path` is that of the group.
+ * @param {{path: string, isDirect: boolean}} props `path` is that of the group.
  */
-export function LateMessages({ path }) {
+export function LateMessages({ path, isDirect }) {
   /** @type {import("../components/list.js").ListWindow<LateMessage>} */
   const messages = useList("late messages", async (count) => {
     const page = await fetchList(`${path}/late-messages`, "entries", {}, count);
@@ -30,8 +30,8 @@ export function LateMessages({ path }) {
   });
   if (!messages.items?.length) return null;
   return html`
-    <h2>${translate("lateMessages")}</h2>
-    ${renderHint(translate("lateMessagesHint"))}
+    <h2>${translate(isDirect ? "latePartnerMessages" : "lateMessages")}</h2>
+    ${renderHint(translate(isDirect ? "latePartnerMessagesHint" : "lateMessagesHint"))}
     ${renderList(messages, { getKey: getEntryKey, renderItem: (message) => renderLateMessage(path, message) })}`;
 }
 

@@ -50,11 +50,11 @@ export function MembersView({ id }) {
         group && [
           renderGroupCard(group, inviteeCount),
           group.can_invite && html`<${Decisions} path=${path} canModerate=${isAdmin(group)} />`,
-          isAdmin(group) &&
+          (group.direct_user_id ? !group.is_partner_blocked : isAdmin(group)) &&
             group.undecided_count > 0 &&
             !status.is_removed &&
             !status.is_suspended &&
-            html`<${LateMessages} path=${path} />`,
+            html`<${LateMessages} path=${path} isDirect=${!!group.direct_user_id} />`,
           // Without the messages, a device cannot tell members from invitees.
           group.state === "member" &&
             renderList(members, {
