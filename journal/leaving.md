@@ -27,6 +27,14 @@ Only a handover carried its tombstone, and the user's other devices receive none
 (`former_members_deletion_reaches_its_users_other_device`). Letting each device sign a tombstone of its own was rejected: one that did not yet know of a revocation
 would turn a thief's deletion into a valid one. A deletion on a full disk writes no setting.
 
+## Delivery labels
+
+A kept chat shows labels, and three were wrong (`tests/node/groups/delivery_states.rs`). The last leaver kept the receipt of a mirror that had deleted the group. A handover's
+receipt confirmed no file, and no entry of an excluded user or a removed device.
+
+A complete receipt now confirms both. In an empty group, the withdrawal is derived when the timeline is read. Calling `reset_receipts` was rejected: it would request a receipt that nobody
+can give, and mark a message that never had one as sent. Former members and the user's other devices may still hold a copy, so the label is "Sent, copy unconfirmed".
+
 ## Cost
 
 - The last member, and members that leave at the same moment, choose **Erase now** on each device.

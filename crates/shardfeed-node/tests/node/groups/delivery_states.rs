@@ -101,15 +101,30 @@ fn receipt_of_a_handover_confirms_a_leavers_file() {
         fixture.call(phone, App::leave_group);
         fixture.reconnect_nodes(&offline_nodes);
         fixture.wait_for_state(tablet, GroupState::Left);
-        for node in [phone, tablet]
-            .into_iter()
-            .take(2 - usize::from(is_sent_offline))
-        {
+        let holder_count = if is_sent_offline { 1 } else { 2 };
+        for &node in &[phone, tablet][..holder_count] {
             assert_eq!(list_labels(&mut fixture, node), [Label::StoredElsewhere]);
             restart_node(&mut fixture, node);
             assert_eq!(list_labels(&mut fixture, node), [Label::StoredElsewhere]);
         }
     }
+}
+
+#[test]
+fn receipt_of_a_member_that_joined_later_confirms_a_leavers_file() {
+    let mut fixture = Fixture::new(5);
+    let leaver = fixture.add_member(LEFT_RELAY);
+    fixture.disconnect_nodes(&[leaver]);
+    let file = fixture.attach_file(leaver, Visibility::Group, PHOTO_BYTES);
+    fixture.call(leaver, App::leave_group);
+    let newcomer = fixture.add_member(LEFT_RELAY);
+    fixture.disconnect_nodes(&[FOUNDER]);
+    fixture.reconnect_nodes(&[leaver]);
+    assert_eq!(list_labels(&mut fixture, leaver), [Label::StoredElsewhere]);
+    restart_node(&mut fixture, leaver);
+    assert_eq!(list_labels(&mut fixture, leaver), [Label::StoredElsewhere]);
+    fixture.network.stop_node(leaver);
+    fixture.assert_readable(newcomer, &file);
 }
 
 fn check_delivery_state_after(removal: Removal) {
@@ -167,4 +182,26 @@ fn revoked_device_shows_the_delivery_of_kept_messages() {
 #[test]
 fn excluded_user_shows_the_delivery_of_kept_messages() {
     check_delivery_state_after(Removal::Exclusion);
+}
+
+/// See `journal/bugs/undecided_message_withholds_receipt.md`.
+#[test]
+#[should_panic(expected = "the kept message lacks stored_elsewhere")]
+fn kept_message_is_stored_elsewhere_while_another_is_undecided() {
+    let mut fixture = Fixture::new(6);
+    let member = fixture.add_member(LEFT_RELAY);
+    fixture.disconnect_nodes(&[member]);
+    fixture.send_message(member, "kept");
+    let entry_ids = [fixture.list_entries(member)[0].entry_id];
+    fixture.send_message(member, "undecided");
+    fixture.call_with_user(FOUNDER, App::exclude_member, member);
+    fixture.reconnect_nodes(&[member]);
+    fixture.call(FOUNDER, |app, id| app.keep_late_messages(id, &entry_ids));
+    fixture.wait_for_texts(FOUNDER, &["kept"]);
+    fixture.network.run_for(REPETITION_TIMEOUT);
+    assert_eq!(
+        list_labels(&mut fixture, member)[0],
+        Label::StoredElsewhere,
+        "the kept message lacks stored_elsewhere"
+    );
 }
