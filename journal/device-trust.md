@@ -56,3 +56,22 @@ which the roster makes an admin, decides on those. Its list covers every group o
 
 A witness counted by its sequence alone. By the code, a modified client could name a high sequence of its own log before its removal, and every later message would be
 shown once handovers stored it. A prefix that a removed party named now counts only if the entry with its hash is stored.
+
+## A revocation after the membership
+
+A former member appends no `RevokeDevice`, so the roster never learned of it. After an exclusion, members applied the revoked device's deletions as an excluded member's.
+After a departure, its messages waited for cut-offs for ever (`handover/former_users.rs`).
+
+| Question | Option | Effect |
+|---|---|---|
+| How do members learn of it? | The receiver declines that device's logs | Its unsent messages are never listed. |
+| | The receiver copies the sender's certificate (chosen) | It ends an epoch, so the copies are limited to 64 per user. |
+| Which cut-off applies after a departure? | Zero | Every earlier message of the device is marked late. |
+| | That of a departure by a device that is not revoked | Built first. The leaver's later revocation removed the cut-off, and the stored deletion erased its target. |
+| | The earliest of all departures (chosen) | It also outlasts a return, at which the primary names heads that include undecided messages. |
+
+Three limits follow from the code and have no test:
+
+- A sender that presents its earlier certificate to a member that lacks its user's root counts as live.
+- If the leaver is revoked too, its departure may name entries that a thief wrote later. A receiver that lacks part of that prefix takes none of the log from a revoked sender.
+- A copied revocation under a later delegation bars the user's unconfirmed devices, and a former member cannot confirm one. After an exclusion, their deletions then have no effect.

@@ -11,10 +11,11 @@ use shardfeed_core::group::{
 use shardfeed_core::log::{EntryKind, PayloadHeader};
 use shardfeed_core::replica::Replica;
 use shardfeed_core::tree::LeafSpec;
-use shardfeed_core::{DeviceId, GroupId, Hash, Selection, Subscription, Topic, UserId};
+use shardfeed_core::{DeviceId, GroupId, Hash, LogId, Selection, Subscription, Topic, UserId};
 use shardfeed_store::{LogKind, LogRow};
 
 use super::departure_cut_offs::DepartureCutOffs;
+use super::revocations::has_final_revocation;
 use crate::Result;
 use crate::app::App;
 
@@ -41,6 +42,52 @@ impl Ledger {
     pub(super) fn get_departure_cut_offs(&self) -> &DepartureCutOffs {
         (self.departure_cut_offs)
             .get_or_init(|| DepartureCutOffs::compute(&self.graph, &self.roster))
+    }
+
+    /// Returns how much of the message log `log_id` has authority. A primary that has left names no
+    /// cut-offs, so those of the departure stand in for them. Those that it names in a later admission
+    /// may include messages that still await a decision.
+    pub(super) fn get_message_visibility(&self, author: &Author, log_id: &LogId) -> Visibility {
+        let (roster, membership) = (&self.roster, author.membership);
+        let visibility = roster.get_visibility(author, log_id);
+        if !roster.is_removed(&membership)
+            || roster.is_excluded(&membership)
+            || !has_final_revocation(roster, author)
+        {
+            return visibility;
+        }
+        let has_named_cut_offs = roster.iter_valid_operations(&self.graph).any(|operation| {
+            operation.source.author.membership == membership
+                && matches!(&operation.change, Change::RevokeDevice(revocation)
+                    if revocation.device_id == author.device_id && revocation.cut_offs.is_some())
+        });
+        if has_named_cut_offs {
+            return visibility;
+        }
+        // Of several cut-offs the earliest applies, so that a thief's departure extends none.
+        let departures = (self.iter_departures())
+            .filter(|departure| departure.source.author.membership == membership);
+        departures.fold(visibility, |earliest, departure| {
+            let Change::Remove { cut_offs, .. } = &departure.change else {
+                return earliest;
+            };
+            let cut_off = cut_offs.iter().find(|cut_off| cut_off.log_id == *log_id);
+            match (earliest, cut_off) {
+                (Visibility::Hidden, _) | (_, None) => Visibility::Hidden,
+                (Visibility::Until(held), Some(cut_off)) if held.sequence <= cut_off.sequence => {
+                    earliest
+                }
+                (_, Some(cut_off)) => Visibility::Until(*cut_off),
+            }
+        })
+    }
+
+    /// Whether a device that is not revoked signed a valid departure of `membership`.
+    pub(super) fn has_unrevoked_leaver(&self, membership: Membership) -> bool {
+        let mut leavers = (self.iter_departures()).map(|departure| &departure.source.author);
+        leavers.any(|leaver| {
+            leaver.membership == membership && !has_final_revocation(&self.roster, leaver)
+        })
     }
 
     /// Whether `membership` ended by its own user's choice.

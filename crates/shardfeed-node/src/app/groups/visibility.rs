@@ -67,7 +67,7 @@ impl App {
         let ledger = self.load_ledger(group_id)?;
         (ledger.get_departure_cut_offs()).save_cut_off(&mut self.store, &author.membership, log)?;
         let roster = &ledger.roster;
-        let visibility = roster.get_visibility(&author, &log.head.log_id);
+        let visibility = ledger.get_message_visibility(&author, &log.head.log_id);
         let head = match visibility {
             Visibility::Until(CutOff {
                 log_id,
@@ -81,7 +81,7 @@ impl App {
             _ => None,
         };
         self.store.set_message_cutoff(log, head)?;
-        let mut limit = self.accept_late_entries(group_id, roster, &author, log)?;
+        let mut limit = self.accept_late_entries(group_id, &ledger, &author, log)?;
         if self.is_author_hidden(log)? {
             limit = Some(0);
         } else if let (Some(limit), Visibility::Visible) = (limit, visibility) {

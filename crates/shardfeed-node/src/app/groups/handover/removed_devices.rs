@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use shardfeed_core::group::{Author, Change, Role};
+use shardfeed_core::group::{Author, Change, OperationBody, Role};
 use shardfeed_core::replica::{LogRequest, Replica};
 use shardfeed_core::tree::{AuthorityProof, DeviceCertificate};
 use shardfeed_core::{GroupId, Hash, Topic, UserId};
@@ -18,12 +18,17 @@ use crate::app::groups::control_message::{Hello, create_protocol_error};
 use crate::app::groups::control_verdict::{BATCH_TARGET_BYTES, covers_operation};
 use crate::app::groups::ledger::get_membership_subscription;
 use crate::app::groups::mirrors::MAX_NAMED_RECIPIENTS;
+use crate::app::groups::revocations::has_final_revocation;
 use crate::app::identity::DeviceState;
 use crate::{App, Result};
 
 /// Names a topic's record of the users whose exclusion by this revoked device no member has shown.
 const UNDELIVERED_EXCLUSIONS_RECORD: GroupValue<Option<BTreeSet<UserId>>> =
     GroupValue::new(b"handover undelivered exclusions");
+
+/// Each revocation ends an epoch, and a former member can create any number of devices. No sender's is
+/// copied once the roster has this many of its user.
+const MAX_FORMER_USER_REVOCATIONS: usize = 64;
 
 impl ControlSession {
     /// Whether the peer has sent a certificate that shows the device of `author` as removed.
@@ -192,12 +197,51 @@ impl App {
         let record = certificate.as_ref().and_then(|stored| stored.record());
         Ok(
             record.is_some_and(|record| DeviceState::from(&record.status) == DeviceState::Revoked)
-                || ledger.roster.iter_revocations(&user_id).any(|removal| {
-                    removal.device_id == peer.device_id
-                        && !removal.is_retirement
-                        && !removal.is_suspension
-                }),
+                || has_final_revocation(&ledger.roster, peer),
         )
+    }
+
+    /// Copies the revocation of the sender `peer` into the group if its user is no member and so cannot.
+    /// Every member would otherwise apply its deletions. `presented` is the certificate in its hello.
+    /// Returns whether this device may take the sender's entries.
+    pub(super) fn copy_sender_revocation(
+        &mut self,
+        session: &ControlSession,
+        peer: &Author,
+        presented: &DeviceCertificate,
+    ) -> Result<bool> {
+        if session.peer_state != DeviceState::Revoked {
+            return Ok(true);
+        }
+        let (group_id, user_id) = (session.group_id, peer.membership.user_id);
+        let ledger = self.load_ledger(group_id)?;
+        if has_final_revocation(&ledger.roster, peer)
+            || !ledger.roster.is_removed(&peer.membership) && !ledger.is_addition_void(peer)
+        {
+            return Ok(true);
+        }
+        let stored = self.store.certify_device(&user_id, peer.device_id)?;
+        let mut certificates =
+            (stored.iter().map(DeviceCertificate::from)).chain([presented.clone()]);
+        let proof = certificates.find(|certificate| {
+            (certificate.proof.record())
+                .is_some_and(|record| DeviceState::from(&record.status) == DeviceState::Revoked)
+        });
+        // Without a certificate, the roster's suspension is what shows the sender as revoked.
+        let Some(proof) = proof else {
+            return Ok(true);
+        };
+        if ledger.roster.iter_revocations(&user_id).count() >= MAX_FORMER_USER_REVOCATIONS {
+            return Ok(false);
+        }
+        let body = OperationBody::RevokeDevice {
+            proof: Box::new(proof),
+            cut_offs: None,
+            confirmed_devices: Vec::new(),
+        };
+        self.append_operation(group_id, body)?;
+        self.review_group(group_id)?;
+        Ok(true)
     }
 
     /// Like `apply_transfer`, for a `peer` that was retired or revoked.
