@@ -100,7 +100,13 @@ test("a revoked device's deletion and unfollow are reviewed", async ({ cluster }
   const page = await cluster.openApp(laptop);
   await followLinks(page, "Settings", "Devices");
   const cards = page.getByRole("article");
-  await clickButton(cards.filter({ hasText: "Deleted: Tea is ready" }), "Undo");
+  const deletion = cards.filter({ hasText: "Deleted: Tea is ready" });
+  await expect(deletion.getByRole("button")).toHaveText([
+    "Undo",
+    "Publish again",
+    "Delete for everyone",
+  ]);
+  await clickButton(deletion, "Undo");
   await completeDialog(page);
   await clickButton(cards.filter({ hasText: /Unfollowed.*Lan/ }), "Keep");
   await completeDialog(page);

@@ -92,10 +92,25 @@ function readCount(value) {
  */
 export function summarizeEntry(entry) {
   const [attachment] = readAttachments(entry);
-  const kind = attachment?.media_type.split("/")[0];
-  const label =
-    kind === "image" ? "summaryPicture" : kind === "audio" ? "summaryVoice" : "summaryFile";
-  return readString(entry.content.text).slice(0, 200) || (attachment ? translate(label) : "");
+  return readString(entry.content.text).slice(0, 200) || (attachment ? formatKind(attachment) : "");
+}
+
+/**
+ * Returns the whole text of `entry` and a line for each of its files, for a user who decides whether to publish it.
+ * @param {Entry} entry
+ */
+export function describeContent(entry) {
+  const files = readAttachments(entry).map((file) => `${formatKind(file)} ${file.name}`);
+  const lines = [readString(entry.content.text), ...files].filter(Boolean);
+  return lines.join("\n") || JSON.stringify(entry.content).slice(0, 200);
+}
+
+/** @param {Attachment} attachment */
+function formatKind({ media_type }) {
+  const kind = media_type.split("/")[0];
+  return translate(
+    kind === "image" ? "summaryPicture" : kind === "audio" ? "summaryVoice" : "summaryFile",
+  );
 }
 
 /**

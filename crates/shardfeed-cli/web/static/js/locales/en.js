@@ -122,7 +122,7 @@ export default {
   error_late_message_undecided:
     "A device that you revoked wrote messages in this chat. Keep or delete each one before you leave.",
   error_late_deletion_undecided:
-    "The device deleted something before it wrote this. Keep or undo that deletion first.",
+    "The device deleted something before it wrote this. Decide on that deletion first.",
   errorFileChanged: "{name} was changed or deleted. Remove it here and attach it again.",
   errorFileCount: "You can attach at most {count} files.",
   errorFileSize: "{name} is larger than the limit of 1 GiB.",
@@ -269,6 +269,7 @@ export default {
     "{user} will count as a member, and can read what you write here until the removal arrives or an admin repeats it. Continue only if no other member will come online.",
   keep: "Keep",
   keepChangeHint: "This change takes effect everywhere, as if you had made it now.",
+  keepDeletion: "Delete for everyone",
   keepDeletionHint: "This is deleted for everyone. That cannot be undone.",
   keepHint:
     "This entry, and the ones of the same kind that the device wrote before it, are shown to everyone.",
@@ -314,6 +315,8 @@ export default {
   leaveAndDelete: "Leave and delete",
   leaveAndDeleteHint:
     "The messages disappear from all of your devices, and this cannot be undone. They are erased once another member or a mirror has them. You need a new invitation to return.",
+  leaveEndsGroupHint:
+    "You are the last member, so the group ends and nobody can invite you back. You can still read its messages, but cannot write.",
   leaveHint:
     "You can still read the earlier messages, but get no new ones and cannot write. You need a new invitation to return.",
   leaveLastHint:
@@ -495,7 +498,7 @@ export default {
   restrictPostingHint: "Other members can still read, but cannot write.",
   reviewDeletions: "Review deletions",
   reviewDeletionsHint:
-    "A device that you revoked deleted messages of yours in this chat. Keep or undo each deletion before you leave.",
+    "A device that you revoked deleted messages of yours in this chat. Decide on each deletion before you leave.",
   reviewMessages: "Review messages",
   reviewDeviceHint:
     "A revoked device linked this one, so it is suspended. A thief may have added it: revoke it unless you recognise its ID.",

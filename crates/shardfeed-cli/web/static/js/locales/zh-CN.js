@@ -113,7 +113,7 @@ const messages = {
     "这来自一台已暂停的设备。请先吊销该设备，或确认它以接受它的全部操作。",
   error_late_message_undecided:
     "你吊销的一台设备在这个聊天里写了消息。退出之前，请先保留或删除每一条。",
-  error_late_deletion_undecided: "该设备在写这一条之前删除过内容。请先保留或撤销那次删除。",
+  error_late_deletion_undecided: "该设备在写这一条之前删除过内容。请先处理那次删除。",
   errorFileChanged: "{name} 已被修改或删除。请先移除，再重新添加。",
   errorFileCount: "最多只能添加 {count} 个文件。",
   errorFileSize: "{name} 超过了 1 GiB 的上限。",
@@ -236,6 +236,7 @@ const messages = {
     "{user} 将被视为成员。在移除记录传到或管理员再次移除之前，对方能读到你在这里写的内容。只有在不会再有其他成员上线时才继续。",
   keep: "保留",
   keepChangeHint: "这项更改将在所有地方生效，就像你现在亲自做的一样。",
+  keepDeletion: "对所有人删除",
   keepDeletionHint: "这条内容将对所有人删除，且无法恢复。",
   keepHint: "这一条，以及该设备在它之前写的同类内容，将对所有人显示。",
   keepMessageHint: "这条消息，以及同一设备在它之前写到这个聊天里的消息，将对所有成员显示。",
@@ -276,6 +277,8 @@ const messages = {
   leaveAndDelete: "退出并删除",
   leaveAndDeleteHint:
     "消息将从你的所有设备上消失，无法恢复，并在其他成员或代存中继站收到后清除。再次加入需要新的邀请。",
+  leaveEndsGroupHint:
+    "你是最后一位成员，退出后本群就此结束，没有人能再邀请你。你仍可阅读以前的消息，但不能发言。",
   leaveHint: "你仍可阅读以前的消息，但不会再收到新消息，也不能发言。再次加入需要新的邀请。",
   leaveLastHint:
     "你是最后一位成员，消息和文件将永久丢失。由于没有人能接收，你的每台设备都会隐藏并保留它们，直到你在该设备上选择“立即清除”。",
@@ -438,8 +441,7 @@ const messages = {
   restrictPosting: "仅管理员发言",
   restrictPostingHint: "其他成员仍可阅读，但不能发言。",
   reviewDeletions: "查看删除",
-  reviewDeletionsHint:
-    "你吊销的一台设备删除了你在这个聊天里的消息。退出之前，请先保留或撤销每一次删除。",
+  reviewDeletionsHint: "你吊销的一台设备删除了你在这个聊天里的消息。退出之前，请先处理每一次删除。",
   reviewMessages: "查看消息",
   reviewDeviceHint:
     "这台设备是由已吊销的设备关联的，因此已暂停。它可能是别人加的；如果不认识它的 ID，请吊销。",

@@ -14,7 +14,7 @@ import { getEntryKey } from "../components/entry.js";
 import { renderList, useList } from "../components/list.js";
 import { getDeviceState, Screen } from "../components/screen.js";
 import { formatUser } from "../components/user.js";
-import { readId, readString, summarizeEntry } from "../content.js";
+import { describeContent, readId, readString } from "../content.js";
 import { clearDrafts } from "../draft-states.js";
 import { formatTimestamp, translate } from "../i18n.js";
 import { getRoute } from "../navigation.js";
@@ -171,8 +171,7 @@ async function fetchSubject(entry) {
     return `${translate("lateProfile", { name })}\n${readString(content.about)}`
       .trim()
       .slice(0, 200);
-  if (kind === "entry" || kind === "deletion")
-    return summarizeEntry(entry) || JSON.stringify(content).slice(0, 200);
+  if (kind === "entry" || kind === "deletion") return describeContent(entry);
   if (kind === "group_name") return name;
   const [userId, groupId] = [readId(content.user_id), readId(content.group_id)];
   if (userId) return formatUser(await fetchProfile(userId));
@@ -218,6 +217,11 @@ function renderLateEntry(entry, isPrimary) {
     consequence: translate(isEntry ? "deleteHint" : "undoChangeHint"),
     action: () => sendDecision("delete"),
   };
+  const deleteTarget = {
+    ...keep,
+    label: translate("keepDeletion"),
+    consequence: translate("keepDeletionHint"),
+  };
   const commands = isDeletion
     ? [
         renderCommand({
@@ -231,7 +235,7 @@ function renderLateEntry(entry, isPrimary) {
             label: translate("publishAgain"),
             consequence: translate("undoDeletionHint"),
           }),
-        renderCommand({ ...keep, consequence: translate("keepDeletionHint") }, "danger"),
+        renderCommand(deleteTarget, "danger"),
       ]
     : [
         renderCommand(undo, "danger"),

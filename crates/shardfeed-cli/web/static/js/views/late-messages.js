@@ -6,7 +6,7 @@ import { renderCommand } from "../components/dialog.js";
 import { getEntryKey } from "../components/entry.js";
 import { renderList, useList } from "../components/list.js";
 import { formatUser, renderUserLink } from "../components/user.js";
-import { summarizeEntry } from "../content.js";
+import { describeContent } from "../content.js";
 import { formatTimestamp, translate } from "../i18n.js";
 import { sendChange, useQuery } from "../session.js";
 import { html } from "../ui.js";
@@ -40,7 +40,7 @@ export function LateMessages({ path, isDirect }) {
  * @param {LateMessage} message
  */
 function renderLateMessage(path, message) {
-  const { entry_id, author, user, content, timestamp } = message;
+  const { entry_id, author, user, timestamp } = message;
   const dismiss = {
     label: translate("dismissMessages"),
     consequence: translate("dismissMessagesHint", { user: formatUser(user) }),
@@ -51,12 +51,10 @@ function renderLateMessage(path, message) {
     consequence: translate("keepMessageHint"),
     action: () => sendChange("POST", `${path}/late-messages/keep`, { entry_ids: [entry_id] }),
   };
-  // The admin publishes the whole text, so no summary may hide a part of it.
-  const text = typeof content.text === "string" && content.text ? content.text : null;
   return html`
     <article class="card stack unread">
       ${renderUserLink(author, user.name, formatTimestamp(timestamp))}
-      <p class="text" dir="auto">${text ?? (summarizeEntry(message) || JSON.stringify(content).slice(0, 200))}</p>
+      <p class="text" dir="auto">${describeContent(message)}</p>
       <div class="row wrap actions">${renderCommand(dismiss, "danger")}${renderCommand(keep)}</div>
     </article>`;
 }
