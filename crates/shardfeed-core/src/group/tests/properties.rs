@@ -205,10 +205,12 @@ proptest! {
     }
 
     /// An exclusion is permanent if it took effect in its author's view, as that of any unmodified client does.
+    /// Any other exclusion is permanent too, unless the steps include a demotion.
     #[test]
     fn merging_views_readmits_no_excluded_member(steps in generate_steps()) {
         let mut views = run_steps(&[]);
         let mut authorized_targets = BTreeSet::new();
+        let has_demotion = steps.iter().any(|(action, ..)| *action == 9);
         for step @ (action, author, target) in steps.into_iter().filter(|(action, ..)| *action != 8) {
             run_step(&mut views, step);
             let (view, membership) = (&views[usize::from(author)], Membership::from(get_user_id(target)));
@@ -219,7 +221,7 @@ proptest! {
         let merged = merge_views(views.iter()).compute_roster();
         for roster in views.iter().map(View::compute_roster) {
             // Users above 2 are not admins at first, so they removed nobody unless appointed.
-            for membership in (3..USER_COUNT).map(|user| Membership::from(get_user_id(user))).filter(|membership| authorized_targets.contains(membership)) {
+            for membership in (3..USER_COUNT).map(|user| Membership::from(get_user_id(user))).filter(|membership| !has_demotion || authorized_targets.contains(membership)) {
                 prop_assert!(!roster.is_removed(&membership) || merged.is_removed(&membership) || merged.was_admin(&membership));
             }
         }
