@@ -101,6 +101,9 @@ impl Node {
                     create_query(Some(user_id), None),
                 )]);
                 for group in app.list_groups()? {
+                    if group.is_deleted {
+                        continue;
+                    }
                     let name = match group.direct_user_id {
                         Some(partner_id) => app.get_profile(partner_id)?.name.unwrap_or_default(),
                         None => group.name,

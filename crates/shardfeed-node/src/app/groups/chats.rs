@@ -64,6 +64,8 @@ impl App {
         };
         let last_message = match group.role {
             Some(MemberRole::Mirror) => None,
+            // A query covers the whole conversation, of which the user may keep another part.
+            _ if group.is_deleted => None,
             _ => self
                 .list_timeline(
                     &query,
@@ -75,7 +77,10 @@ impl App {
                 .entries
                 .pop(),
         };
-        let (unread_count, first_unread_entry_id) = self.find_unread(group_id)?;
+        let (unread_count, first_unread_entry_id) = match group.is_deleted {
+            true => (0, None),
+            false => self.find_unread(group_id)?,
+        };
         let mut last_activity_ms = self.compute_activity_time(group_id, last_message.as_ref())?;
         // A delayed message moves its chat up, where it stays once it is read.
         if let Some(message) = last_message.as_ref().filter(|_| unread_count > 0)

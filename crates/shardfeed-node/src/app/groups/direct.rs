@@ -186,6 +186,7 @@ impl App {
         groups.sort_by_key(|(group_id, record)| {
             (
                 record.has_ended(),
+                self.awaits_erasure(*group_id),
                 self.has_partner_left(*group_id),
                 record.state != GroupState::Member,
             )
@@ -205,6 +206,24 @@ impl App {
             group_ids.push(group_id);
         }
         group_ids
+    }
+
+    /// Whether the membership has ended, and this device keeps the deleted messages for their handover.
+    fn awaits_erasure(&self, group_id: GroupId) -> bool {
+        self.get_record(group_id).is_ok_and(GroupRecord::has_ended) && self.awaits_purge(group_id)
+    }
+
+    /// Whether `group_id` is a deleted part of a conversation of which the user keeps another part.
+    pub(super) fn is_deleted_twin(&self, group_id: GroupId) -> bool {
+        self.awaits_erasure(group_id) && !self.awaits_erasure(self.list_merged_groups(group_id)[0])
+    }
+
+    /// Whether `group_id` stands for its conversation in the list of groups. The deleted parts of a
+    /// conversation have an item of their own, so that the user can erase them.
+    pub(super) fn has_list_item(&self, group_id: GroupId) -> bool {
+        let group_ids = self.list_merged_groups(group_id);
+        group_ids[0] == group_id
+            || group_ids.into_iter().find(|id| self.awaits_erasure(*id)) == Some(group_id)
     }
 
     /// Repeats `event` for each other id of the conversation that it names. A query for any of them,

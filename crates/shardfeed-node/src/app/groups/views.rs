@@ -113,7 +113,7 @@ pub struct GroupView {
     /// confirm the invitation.
     pub awaits_confirmation: bool,
     /// Whether the user has deleted the chat. It is listed, without messages, only while this device
-    /// keeps them for their delivery.
+    /// keeps them for their delivery, also beside a new direct conversation with the same user.
     pub is_deleted: bool,
     /// Whether the state is `left` only on the word of a removed device, which may never have told the
     /// members. Leaving again tells them.
@@ -159,7 +159,7 @@ impl App {
     pub fn list_groups(&self) -> Result<Vec<GroupView>> {
         let mut group_ids = BTreeSet::from_iter(self.groups.sent_requests.iter_group_ids());
         for group_id in self.groups.registry.list_ids() {
-            if self.is_listed(group_id)? && self.list_merged_groups(group_id)[0] == group_id {
+            if self.is_listed(group_id)? && self.has_list_item(group_id) {
                 group_ids.insert(group_id);
             }
         }
@@ -203,9 +203,10 @@ impl App {
                 .as_ref()
                 .map(|invitation| invitation.get_signer().user_id),
             refusal: None,
-            is_deleted: details.is_deleted
-                && (self.list_merged_groups(group_id).into_iter())
-                    .all(|id| self.get_details(id).is_ok_and(|twin| twin.is_deleted)),
+            is_deleted: self.is_deleted_twin(group_id)
+                || details.is_deleted
+                    && (self.list_merged_groups(group_id).into_iter())
+                        .all(|id| self.get_details(id).is_ok_and(|twin| twin.is_deleted)),
             is_departure_unverified: self.is_departure_unverified(group_id)?,
             refused_members: self.list_refused_members(group_id)?,
             epoch_id: record.current_epoch,
@@ -232,6 +233,7 @@ impl App {
                 (self.find_waiting_reason(twin_id, twin)).filter(|reason| {
                     (*reason == WaitingFor::Delivery || self.has_unreadable_message(twin_id, twin))
                         && twin.is_active() == record.is_active()
+                        && !self.is_deleted_twin(twin_id)
                 })
             })
         })

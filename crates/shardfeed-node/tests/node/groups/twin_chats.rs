@@ -497,3 +497,52 @@ fn message_of_a_stale_device_reaches_a_partner_that_restarted_the_chat_without_a
         fixture.list_texts(FOUNDER).contains("third")
     });
 }
+
+#[test]
+fn deleted_chat_stays_listed_beside_a_new_one_until_it_is_erased() {
+    for is_new_chat_left in [false, true] {
+        let mut fixture = Fixture::new(40);
+        let partner = fixture.add_device(LEFT_RELAY, IdentitySource::NewUser);
+        let old_id = fixture.open_chat(partner, FOUNDER);
+        fixture.accept_invitation(FOUNDER);
+        fixture.send_message(FOUNDER, "old");
+        fixture.wait_for_texts(partner, &["old"]);
+        for node in [FOUNDER, partner] {
+            fixture.call(node, App::leave_group);
+            fixture.network.run_for(DELIVERY_TIMEOUT);
+        }
+        fixture.call(FOUNDER, App::delete_chat);
+        let new_id = fixture.open_chat(partner, FOUNDER);
+        fixture.accept_invitation(FOUNDER);
+        fixture.send_message(partner, "new");
+        fixture.wait_for_texts(FOUNDER, &["new"]);
+        if is_new_chat_left {
+            fixture.call(FOUNDER, App::leave_group);
+        }
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        let list_direct_chats = |fixture: &mut Fixture| {
+            let mut chats = fixture.call(FOUNDER, |app, _| app.list_chats());
+            chats.retain(|chat| chat.group.direct_user_id.is_some());
+            chats.sort_by_key(|chat| chat.group.is_deleted);
+            chats
+        };
+        let chats = list_direct_chats(&mut fixture);
+        let listed = chats.iter().map(|chat| &chat.group);
+        assert_eq!(
+            Vec::from_iter(listed.map(|view| (view.group_id, view.is_deleted, view.waiting_for))),
+            [
+                (new_id, false, None),
+                (old_id, true, Some(WaitingFor::Delivery))
+            ]
+        );
+        assert!(chats[0].last_message.is_some() && chats[1].last_message.is_none());
+        assert_eq!(chats[1].unread_count, 0);
+        fixture.group_id = old_id;
+        assert_ne!(fixture.count_ciphertexts(FOUNDER), 0);
+        fixture.call(FOUNDER, App::discard_group);
+        assert_eq!(fixture.count_ciphertexts(FOUNDER), 0);
+        assert_eq!(list_direct_chats(&mut fixture).len(), 1);
+        fixture.group_id = new_id;
+        fixture.wait_for_texts(FOUNDER, &["new"]);
+    }
+}

@@ -52,6 +52,9 @@ export function ConversationView({ id, secondId }) {
     const chat = await fetchJson(`/v1/chats/${id}`).catch(ignoreNotFound);
     state.chat = chat && (await addTitle(chat));
   });
+  // A query by the id of a deleted chat returns the messages of a new one with the same user.
+  if (state.chat?.is_deleted)
+    return html`<${Screen} title=${state.chat.title} userId=${state.chat.direct_user_id} parentHash="#/chats" footer=${renderFooter(state.chat, () => {})} />`;
   if (state.chat) return html`<${Conversation} chat=${state.chat} targetId=${secondId} />`;
   const text = state.chat === null && translate("missingChat");
   return html`<${Screen} title=${translate("chats")} parentHash="#/chats"><p class="empty">${text}</p><//>`;
