@@ -70,8 +70,8 @@ After a departure, its messages waited for cut-offs for ever (`handover/former_u
 | | That of a departure by a device that is not revoked | Built first. The leaver's later revocation removed the cut-off, and the stored deletion erased its target. |
 | | The earliest of all departures (chosen) | It also outlasts a return, at which the primary names heads that include undecided messages. |
 
-Three limits follow from the code and have no test:
+Three limits remain. The first and the last follow from the code and have no test:
 
 - A sender that presents its earlier certificate to a member that lacks its user's root counts as live.
-- If the leaver is revoked too, its departure may name entries that a thief wrote later. A receiver that lacks part of that prefix takes none of the log from a revoked sender.
+- If the leaver is revoked too, its departure may name entries that a thief wrote later. A receiver that lacks part of that prefix takes none of the log from a revoked sender ([open](bugs/leaver_revoked_during_handover_keeps_messages.md)).
 - A copied revocation under a later delegation bars the user's unconfirmed devices, and a former member cannot confirm one. After an exclusion, their deletions then have no effect.

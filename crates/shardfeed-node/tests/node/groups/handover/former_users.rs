@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use shardfeed_core::Hash;
+use rand::SeedableRng;
+use rand::distr::{Alphanumeric, SampleString};
+use shardfeed_core::{Hash, SeededRng};
 use shardfeed_node::App;
 use shardfeed_node::app::feed::PageRequest;
 use shardfeed_node::app::groups::GroupState;
@@ -155,4 +157,37 @@ fn revocation_of_the_leaver_leaves_the_deletion_of_another_device_without_effect
         scenario.assert_texts(&["sent"]);
         assert_eq!(scenario.list_late_messages().1, ["unsent"], "{node:?}");
     }
+}
+
+#[test]
+#[should_panic(expected = "messages that are shown or listed")]
+fn admin_decides_on_the_messages_of_a_leaver_revoked_during_its_handover() {
+    const MESSAGE_COUNT: usize = 40;
+    let mut scenario = Scenario::new(5);
+    let (fixture, phone, tablet) = (&mut scenario.fixture, scenario.phone, scenario.tablet);
+    let mut rng = SeededRng::seed_from_u64(1);
+    for _ in 0..MESSAGE_COUNT {
+        fixture.send_message(tablet, &Alphanumeric.sample_string(&mut rng, 12_000));
+    }
+    fixture.call(tablet, App::leave_group);
+    fixture.network.connect(tablet, LEFT_RELAY);
+    fixture.limit_link(tablet, 64);
+    fixture.wait_for_value(2, |fixture| fixture.list_user_ids(FOUNDER).len());
+    fixture.network.disconnect(tablet, LEFT_RELAY);
+    fixture.disconnect_nodes(&[FOUNDER, scenario.member]);
+    assert!(fixture.list_entries(FOUNDER).len() <= MESSAGE_COUNT);
+    revoke_device(fixture, phone, tablet);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.reconnect_nodes(&[tablet]);
+    fixture.reconnect_nodes(&[FOUNDER, scenario.member]);
+    fixture.network.run_for(Duration::from_hours(2));
+    let shown_count = fixture.list_entries(FOUNDER).len();
+    let own_list = fixture.call(phone, |app, _| {
+        app.list_late_entries(&PageRequest::default())
+    });
+    assert_eq!(
+        shown_count + own_list.entries.len() + scenario.list_late_messages().0.len(),
+        MESSAGE_COUNT + 1,
+        "messages that are shown or listed"
+    );
 }
