@@ -67,6 +67,7 @@ pub use recovery::{
 };
 pub use replica::{
     DeletionCount, EvictedTopic, ImportError, Insertion, MAX_BRANCHES, MAX_INBOX_ENVELOPES,
+    UNKNOWN_LINKER_ID,
 };
 pub use starts::StartRecord;
 pub use table::{Durability, FixedKey, PrefixedKey, Table, TableInfo, TableKey, TableOwner};

@@ -82,9 +82,8 @@ fn large_write_during_concurrent_removals_passes_with_every_seed() {
 }
 
 #[test]
-#[should_panic(expected = "as retired, although only revoked devices vouch for it")]
 fn device_keeps_its_linker_after_concurrent_recoveries() {
-    let text = include_str!("open_scripts/concurrent_recoveries_change_a_linker.ron");
+    let text = include_str!("scripts/concurrent_recoveries_change_a_linker.ron");
     if let Err(error) = run_script(&Script::parse_text(text).unwrap(), &[]) {
         panic!("{error:#}");
     }

@@ -32,6 +32,7 @@ mod root_branches;
 mod root_chain;
 pub(crate) mod root_displaced;
 mod root_head;
+mod root_links;
 mod runs;
 mod settled_forks;
 mod shards;
@@ -48,6 +49,7 @@ pub use import::ImportError;
 pub use inbox::MAX_INBOX_ENVELOPES;
 pub(crate) use log_identity::LogIdentity;
 pub(crate) use root_chain::RootStateCache;
+pub use root_links::UNKNOWN_LINKER_ID;
 pub(crate) use runs::build_run;
 
 use std::collections::BTreeSet;

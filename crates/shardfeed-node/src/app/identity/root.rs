@@ -248,6 +248,7 @@ impl App {
             self.confirm_device(self.get_device_id())?;
         }
         self.adopt_void_devices(&links)?;
+        self.resolve_unknown_linkers(&links)?;
         self.suspend_unreviewed_devices()?;
         if self.identity.root.head() != previous_head.as_ref() && !self.is_rolled_back() {
             self.review_keyring_recipients()?;

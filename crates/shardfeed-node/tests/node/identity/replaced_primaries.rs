@@ -1,6 +1,8 @@
 //! The links and removals of a former primary.
 
-use shardfeed_core::GroupId;
+use shardfeed_core::replica::Origin;
+use shardfeed_core::tree::{Record, RootEntry, Verified, compute_root_id};
+use shardfeed_core::{GroupId, Topic};
 use shardfeed_node::app::identity::DeviceState;
 use shardfeed_node::testing::NodeIndex;
 
@@ -191,5 +193,74 @@ fn assert_claim_ends_revocation(seed: u64) {
     assert_eq!(
         fixture.list_messages(PRIMARY, group_id),
         ["member", "secret"]
+    );
+}
+
+/// Recovers through the relay, and again through the follower, whose certificates name only the first
+/// recovered device. Returns both, and a laptop and a tablet that [`PRIMARY`] linked.
+fn recover_from_certificates(fixture: &mut Fixture) -> [NodeIndex; 4] {
+    let [laptop, tablet] = [(); 2].map(|()| fixture.pair_device());
+    for node in [PRIMARY, laptop, tablet] {
+        fixture.publish_post(node, "post");
+    }
+    let first = fixture.start_recovery();
+    fixture.connect_and_sync(first, RELAY);
+    fixture.sync_and_disconnect(&[PRIMARY, laptop, tablet, first, FOLLOWER]);
+    let second = fixture.start_recovery();
+    fixture.connect_and_sync(second, FOLLOWER);
+    [first, second, laptop, tablet]
+}
+
+#[test]
+fn device_with_an_unknown_linker_is_suspended_with_its_real_linker() {
+    let mut fixture = Fixture::new(6);
+    let [_, recovered, laptop, _] = recover_from_certificates(&mut fixture);
+    let laptop_id = fixture.get_device_id(laptop);
+    assert_eq!(
+        fixture.get_device_state(recovered, laptop_id),
+        Some(DeviceState::Live)
+    );
+    fixture.revoke_device(recovered, PRIMARY);
+    assert_eq!(
+        fixture.get_device_state(recovered, laptop_id),
+        Some(DeviceState::Suspended)
+    );
+    fixture.call(recovered, |app| app.confirm_device(laptop_id));
+    fixture.connect_and_sync(recovered, RELAY);
+    assert_eq!(
+        fixture.get_device_state(recovered, laptop_id),
+        Some(DeviceState::Live)
+    );
+}
+
+#[test]
+fn losing_branch_resolves_an_unknown_linker() {
+    let mut fixture = Fixture::new(7);
+    let [first, recovered, laptop, tablet] = recover_from_certificates(&mut fixture);
+    let [linker_id, laptop_id] = [PRIMARY, laptop].map(|node| fixture.get_device_id(node));
+    // Peers send a losing branch only while they take it for the best chain, so the test copies it.
+    let (source, mut store) = (fixture.copy_store(first), fixture.copy_store(recovered));
+    let (topic, root_id) = (
+        Topic::User(fixture.author),
+        compute_root_id(&fixture.author),
+    );
+    let log = source.get_log(&topic, &root_id).unwrap().unwrap();
+    for row in source.read_entries(log.key, 1..=log.head.sequence).unwrap() {
+        let entry = Verified::from_trusted(RootEntry::from_bytes(&row.payload).unwrap());
+        store.insert_root_entry(&entry, Origin::Local).unwrap();
+    }
+    fixture.replace_store(recovered, store);
+    // The certificate of this link makes the primary review its root.
+    fixture.link_keys(first, 1).unwrap();
+    fixture.connect_and_sync(recovered, first);
+    fixture.revoke_device(recovered, tablet);
+    let devices = fixture.call(recovered, |app| app.list_devices());
+    let device = devices
+        .iter()
+        .find(|device| device.device_id == laptop_id)
+        .unwrap();
+    assert_eq!(
+        (device.state, device.linked_by),
+        (DeviceState::Live, Some(linker_id))
     );
 }

@@ -1,0 +1,95 @@
+//! Which primaries vouch for each device, as a function of one chain of a root.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use shardfeed_core::DeviceId;
+use shardfeed_core::tree::{DeviceStatus, RootEntry, RootOperation};
+
+/// The `linker_id` of an adoption which states that the linker of a listed device is unknown.
+pub const UNKNOWN_LINKER_ID: DeviceId = DeviceId([0; 32]);
+
+#[derive(Default)]
+pub(super) struct LinkHistory {
+    /// Maps each device to its linker and to the primary that last vouched for it.
+    pub(super) links: BTreeMap<DeviceId, (DeviceId, DeviceId)>,
+    /// Maps each device whose linker is unknown to the sequence of the entry that says so.
+    unknown_sequences: BTreeMap<DeviceId, u64>,
+    /// Maps each device to the sequence of its `LinkDevice` entry.
+    link_sequences: BTreeMap<DeviceId, u64>,
+    /// Maps each revoked device to the sequence of its revocation, or to 0 if it joined the chain revoked.
+    revocation_sequences: BTreeMap<DeviceId, u64>,
+    /// The devices that signed an entry or that an adoption names as a linker.
+    primary_ids: BTreeSet<DeviceId>,
+}
+
+impl LinkHistory {
+    pub(super) fn apply_entry(&mut self, entry: &RootEntry) {
+        let (signer_id, sequence) = (entry.delegation.primary, entry.sequence);
+        self.primary_ids.insert(signer_id);
+        self.links.insert(signer_id, (signer_id, signer_id));
+        self.unknown_sequences.remove(&signer_id);
+        match &entry.operation {
+            RootOperation::LinkDevice(device_id, _) => {
+                self.links.insert(*device_id, (signer_id, signer_id));
+                self.link_sequences.insert(*device_id, sequence);
+            }
+            RootOperation::ConfirmDevice(device_id) => {
+                (self.links.entry(*device_id)).and_modify(|link| link.1 = signer_id);
+            }
+            RootOperation::RevokeDevice(device_id, _) => {
+                self.revocation_sequences.insert(*device_id, sequence);
+            }
+            RootOperation::AdoptDevice { linker_id, record } => {
+                self.primary_ids.insert(*linker_id);
+                let device_id = record.device_id;
+                let link = self
+                    .links
+                    .entry(device_id)
+                    .or_insert((*linker_id, signer_id));
+                // Only the primary that vouches for the device amends its linker, so that the
+                // revocation of that primary covers a false amendment.
+                if record.status != DeviceStatus::Live || link.1 != signer_id {
+                    return;
+                }
+                if *linker_id == UNKNOWN_LINKER_ID {
+                    self.unknown_sequences.entry(device_id).or_insert(sequence);
+                } else if self.unknown_sequences.remove(&device_id).is_some() {
+                    link.0 = *linker_id;
+                }
+            }
+            RootOperation::SettleFork { records, .. } => {
+                for record in records {
+                    if matches!(record.status, DeviceStatus::Revoked(_)) {
+                        let is_listed = self.links.contains_key(&record.device_id);
+                        (self.revocation_sequences.entry(record.device_id))
+                            .or_insert(if is_listed { sequence } else { 0 });
+                    }
+                    (self.links.entry(record.device_id)).or_insert((signer_id, signer_id));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Maps each device whose linker is unknown to whether a revoked device may have linked it.
+    pub(super) fn list_unknown_links(&self) -> BTreeMap<DeviceId, bool> {
+        (self.unknown_sequences.iter())
+            .map(|(&device_id, &sequence)| (device_id, self.has_revoked_candidate(sequence)))
+            .collect()
+    }
+
+    /// Whether a revoked device may have linked the one that was adopted at `adoption_sequence`.
+    fn has_revoked_candidate(&self, adoption_sequence: u64) -> bool {
+        self.revocation_sequences
+            .iter()
+            .any(|(device_id, &revocation_sequence)| {
+                let is_linked_later = (self.link_sequences.get(device_id))
+                    .is_some_and(|&link_sequence| link_sequence > adoption_sequence);
+                // Any older device may have been the primary of a branch that is not stored.
+                !is_linked_later
+                    && (revocation_sequence > adoption_sequence
+                        || self.primary_ids.contains(device_id)
+                        || self.unknown_sequences.contains_key(device_id))
+            })
+    }
+}
