@@ -145,10 +145,20 @@ test("a leaver keeps undelivered messages until a dialog has named the loss", as
   await expect(lan.getByText("Goodbye")).toBeHidden();
   await clickButton(lan, "Erase now");
   await expect(lan.getByText("lost for all members")).toBeVisible();
+  await expect(lan.locator("main .event")).toHaveCount(0);
   await completeDialog(lan);
   await expect(lan.getByText("keeps the messages hidden")).toBeHidden();
   await followLinks(lan, "Chats");
   await expect(lan.getByText("No chats yet")).toBeVisible();
+});
+
+test("the last member is told that leaving ends the group", async ({ cluster }) => {
+  const meiNode = await cluster.startMember("Mei");
+  const groupId = await meiNode.createGroup("Notes");
+  const mei = await cluster.openApp(meiNode);
+  await mei.goto(`/#/members/${groupId}`);
+  await clickButton(mei, "Leave");
+  await expect(mei.locator("dialog")).toContainText("nobody can invite you back");
 });
 
 test("Leave and delete removes the chat once a member has its messages", async ({ cluster }) => {

@@ -149,7 +149,7 @@ function Conversation({ chat, targetId }) {
    * @param {Entry | undefined} newer
    */
   const renderEvents = (older, newer) =>
-    (events ?? [])
+    (chat.is_deleted ? [] : (events ?? []))
       .filter(
         ({ logical_clock }) =>
           logical_clock > (older?.logical_clock ?? -1) &&
@@ -232,16 +232,17 @@ export function renderRemovalCommands(group, className) {
   const path = `/v1/groups/${group_id}`;
   const mustLeave = isActive && partner_state !== "left";
   const leaveName = mustLeave ? "leave" : "leaveAgain";
+  const isLastMember = state === "member" && member_count === 1;
   const leave = {
     label: translate(leaveName),
-    consequence: translate(`${leaveName}Hint`),
+    consequence: translate(isLastMember ? "leaveEndsGroupHint" : `${leaveName}Hint`),
     async action() {
       const openScreen = prepareNavigation();
       await sendChange("POST", `${path}/leave`);
       openScreen("#/chats");
     },
   };
-  const hint = state === "member" && member_count === 1 ? "leaveLastHint" : "leaveAndDeleteHint";
+  const hint = isLastMember ? "leaveLastHint" : "leaveAndDeleteHint";
   const deletion = {
     label: translate(mustLeave && !direct_user_id ? "leaveAndDelete" : "deleteChat"),
     consequence: translate(mustLeave ? hint : "deleteChatHint"),

@@ -153,7 +153,9 @@ async function fetchLateEntries(count) {
   const addSubject = async (/** @type {LateEntry} */ entry) => ({
     ...entry,
     subject: await fetchSubject(entry),
-    groupTitle: await fetchGroupTitle(entry.group_id),
+    groupTitle: await fetchGroupTitle(
+      entry.kind === "group_name" ? readId(entry.content.group_id) : entry.group_id,
+    ),
   });
   return { ...page, items: await Promise.all(page.items.map(addSubject)) };
 }
