@@ -21,16 +21,23 @@ export async function countPostsLostOnFullDisk({ isOffline }) {
     ...(driver.IS_CONTROL && { "dom.quotaManager.temporaryStorage.fixedLimit": 10 << 20 }),
   });
   await phone.publish("saved");
-  // Firefox deletes the account only in some runs, and only if it has a service worker.
+  // Firefox deletes the account only if it has a service worker.
   const hasServiceWorker = () =>
     phone.page.evaluate(async () =>
       Boolean((await navigator.serviceWorker.getRegistration())?.active),
     );
   const isAtRisk = (await driver.pollUntil(hasServiceWorker, 15)) && !driver.IS_CONTROL;
   console.log(`has a service worker near the quota: ${isAtRisk}`);
+  const otherTabs = [];
+  while (otherTabs.length < OPENING_COUNT - 1) otherTabs.push(await phone.context.newPage());
   await phone.page.goto("about:blank");
   if (isOffline) await relay.stop();
   await driver.keepDiskFull(diskDirectory, 25);
+  // All of these navigations fail in a service worker before a page can unregister it.
+  const navigations = [phone.page, ...otherTabs].map((tab) => tab.goto(phone.appUrl));
+  await driver.applyTimeout(Promise.allSettled(navigations), 10);
+  await driver.keepDiskFull(diskDirectory, 4);
+  for (const tab of otherTabs) await tab.close();
   for (let index = 0; index < OPENING_COUNT; index++) {
     await driver.applyTimeout(
       phone.loadApp().catch(() => {}),

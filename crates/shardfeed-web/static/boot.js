@@ -4,12 +4,7 @@ import { isIosBrowserTab, selectManifest, waitForAdmission } from "./admission.j
 import { LIVENESS_CHANNEL } from "./channels.js";
 import { NodeClient } from "./client.js";
 import { showNotice, showProgress } from "./notices.js";
-import {
-  createStartReserve,
-  isFirefox,
-  loadStartReserve,
-  releaseStartReserve,
-} from "./start-reserve.js";
+import { isFirefox, loadStartReserve, releaseStartReserve } from "./start-reserve.js";
 import {
   applyUpdate,
   followRollback,
@@ -99,7 +94,7 @@ function startNode() {
     if (downloadShare) showProgress(downloadShare);
     if (!nodeId) return;
     failureCount = 0;
-    if (isNodeHere) createStartReserve();
+    if (isNodeHere) loadStartReserve();
     // The engine has loaded, so the browser's cache already holds it.
     installServiceWorker();
   });

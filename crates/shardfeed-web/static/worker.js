@@ -14,7 +14,12 @@ import { openCommitRecord } from "./commit-record.js";
 import { EngineDownload } from "./engine-download.js";
 import { readFilePrefix, recordAccessHandles } from "./pool-reader.js";
 import { repairPool } from "./pool-repair.js";
-import { deleteLastReservePart, isFirefox } from "./start-reserve.js";
+import {
+  deleteLegacyReserve,
+  refillStartReserve,
+  retryOpeningsWithReserve,
+} from "./reserve-files.js";
+import { isFirefox } from "./start-reserve.js";
 
 const ENGINE_URL = "./engine.js";
 /** The relay replaces these. `Content-Length` is the compressed size, which a script cannot count. */
@@ -187,22 +192,6 @@ function servePages(device) {
   announceNode({ nodeId });
 }
 
-/**
- * Makes each opening of a file that fails repeat at once with space from the reserve. Other programs
- * would take that space before a new worker had loaded the engine.
- */
-function retryOpeningsWithReserve() {
-  const { prototype } = FileSystemFileHandle;
-  const createHandle = prototype.createSyncAccessHandle;
-  prototype.createSyncAccessHandle = function () {
-    return createHandle.call(this).catch(async (error) => {
-      const isLocked = error.name === "NoModificationAllowedError";
-      if (isLocked || !(await deleteLastReservePart())) throw error;
-      return createHandle.call(this);
-    });
-  };
-}
-
 async function runNode() {
   postMessage({ type: "starting" });
   announceNode({ nodeId: "" });
@@ -214,7 +203,10 @@ async function runNode() {
   /** @type {[EngineModule, WebAssembly.Module]} */
   const [engine, module] = await Promise.all([import(ENGINE_URL), download.compileEngine()]);
   await engine.default({ module_or_path: module });
-  if (isFirefox) retryOpeningsWithReserve();
+  if (isFirefox) {
+    deleteLegacyReserve();
+    retryOpeningsWithReserve();
+  }
   await repairPool();
   const commitRecord = await openCommitRecord();
   recordAccessHandles();
@@ -224,6 +216,7 @@ async function runNode() {
     createHost(() => device, commitRecord),
     relayAddress,
   );
+  if (isFirefox) await refillStartReserve();
   servePages(device);
   // The lock is released when the worker ends.
   await new Promise(() => {});

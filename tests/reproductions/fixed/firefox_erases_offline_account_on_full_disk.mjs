@@ -1,6 +1,6 @@
 /**
  * Steps: a browser device in Firefox without persistent storage has a post on a disk of 250 MiB. Other data fills the disk.
- * The user tries three times to open the app while the relay is down, and again once there is room and the relay is up.
+ * While the relay is down, the user opens the app in three tabs at once and three more times. Then there is room, and the relay is up.
  * With --control, Firefox has the storage limit of a disk of 20 GiB. The script needs permission to create a mount namespace.
  *
  * Expected: DUR1 and STO7. The app lists the post.

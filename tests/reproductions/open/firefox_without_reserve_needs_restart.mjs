@@ -20,8 +20,9 @@ const phone = await driver.createFirefoxDevice(relay.appUrl, join(diskDirectory,
 await phone.publish("saved");
 await driver.sleep(5000);
 if (!driver.IS_CONTROL)
-  await phone.page.evaluate(() => {
-    for (let index = 0; index < 8; index++) indexedDB.deleteDatabase(`shardfeed.reserve.${index}`);
+  await phone.page.evaluate(async () => {
+    const directory = await navigator.storage.getDirectory();
+    for (let index = 0; index < 8; index++) await directory.removeEntry(`reserve.${index}`);
   });
 await driver.keepDiskFull(diskDirectory, 12);
 await phone.page.goto("about:blank");
