@@ -15,5 +15,9 @@ Release 0.4.0 installed a worker without a fetch handler instead, which had to c
 
 A service worker that answers from the network when its cache fails was built first, and did not help: its own script is in that cache.
 
+The script without persistence still failed at random after this fix. Nothing was erased in the logged runs: Firefox [refused to open the files](firefox_second_start_on_full_disk_fails.md).
+
 **Test:** `firefox_erases_*_on_full_disk.mjs` and `firefox_nears_quota_offline.mjs` in `tests/reproductions/fixed`.
+The two without persistence open three tabs at once, so that no page can unregister the worker between the failures. They also fail if a worker is active.
+Release 0.4.0 failed 6 of 6 runs of each. Offline it showed a new account in all. Online it did so in one, and did not start in five.
 `tests/reproductions/open/firefox_near_quota_needs_relay.mjs` shows the cost, and is expected to fail.
