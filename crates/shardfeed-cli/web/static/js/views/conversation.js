@@ -210,9 +210,11 @@ function WaitingNotice({ chat, items }) {
         : renderNotice(translate(isMessage ? "waiting_delivery" : "waiting_change"), mirrorButton)),
     chat.partner_state === "invited" &&
       html`<p class="event muted">${translate("partnerInvited")}</p>`,
-    role === "admin" &&
-      undecided_count > 0 &&
-      renderNotice(translate("undecidedNotice", { count: undecided_count }), membersLink),
+    undecided_count > 0 &&
+      (chat.direct_user_id
+        ? !chat.is_partner_blocked && renderNotice(translate("latePartnerMessages"), membersLink)
+        : role === "admin" &&
+          renderNotice(translate("undecidedNotice", { count: undecided_count }), membersLink)),
     request_count > 0 &&
       renderNotice(translate("joinRequests", { count: request_count }), membersLink),
   ];

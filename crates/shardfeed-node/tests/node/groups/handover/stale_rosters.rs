@@ -238,9 +238,11 @@ fn check_invitee_is_told_of_the_end(seed: u64, has_mirror: bool) {
     assert_eq!(count_ends(&mut fixture, newcomer), 0);
     fixture.end_partition();
     // A leaver of an empty group looks for members only at its removal checks.
-    fixture.network.run_for(Duration::from_hours(2));
-    let state = fixture.get_view(newcomer).unwrap().state;
-    assert_eq!(state, GroupState::Member);
+    for duration in [DELIVERY_TIMEOUT, Duration::from_hours(2) - DELIVERY_TIMEOUT] {
+        fixture.network.run_for(duration);
+        let state = fixture.get_view(newcomer).unwrap().state;
+        assert_eq!(state, GroupState::Member);
+    }
     let end_count = count_ends(&mut fixture, newcomer);
     assert_eq!(end_count, 1, "the invitee is not told of the end");
     assert!(fixture.list_texts(newcomer).is_empty());
