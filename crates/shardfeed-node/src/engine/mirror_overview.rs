@@ -122,13 +122,13 @@ impl Engine {
         let find_mirror = |user_id| mirrors.iter().find(|mirror| mirror.user_id == user_id);
         let mut candidates = Vec::from_iter(relays.current.iter().map(describe_relay));
         candidates.retain(|relay| {
-            let has_failed = self
-                .peers
-                .get(&*relay.address)
-                .is_some_and(|peer| peer.is_failing || peer.has_key_changed());
+            let peer = self.peers.get(&*relay.address);
+            let has_failed = peer.is_some_and(|peer| peer.is_failing);
+            let has_other_key = peer.is_some_and(|peer| peer.has_key_changed());
             let is_unreachable = find_mirror(relay.user_id)
                 .is_some_and(|mirror| mirror.health == MirrorHealth::Unreachable);
-            neighbours.is_empty() || is_neighbour(relay.user_id) || !(has_failed || is_unreachable)
+            is_neighbour(relay.user_id)
+                || !has_other_key && (neighbours.is_empty() || !(has_failed || is_unreachable))
         });
         for (mirror, usage) in mirrors.iter_mut().zip(usages.values()) {
             if mirror.health == MirrorHealth::Unreachable {

@@ -274,6 +274,10 @@ fn a_reinstalled_relay_is_no_uplink_until_the_user_accepts_its_key() {
         [peer.connected, peer.key_changed, peer.is_relay, peer.synced]
     };
     assert_eq!(list_flags(&valley), [true, true, false, false]);
+    let overview = valley
+        .network
+        .call_engine(author, Engine::get_mirror_overview);
+    assert_eq!(overview.unwrap().suggested, []);
 
     let address = format_address(relay).parse().unwrap();
     let accept_key = |engine: &mut Engine| engine.add_peer(address, PeerSource::Saved);
