@@ -53,9 +53,10 @@ A wait is named after the relay's resource that was full in that second, which s
 
 ## What follows
 
-- **The rejoin is busy, not waiting.** Both uplinks are over 95% used, so only fewer bytes shorten it. They carried 1,012 MB, where the limit at
-  their rate corresponds to about 690 MB. Deltas and pulls alone are 881 MB, so removing the overhead around them gains at most 13%. The rest lies in
-  entries that cross an uplink more than once per LAN or weigh more than the bound assumes, which this run does not separate, and in the content itself.
+- **The rejoin is busy, not waiting.** Both uplinks are over 95% used, so only fewer bytes shorten it. They carried 1,012 MB. A first reading took the limit
+  for 690 MB, its duration at the links' rate. That is too low: it counts from each device's own return, and returns spread over 5 s, so by a model of the population it is about 750 MB. Deltas and pulls
+  alone are 881 MB, so removing the overhead around them gains at most 13%. By reading the code, and not by measurement, about 58 MB of the difference are headers, announcements and joins that the bound omits, and about 75 MB
+  are authors' unpacked uploads and second copies per LAN. The necessary bytes then take about 66 s, and only smaller content lowers that.
 - **Everybody finishes together.** The median is at 85% of the 90% mark, although a device alone needs 5 s. Short backlogs take nine times their limit, and joins and live entries wait
   in the same queue. That is coordination: the order of service, not its rate.
 - **The storm wastes its bytes.** A third of the outbound bytes are neither deltas nor pulls, the inbound link fills too, and relays start four times as many repairs, mostly because
