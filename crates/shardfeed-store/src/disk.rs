@@ -14,6 +14,10 @@ const RESERVE_FILE_NAME: &str = "store.reserve";
 const LOW_SPACE_BYTES: u64 = 1 << 30;
 /// The part of the reserve for the first slices of a deletion. The rest is for a checkpoint.
 const DELETION_BYTES: u64 = 8 << 20;
+/// The part of [`DELETION_BYTES`] that tombstones may take.
+const TOMBSTONE_BYTES_MAX: u64 = 4 << 20;
+/// The space that one refused tombstone frees.
+const TOMBSTONE_STEP_BYTES: u64 = 512 << 10;
 /// With less free space than this, one commit may fill the disk.
 const COMMIT_BYTES_MAX: u64 = 64 << 20;
 /// A full disk has room again once this much was freed. A kept file is no larger.
@@ -106,6 +110,23 @@ impl Store {
         Ok(())
     }
 
+    /// Frees a part of the reserve for the commit of a tombstone, and returns whether any was left.
+    /// The rest stays for [`Store::release_disk_reserve`], because other writes can take what is freed.
+    pub fn shrink_disk_reserve(&self) -> Result<bool, StoreError> {
+        let Some(path) = (self.get_directory()).map(|directory| directory.join(RESERVE_FILE_NAME))
+        else {
+            return Ok(false);
+        };
+        let full_bytes = self.compute_reserve_size();
+        let least_bytes = full_bytes - TOMBSTONE_BYTES_MAX.min(full_bytes / 2);
+        let byte_count = read_file_size(&path).saturating_sub(TOMBSTONE_STEP_BYTES);
+        if byte_count < least_bytes {
+            return Ok(false);
+        }
+        (open_private_file(&path)?.set_len(byte_count)).map_err(StoreError::from_io(&path))?;
+        Ok(true)
+    }
+
     /// Runs a checkpoint, after the next commit if there are uncommitted writes.
     fn request_checkpoint(&mut self) {
         self.needs_checkpoint = true;
@@ -120,7 +141,7 @@ impl Store {
         (wal_bytes + DELETION_BYTES).min(self.get_disk_size().unwrap_or(u64::MAX) / 4)
     }
 
-    /// Creates the reserve if space is low, and the reserve takes at most half of it.
+    /// Creates or refills the reserve if space is low, and the reserve takes at most half of it.
     pub(crate) fn ensure_disk_reserve(&self) {
         let Some((directory, space)) = (self.get_directory())
             .and_then(|directory| Some((directory, read_disk_space(directory)?)))
@@ -131,12 +152,17 @@ impl Store {
             && let reserve_bytes = self.compute_reserve_size()
             && space.available_bytes >= 2 * reserve_bytes
             && let path = directory.join(RESERVE_FILE_NAME)
-            && !path.exists()
+            && read_file_size(&path) < reserve_bytes
             && let Err(error) = write_zeros(&path, reserve_bytes)
         {
             tracing::warn!(%error, "cannot create {RESERVE_FILE_NAME}");
         }
     }
+}
+
+/// Returns 0 for a missing file.
+fn read_file_size(path: &Path) -> u64 {
+    path.metadata().map_or(0, |metadata| metadata.len())
 }
 
 /// Returns whether `directory` had a reserve.

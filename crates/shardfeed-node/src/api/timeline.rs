@@ -106,6 +106,22 @@ impl Node {
 
     /// Deletes one of this user's entries on every honest peer.
     pub async fn delete_entry(&self, entry_id: Hash) -> Result<()> {
+        loop {
+            match self.try_delete_entry(entry_id).await {
+                Err(error) if error.is_disk_full() => {
+                    if !self
+                        .call(|app| Ok(app.store.shrink_disk_reserve()?))
+                        .await?
+                    {
+                        return Err(error);
+                    }
+                }
+                result => return result,
+            }
+        }
+    }
+
+    async fn try_delete_entry(&self, entry_id: Hash) -> Result<()> {
         match self
             .call_with_entry(entry_id, App::delete_shown_entry)
             .await
