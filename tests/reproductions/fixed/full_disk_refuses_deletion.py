@@ -39,7 +39,9 @@ for entry_id in entry_ids:
         refusal_count += 1
 print("bytes taken from the reserve:", reserve_bytes - reserve_path.stat().st_size)
 listed_count = len(device.get_texts(author=device.user_id))
-require(listed_count == refusal_count, f"{listed_count} posts remain after {refusal_count} refusals")
+require(
+    listed_count == refusal_count, f"{listed_count} posts remain after {refusal_count} refusals"
+)
 (disk_path / "filler").unlink()
 device.publish("after")
 require(reserve_path.stat().st_size == reserve_bytes, "the reserve is not refilled")
