@@ -185,6 +185,20 @@ impl Model {
         self.list_secure_removals(device_id).next().is_some()
     }
 
+    /// Whether `device_id` was retired, and only by primaries that a node lists as revoked in `states`.
+    /// If that node listed it as retired, it had no revocation of it, and so holds no valid removal.
+    fn is_retirement_void(
+        &self,
+        device_id: DeviceId,
+        states: &BTreeMap<DeviceId, DeviceState>,
+    ) -> bool {
+        let is_revoked = |id| states.get(&id) == Some(&DeviceState::Revoked);
+        self.has_device_removal(device_id, DeviceState::Retired)
+            && (self.list_device_removals(device_id))
+                .filter(|removal| removal.state == DeviceState::Retired)
+                .all(|removal| is_revoked(removal.actor.device_id))
+    }
+
     /// Lists the primaries whose revocation of `device_id` must end up in force everywhere.
     pub(super) fn list_secure_revokers(&self, device_id: DeviceId) -> Vec<DeviceId> {
         let removals = self.list_secure_removals(device_id);
@@ -282,7 +296,9 @@ impl Simulation<'_> {
                 Removal,
                 !(state == DeviceState::Live
                     && previous >= Some(DeviceState::Retired)
-                    && self.model.is_device_removed(device_id)),
+                    && self.model.is_device_removed(device_id))
+                    || (previous == Some(DeviceState::Retired)
+                        && self.model.is_retirement_void(device_id, &states)),
                 "node {node} lists the removed {device_id:?} as live again"
             );
             // The primary has revoked a retired device together with a device that vouched for it.
