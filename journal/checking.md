@@ -266,6 +266,7 @@ rule of sequence 1 alone failed 28 of 100 seeds.
 | A message is not void if a mirror that was added before the exclusion, and had yet to join, committed it before it learned of the exclusion and before an informed member showed it | That mirror can join through the excluded member. |
 | One live device repeats the follows that only revoked devices, or those with a doubtful link, have made | Such a device passes none on. |
 | After a void departure, a user may return to the roster of a node that stores no exclusion and no valid departure of it | That node has heard of no removal that is in force. |
+| A node lists a retired device as live again once it lists every primary that retired it as revoked, although another primary has revoked that device (seed 31000143) | Those retirements are [void](../docs/protocol/devices.md#recovery), and the node has not received the revocation. It makes the same change in a run without that revocation. It must still list the device as revoked at the end. |
 | A clock that leads by at most 10 minutes misorders posts for that long | Order is none of the four promises. The check waits out the lead. |
 
 One exemption does not follow from the promises: the simulated devices add every relay that they have a link to. P4 says "any path",
