@@ -1,7 +1,7 @@
 //! The decisions that the product asks of users, as they make them while a healed network settles.
 
 use anyhow::Result;
-use shardfeed_node::app::groups::UndecidedKind;
+use shardfeed_node::app::groups::{UndecidedKind, WaitingFor};
 use shardfeed_node::app::identity::{DeviceState, LateKind};
 
 use super::Simulation;
@@ -17,9 +17,33 @@ impl Simulation<'_> {
         self.check_changed_nodes()?;
         for node in self.list_live_nodes() {
             for group in Vec::from_iter(self.model.groups.keys().copied()) {
+                self.review_phrase_request(node, group)?;
                 self.review_unconfirmed_members(node, group)?;
                 self.read_late_messages(node, group)?;
             }
+        }
+        Ok(())
+    }
+
+    /// A user enters the phrase again if its recovered device has restarted, asks for it, and lacks a key
+    /// of `group` that no other member device could supply.
+    fn review_phrase_request(&mut self, node: NodeId, group: GroupIndex) -> Result<()> {
+        let state = &self.model.nodes[&node];
+        let readers = self.list_live_nodes().into_iter().filter(|other| {
+            let other = &self.model.nodes[other];
+            !other.is_relay && other.get_member_view(group).is_some()
+        });
+        if !(self.model.restarted_devices).contains(&state.get_device_id()) || !readers.eq([node]) {
+            return Ok(());
+        }
+        let group_id = self.model.groups[&group].group_id;
+        let is_requested = self.network.call(state.index, |app| {
+            Ok(app.needs_recovery_phrase()?
+                && app.get_group(group_id)?.waiting_for == Some(WaitingFor::Key))
+        })?;
+        if is_requested && let Some(phrase) = self.model.users[&state.user].phrase.clone() {
+            self.log_step(format_args!("node {node} enters the recovery phrase"));
+            self.try_call(node, |app| app.unlock_keyring(&phrase))?;
         }
         Ok(())
     }

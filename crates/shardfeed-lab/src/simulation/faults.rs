@@ -266,7 +266,11 @@ impl Simulation<'_> {
         match recovery {
             Recovery::Unblock(_) => {}
             Recovery::Resume => self.network.set_paused(index, false),
-            Recovery::Start(store) => self.network.start_node(index, *store)?,
+            Recovery::Start(store) => {
+                let device_id = self.model.nodes[&node].get_device_id();
+                self.model.restarted_devices.insert(device_id);
+                self.network.start_node(index, *store)?;
+            }
             Recovery::RollBack {
                 mut backup,
                 entries,

@@ -40,6 +40,8 @@ pub(super) struct Model {
     /// The largest lead of a wall clock that was too small for a node to correct.
     pub(super) uncorrected_clock_lead: Duration,
     pub(super) rollbacks: Vec<Rollback>,
+    /// The devices that started again after a crash, and so lost the keys that they held only in memory.
+    pub(super) restarted_devices: BTreeSet<DeviceId>,
 }
 
 pub(super) type EntryIndex = usize;

@@ -216,6 +216,7 @@ impl App {
                 if hello.epochs.is_empty() {
                     self.record_own_exclusion(session.group_id)?;
                 }
+                self.start_first_sync_timeout(session.group_id, &hello)?;
                 self.queue_membership_entries(session, &hello)?;
                 self.queue_key_packages(session, &hello, (peer, role))?;
                 Verdict::Accepted(self.list_missing_keys(session, &hello, &ledger.roster, role)?)

@@ -111,6 +111,7 @@ pub(crate) struct Groups {
     /// Whether a link to a relay that the user chose has come up since the start.
     has_reached_relay: bool,
     handover_retry_deadlines: handover::RetryDeadlines,
+    first_sync_deadlines: handover::FirstSyncDeadlines,
     secret_deadlines: secret_requests::RequestDeadlines,
 }
 

@@ -25,6 +25,7 @@ use shardfeed_core::{GroupId, Topic, UserId};
 use self::group_value::GroupValue;
 pub(super) use self::message::HandoverMessage;
 use self::message::Receipt;
+pub(super) use self::receiver::FirstSyncDeadlines;
 use self::receiver::Receiver;
 pub(super) use self::sender::RetryDeadlines;
 use self::sender::Sender;
