@@ -16,7 +16,7 @@ use crate::app::groups::admission::Transfer;
 use crate::app::groups::control::ControlSession;
 use crate::app::groups::control_message::{Hello, create_protocol_error};
 use crate::app::groups::control_verdict::{BATCH_TARGET_BYTES, covers_operation};
-use crate::app::groups::ledger::get_membership_subscription;
+use crate::app::groups::ledger::{Ledger, get_membership_subscription};
 use crate::app::groups::mirrors::MAX_NAMED_RECIPIENTS;
 use crate::app::groups::revocations::has_final_revocation;
 use crate::app::identity::DeviceState;
@@ -29,6 +29,29 @@ const UNDELIVERED_EXCLUSIONS_RECORD: GroupValue<Option<BTreeSet<UserId>>> =
 /// Each revocation ends an epoch, and a former member can create any number of devices. No sender's is
 /// copied once the roster has this many of its user.
 const MAX_FORMER_USER_REVOCATIONS: usize = 64;
+/// The same for all users who are no members, because a former member can also invite any number.
+const MAX_COPIED_REVOCATIONS: usize = 512;
+
+/// Whether the revocation of `sender` is within the limits, and was not copied before. It counts the
+/// operations, because the roster omits a revocation that the sender's own resumption outranks.
+fn can_copy_revocation(ledger: &Ledger, sender: &Author) -> bool {
+    let (mut user_count, mut copied_count) = (0, 0);
+    for operation in ledger.graph.iter() {
+        let Change::RevokeDevice(removal) = &operation.change else {
+            continue;
+        };
+        let is_same_user = removal.user_id == sender.membership.user_id;
+        let is_final = !removal.is_retirement && !removal.is_suspension;
+        let is_copy = operation.get_signer().membership.user_id != removal.user_id;
+        if is_same_user && is_copy && is_final && removal.device_id == sender.device_id {
+            return false;
+        }
+        let mut memberships = ledger.roster.iter_active_memberships(&removal.user_id);
+        user_count += usize::from(is_same_user);
+        copied_count += usize::from(is_copy && memberships.next().is_none());
+    }
+    user_count < MAX_FORMER_USER_REVOCATIONS && copied_count < MAX_COPIED_REVOCATIONS
+}
 
 impl ControlSession {
     /// Whether the peer has sent a certificate that shows the device of `author` as removed.
@@ -231,7 +254,7 @@ impl App {
         let Some(proof) = proof else {
             return Ok(true);
         };
-        if ledger.roster.iter_revocations(&user_id).count() >= MAX_FORMER_USER_REVOCATIONS {
+        if !can_copy_revocation(&ledger, peer) {
             return Ok(false);
         }
         let body = OperationBody::RevokeDevice {
