@@ -1,6 +1,6 @@
 # The last member deleted messages that the invitee of its stale device needed
 
-**Status:** fixed for the last member's own devices. No fix exists for what only a mirror or another leaver holds. The invitee is told so.
+**Status:** fixed for the last member's own devices. No fix exists for what only a mirror or another leaver holds. The invitee is told so, except in the open case below.
 
 **Found by** an independent check of the core at 5727263, by a model that wrote none of the code.
 
@@ -22,14 +22,11 @@ obtains messages that it never received by inviting a second account. It was not
 **What the invitee sees:** once it holds the departure that emptied the group, its chat has the event `ended`: "The group had ended; earlier messages may be missing."
 That departure arrives at a removal check of its device, in the test after more than a minute and within two hours.
 
-Without a mirror it did not arrive in three simulated days, and the invitee listed the other leaver as a member. There were two causes:
-
-- The two leavers answered each other's removal checks first, which ended them. A check of an empty group now continues for up to 4 sessions with former members. That alone did not pass the test.
-- Both refused the invitee without a notice, because a notice of its inviter's departure would end its membership. A leaver now sends it the membership entries, but no key or message.
-  It does so only if they add nothing but departures, appointments and epochs to what the inviter's user had seen, because the invitee may be a second account of that user.
-  If a member was added or excluded after the inviter left, the invitee therefore still gets no event.
+Without a mirror it did not arrive in three simulated days. The other leaver, on the same relay, answers each removal check of that device first, which ends the check, and it refuses the invitee without
+a notice. The invitee then lists that leaver as a member and shows no event. Commit `43cd5111` continued the check for up to 4 sessions, which alone was not enough, and let a leaver send the invitee
+the later departures, appointments and epochs. The test then passed. It was reverted, because a review by a model showed that it breaks P3: a former member, or the thief of a revoked device, can backdate an invitation
+for a second account and so read log ids, sequence numbers and roster changes that followed the removal.
 
 **Test:** `last_member_keeps_its_messages_for_the_invitee_of_a_stale_device`, its variant for a mirrored group, and
-`last_members_devices_serve_an_invitee_without_having_been_online_together`.
-For the event: `invitee_of_a_stale_device_is_told_that_a_group_without_a_mirror_had_ended`, its variant for a mirrored group, and
-`invitee_of_a_stale_device_learns_of_no_user_that_joined_after_its_inviter_left`.
+`last_members_devices_serve_an_invitee_without_having_been_online_together`. Expected to fail: `invitee_of_a_stale_device_is_told_that_a_group_without_a_mirror_had_ended`.
+Its variant for a mirrored group passes.

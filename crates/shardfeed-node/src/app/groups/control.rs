@@ -240,10 +240,6 @@ impl App {
         {
             return Ok(());
         }
-        // The invitee of a stale device, which lacks the last departures, may be the next peer.
-        if !session.is_peer_member && self.count_former_member_session(group_id)? {
-            return Ok(());
-        }
         // The member that needs this device's secrets may be the next peer.
         if session.are_secrets_needed
             && self.get_record(group_id)?.is_checking_removal

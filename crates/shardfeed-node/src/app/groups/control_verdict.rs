@@ -55,26 +55,6 @@ fn may_be_overruled(graph: &OperationGraph, remover_id: UserId, target_id: UserI
     })
 }
 
-/// Whether `inviter` has left, and the operations that neither its user nor that of `invitee` has seen
-/// are departures, with the appointments and epochs that those cause. The invitee may be a second
-/// account of that user, so it must not learn of any other change.
-fn has_only_departures_since(ledger: &Ledger, inviter: Membership, invitee: &Author) -> bool {
-    let mut departures = ledger.iter_departures();
-    let Some(departure) = departures.find(|held| held.source.author.membership == inviter) else {
-        return false;
-    };
-    let seen_ids = ledger.graph.collect_ancestors(departure);
-    ledger.graph.iter().all(|operation| {
-        seen_ids.contains(&operation.source.id)
-            || [inviter, invitee.membership].contains(&operation.source.author.membership)
-            || operation.is_departure()
-            || matches!(
-                operation.change,
-                Change::Appoint(_) | Change::StartEpoch { .. }
-            )
-    })
-}
-
 /// Whether the heads in `hello` include the sequence of `operation`.
 pub(super) fn covers_operation(
     session: &ControlSession,
@@ -252,22 +232,7 @@ impl App {
                 .compute_fallback(&self.get_record(session.group_id)?.descriptor, additions)
                 .is_some_and(|fallback| fallback.may_hold_keys(peer)) =>
             {
-                // It would otherwise list the last leavers as members.
-                let inviters = list_inviters(session.group_id, &ledger, additions, peer, &hello);
-                if hello.is_member
-                    && session.has_sent_hello()
-                    && self.get_record(session.group_id)?.state == GroupState::Left
-                    && (inviters.first()).is_some_and(|inviter| {
-                        has_only_departures_since(&ledger, inviter.membership, peer)
-                    })
-                    && (ledger.iter_departures())
-                        .any(|departure| !covers_operation(session, &hello, departure))
-                {
-                    self.queue_membership_entries(session, &hello)?;
-                    Verdict::Accepted(Vec::new())
-                } else {
-                    Verdict::Refused
-                }
+                Verdict::Refused
             }
             _ => {
                 let inviters = list_inviters(session.group_id, &ledger, additions, peer, &hello);

@@ -28,11 +28,6 @@ const REPORT_RECORD: GroupValue<DepartureReport> = GroupValue::new(b"handover de
 const REPORTER_RECORD_PREFIX: GroupValue<bool> = GroupValue::new(b"handover departure reporter");
 /// Names a topic's record of the most memberships that its operations have ever added.
 const INVITEE_COUNT_RECORD: GroupValue<usize> = GroupValue::new(b"handover invitee count");
-/// Names a topic's record of the sessions with former members in the present removal check.
-const FORMER_MEMBER_SESSIONS_RECORD: GroupValue<u8> =
-    GroupValue::new(b"handover former member sessions");
-/// The most sessions with former members in one removal check of an empty group.
-const MAX_FORMER_MEMBER_SESSIONS: u8 = 4;
 /// The most sessions in which a former member tries to reach the mirrors, which may be gone.
 const MAX_REPORT_SESSIONS: u8 = 16;
 /// A mirror awaits the reports of this many last departures. In a larger group, the sessions of a
@@ -143,21 +138,6 @@ impl App {
         Ok(self.read_progress(group_id)?.is_group_empty
             && self.is_departed_holder(group_id)?
             && (self.read_group_value(group_id, &EMPTY_REPORT_RECORD)?).is_some())
-    }
-
-    /// Counts a session with a former member against a removal check of an empty group, and returns
-    /// whether the check continues with another peer.
-    pub(in crate::app::groups) fn count_former_member_session(
-        &mut self,
-        group_id: GroupId,
-    ) -> Result<bool> {
-        if !self.get_record(group_id)?.is_checking_removal || !self.is_handover_paused(group_id)? {
-            return Ok(false);
-        }
-        let count = self.read_group_value(group_id, &FORMER_MEMBER_SESSIONS_RECORD)?;
-        let count = (count + 1) % MAX_FORMER_MEMBER_SESSIONS;
-        self.write_group_value(group_id, &FORMER_MEMBER_SESSIONS_RECORD, &count)?;
-        Ok(count > 0)
     }
 
     fn list_other_member_ids(&mut self, group_id: GroupId) -> Result<BTreeSet<UserId>> {
