@@ -8,7 +8,7 @@ Expected: API8. The bot gets each message that the device lists, delayed ones in
 Got: the device lists the admin's 3 messages, but the bot never gets them. The same happens to a late message that is
 stored before its witness, and to a post of a suspended device that is confirmed afterwards.
 Cause: by reading, an entry gets its arrival position when it is stored. `update_log_visibility` in
-crates/shardfeed-node/src/app/groups/visibility.rs raises the log's `visible_limit` later, when the key or the witness
+crates/shardfeed-node/src/app/chat/visibility.rs raises the log's `visible_limit` later, when the key or the witness
 arrives, and `list_entries` in crates/shardfeed-node/src/app/feed/entries.rs has moved `resume` past it by then.
 """
 

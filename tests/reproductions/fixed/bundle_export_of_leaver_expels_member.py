@@ -6,7 +6,7 @@ reconnects. With `--admin` the user is the founder, all link to the other member
 twice. With `--control` there is no export.
 Expected (GRP4, DEL7): only the leaver drops off the roster.
 Result: the newcomer is `excluded`, although nobody removed it.
-Cause: `append_exported_departures` (app/groups/departure.rs, b5a60e6) appends the departure with the phone's stale cut-offs once
+Cause: `append_exported_departures` (app/membership/departure.rs, b5a60e6) appends the departure with the phone's stale cut-offs once
 the 10 s of departure_wait.rs have passed. That timeout relied on a member's operations arriving first, in the control session.
 """
 

@@ -9,7 +9,7 @@ Got: 3 of 3 runs fail in both directions, and the control passes. Each import re
 the reader cannot decrypt it and stays at waiting_for = "key". In the first direction the reader never imported anything.
 
 Cause (by reading): a bundle carries no key packages. `seal_current_key` and `seal_epoch_keys` in
-crates/shardfeed-node/src/app/groups/bundle_keys.rs pass only the sync key to and from a mirror, so a mirror stores and
+crates/shardfeed-node/src/app/control/bundle_keys.rs pass only the sync key to and from a mirror, so a mirror stores and
 serves an epoch whose read key it cannot pass on.
 """
 

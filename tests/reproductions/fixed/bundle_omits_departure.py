@@ -4,7 +4,7 @@ leaves the group, and they exchange three more bundles in each direction. With -
 Expected: DEL7, GRP4, GRP9 and bundles.md, whose only exceptions are files and joins. The member's roster loses the leaver,
 and the member becomes admin.
 Got: the roster keeps the leaver as its only admin. The member can neither invite nor exclude, and keeps sealing to the leaver.
-Cause: crates/shardfeed-node/src/app/groups/departure.rs. A departure is appended only in a control session
+Cause: crates/shardfeed-node/src/app/membership/departure.rs. A departure is appended only in a control session
 (append_pending_departure), and bundle/export.rs does not append a pending one, although it exports the group for its handover.
 """
 

@@ -5,7 +5,7 @@ Expected: DEL7 and docs/protocol/bundles.md, as for bundle_omits_group_without_k
 Got: the export succeeds with a file of 86 bytes that holds nothing. Neither the message nor the departure can reach a
 valley with no link, and nothing tells the user. The message stays on the leaver's device.
 Cause: crates/shardfeed-node/src/bundle/export.rs. resolve_position accepts any listed group, and start_topic silently skips
-it when create_bundle_seal returns None, which it does unless the state is `member` (groups/bundle_keys.rs, find_member_group).
+it when create_bundle_seal returns None, which it does unless the state is `member` (control/bundle_keys.rs, find_member_group).
 """
 
 import sys

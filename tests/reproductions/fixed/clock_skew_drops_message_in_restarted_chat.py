@@ -3,7 +3,7 @@ then writes in the first group. The user's clock is 60 s ahead. With --control i
 
 Expected (DEL2, GRP13, B4): the user gets the message, because no rule of liveness depends on a wall clock.
 Got: it is never delivered, and both list one chat with `waiting_for` null. 5727263 fails too, with any clock.
-Cause: has_undelivered_write in crates/shardfeed-node/src/app/groups/direct.rs orders two concurrent entries by
+Cause: has_undelivered_write in crates/shardfeed-node/src/app/chat/direct.rs orders two concurrent entries by
 `activity_ms > departure_clock`, which are readings of two devices' clocks.
 """
 

@@ -7,7 +7,7 @@ handover, and from a device that is restored from a backup without its message l
 Expected (GRP3, WEB2): the messages precede the departure, so none is `late`.
 Result: every message that the device ever wrote in the group is `late`, also on members that had shown it, and also in direct chats.
 Members that lacked the messages show them only after a holder's `Witness` (see loss-earlier_mirror_withholds_leavers_history).
-Cause: `find_departure_cut_off` (app/groups/late.rs, eb8bc51) cuts a log at 0 if the departure does not name it, but
+Cause: `find_departure_cut_off` (app/chat/late.rs, eb8bc51) cuts a log at 0 if the departure does not name it, but
 `list_own_cut_offs` names only the logs that the store holds when `append_pending_departure` runs.
 """
 

@@ -5,7 +5,7 @@ The user recovers on a new phone and revokes the old one. The admin returns, and
 With `--control` the old phone stays online and is not revoked.
 Expected (GRP4, GRP6; protocol/groups.md, "The leaving device is retired or revoked"): the user leaves the roster, and a new code admits it.
 Result: the admin lists the user for good, and the new code gets 403 until the admin excludes the user.
-Cause: since 56d9c562 `adopt_departure` (app/groups/departure.rs) needs the old device's `DeviceDeparture` report or a decline, but
+Cause: since 56d9c562 `adopt_departure` (app/membership/departure.rs) needs the old device's `DeviceDeparture` report or a decline, but
 `publish_device_departure` writes no report if `record.keys` is empty.
 """
 

@@ -4,7 +4,7 @@ own account, excludes a member and connects. With --control the laptop is not re
 
 Expected (B3, GRP2, DEV6; devices.md: such a device "is cut off like the stolen one"): the tablet has no authority after the revocation.
 Got: the thief's account reads later messages, the forged one is shown, and the member is excluded. No device is named as unreviewed.
-Cause: App::append_revocation in crates/shardfeed-node/src/app/groups/revocations.rs confirms each live device for good, also one that a former
+Cause: App::append_revocation in crates/shardfeed-node/src/app/membership/revocations.rs confirms each live device for good, also one that a former
 primary linked. Commit a385a4be omits only those that are already retired. The later retirement avoids the suspension.
 """
 

@@ -9,8 +9,8 @@ Got: members take the tablet's handover as valid. The thief's account becomes a 
 the forged message is shown without `late`, and the member is excluded; nothing is listed as undecided. Build 592f0b09 does the same.
 With --unseen the invitation is void, but members show the forged message, as late. That is new in commit 420ce23b.
 Cause: App::append_suspensions in crates/shardfeed-node/src/app/identity/revocation.rs skips a retired device, although the revoked
-primary both linked and retired it. A retirement has no cut-offs, and append_revocation in app/groups/revocations.rs confirms each
-device with a log in the group. For --unseen, LogImporter::new in app/groups/handover/logs.rs trusts every retired sender.
+primary both linked and retired it. A retirement has no cut-offs, and append_revocation in app/membership/revocations.rs confirms each
+device with a log in the group. For --unseen, LogImporter::new in app/handover/logs.rs trusts every retired sender.
 """
 
 import sys

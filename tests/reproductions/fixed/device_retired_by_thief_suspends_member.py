@@ -4,7 +4,7 @@ phone. After every member has the revocation, the tablet excludes a member and c
 Expected (DEV4, DEV6, GRP4; devices.md: it "is cut off like the stolen one"): as with --control, the members refuse the operation.
 Got: the member is suspended on every roster until an admin lifts that. fixed/device_retired_by_thief_escapes_suspension.py prints this state
 but does not check it. On build 592f0b09 the member is excluded for good.
-Cause: App::apply_removed_device_transfer in crates/shardfeed-node/src/app/groups/handover/removed_devices.rs takes all operations of a retired
+Cause: App::apply_removed_device_transfer in crates/shardfeed-node/src/app/handover/removed_devices.rs takes all operations of a retired
 device, also if a revocation's cut-offs apply to it. An exclusion beyond a cut-off stays in force as a suspension.
 """
 

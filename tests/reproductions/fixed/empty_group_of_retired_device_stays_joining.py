@@ -4,7 +4,7 @@ stay online, and the friend enters the code. With --control the tablet also writ
 
 Expected: handover.md, Removed devices ("A device of the same user also joins a group through it"); B4. Phone and friend join.
 Got: both stay `joining` for good. Nothing but the group itself is lost.
-Cause: crates/shardfeed-node/src/app/groups/handover/progress.rs, is_handing_over is false without a message log, so the retired
+Cause: crates/shardfeed-node/src/app/handover/progress.rs, is_handing_over is false without a message log, so the retired
 device closes the control channel although it holds the only membership log. The invitation prevents a restart.
 """
 

@@ -6,8 +6,8 @@ Expected (B4, DEL1): both messages arrive within 60 s, as one does before the ch
 Got: the full node closes all links 43 to 94 times in 85 s. After an invitation neither message arrives; after an
 exclusion the group's own does not. 8 of 8 networks in 2 runs. fc745e9 fails earlier, at the first message.
 Cause (by reading): only LocalRefusals::import_batches refuses data on a full disk. App::apply_transfer in
-crates/shardfeed-node/src/app/groups/admission.rs imports membership batches of a control session directly, so each
-reconnection ends in Engine::reset_after_rollback. The imports in app/groups/handover/ are direct too.
+crates/shardfeed-node/src/app/control/admission.rs imports membership batches of a control session directly, so each
+reconnection ends in Engine::reset_after_rollback. The imports in app/handover/ are direct too.
 """
 
 import atexit

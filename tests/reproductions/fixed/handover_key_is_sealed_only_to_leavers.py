@@ -6,7 +6,7 @@ With --control the member reaches the relay once before it invites and leaves.
 Expected (DUR8, GRP7, MIR1, MIR5): the newcomer reads the admin's message.
 Got: it stays at `waiting_for: key`. No member, present or future, can open the message, and its author has deleted it. It is lost
 unless one of the admin's removal checks happens while the newcomer is online.
-Cause: has_keys in crates/shardfeed-node/src/app/groups/handover/keys.rs accepts a package for one remaining member. That member
+Cause: has_keys in crates/shardfeed-node/src/app/handover/keys.rs accepts a package for one remaining member. That member
 gets no key once it has left, so it passes none on. The admin still holds the secret and reaches the mirror again, but
 the mirror asks it for no new package, and a former member answers no RequestSecrets through a mirror.
 """

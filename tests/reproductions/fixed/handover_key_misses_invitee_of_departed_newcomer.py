@@ -3,7 +3,7 @@ With --control the first newcomer stays, and reaches the relay itself.
 
 Expected (DUR8, GRP7, MIR1, MIR5): the remaining member reads the admin's message.
 Got: it stays at `waiting_for: key`, although the admin, who holds the secret, reaches the mirror again.
-Cause: list_invitations in crates/shardfeed-node/src/app/groups/mirrors/missing_secrets.rs has only the invitations of inviters
+Cause: list_invitations in crates/shardfeed-node/src/app/mirrors/missing_secrets.rs has only the invitations of inviters
 that have asked the mirror for a secret as members, so the chain does not lead to the admin's roster.
 """
 

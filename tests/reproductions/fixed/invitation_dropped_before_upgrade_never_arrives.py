@@ -5,7 +5,7 @@ sender opens the chat again and writes 3 messages. The recipient starts a chat o
 Expected (B4, GRP13): the recipient gets the invitation, and the 3 messages, which were written under 0.4.0.
 Got: it never does, although its own message arrives in what the sender lists as one conversation.
 Cause: by reading, the fix of unblock_loses_direct_chat reviews the inbox only when a block is removed. No first start after a migration
-does so, and resume_direct_group in crates/shardfeed-node/src/app/groups/direct.rs does not send an unanswered invitation again.
+does so, and resume_direct_group in crates/shardfeed-node/src/app/chat/direct.rs does not send an unanswered invitation again.
 Needs SHARDFEED_BINARY_0_3_0.
 """
 

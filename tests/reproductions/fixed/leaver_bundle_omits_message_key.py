@@ -3,7 +3,7 @@ The remaining member imports the bundle. With --control the admin does not leave
 
 Expected (DEL7; protocol/bundles.md, "A group that the user left is exported until its handover ends"): the member reads the message.
 Got: export and import succeed, and the message is stored, but it is not shown until the leaver connects. 5727263 exports nothing.
-Cause, by reading: for a group that was left, App::create_bundle_seal in crates/shardfeed-node/src/app/groups/bundle_keys.rs
+Cause, by reading: for a group that was left, App::create_bundle_seal in crates/shardfeed-node/src/app/control/bundle_keys.rs
 has no current key. It offers a key drawn for the export, and not that of the epoch in which the message was written.
 """
 

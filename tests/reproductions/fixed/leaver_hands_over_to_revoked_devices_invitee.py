@@ -6,7 +6,7 @@ Expected (GRP2, DEV4, DUR8): the laptop gives nothing to a user whom only the re
 for the member.
 Got: the outsider reads the message. The laptop accepts its receipt and deletes the copy.
 Cause (by reading): a leaver appends no device removal, so the phone's addition is valid on its roster, and find_current_peer
-in crates/shardfeed-node/src/app/groups/handover/mod.rs takes the outsider for a member.
+in crates/shardfeed-node/src/app/handover/mod.rs takes the outsider for a member.
 """
 
 import sys

@@ -5,7 +5,7 @@ offline. The first removes the mirror. The second, still offline, writes to the 
 With `--control` it leaves without writing.
 Expected (GRP4, GRP2, MIR7): the chat has no mirror.
 Result: the first user lists the relay as a mirror again for good, and the relay holds the chat.
-Cause: `remove_stale_mirror_copies` (app/groups/direct.rs, 94b89465) runs only on the device that copied the mirror, and only
+Cause: `remove_stale_mirror_copies` (app/chat/direct.rs, 94b89465) runs only on the device that copied the mirror, and only
 while its user is an admin.
 """
 

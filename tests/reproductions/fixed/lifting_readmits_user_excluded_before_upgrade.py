@@ -7,7 +7,7 @@ Expected (GRP4, GRP2, B3; protocol/groups: "so that no lifting restores one"): t
 and gets none of the messages.
 Got: a call on release 0.4.0 puts that user back on the roster. It gets the keys and lists all 5.
 Cause: the fix of lifting_readmits_excluded_user acts only when the exclusion is appended (remove_from_roster in
-crates/shardfeed-node/src/app/groups/commands.rs). App::lift_suspensions does not repeat the exclusions of earlier admissions of
+crates/shardfeed-node/src/app/membership/commands.rs). App::lift_suspensions does not repeat the exclusions of earlier admissions of
 users whose last admission a valid exclusion has ended, so it revives admission 0 in a group of an earlier release.
 Needs SHARDFEED_BINARY_0_3_0.
 """

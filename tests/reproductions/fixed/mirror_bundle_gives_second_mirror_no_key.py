@@ -6,7 +6,7 @@ Expected (DEL7, MIR1, MIR4 "Mirrors pass packages to each other"): the member re
 waiting_for is "key" ("Some messages cannot be opened yet").
 Got: the import reports no refusal, but stores the message without its key package. The member stores the message and never
 shows it. Its waiting_for is null, and the second mirror is "active".
-Cause: App::encode_bundle_packages in crates/shardfeed-node/src/app/groups/bundle_keys.rs authenticates the packages with the key
+Cause: App::encode_bundle_packages in crates/shardfeed-node/src/app/control/bundle_keys.rs authenticates the packages with the key
 of an epoch only if record.state is Left. A mirror has no current key between a departure and the next epoch, so it uses the key
 drawn for the export, which accept_bundle_package does not recognise; seal_epoch_keys omits its sync keys for the same reason.
 App::find_waiting_reason in views.rs reports "key" only for an epoch whose sync key is held, not for an unreadable message.

@@ -8,7 +8,7 @@ Got: the member has the ciphertext and `waiting_for: key` until the newcomer or 
 it or answers its RequestSecrets. The newcomer saw `stored_elsewhere`, after which `suspend` closes its links. A ninth device
 of one user, which gets no secrets from the keyring, triggers it too.
 Cause: the newcomer has no secret, so its first write starts an epoch. list_package_recipients in
-crates/shardfeed-node/src/app/groups/mirrors/key_packages.rs seals it to the authors of the logs that it holds, which before its
+crates/shardfeed-node/src/app/mirrors/key_packages.rs seals it to the authors of the logs that it holds, which before its
 first sync are only the membership logs. The mirror's certify_unseen_devices names only devices that have no log on the mirror.
 The audit that closes the gap (schedule_key_audits) starts seconds after the receipt.
 """

@@ -7,7 +7,7 @@ DUR5, B1).
 Got: it cannot open 5 of them and waits for "key" (2 of 2 runs; the control passes 1 of 1). The mirror has deleted
 their keys, so they are unreadable until a device with those keys returns. If each author stays 4 s after its
 receipt, all 13 open.
-Cause: crates/shardfeed-node/src/app/groups/mirrors/key_packages.rs, store_key_package, truncates a partition to
+Cause: crates/shardfeed-node/src/app/mirrors/key_packages.rs, store_key_package, truncates a partition to
 MAX_CONCURRENT_PACKAGES = 8 and keeps the dropped epochs in EPOCHS_RECORD. open_key_packages has the same limit (by
 reading).
 """

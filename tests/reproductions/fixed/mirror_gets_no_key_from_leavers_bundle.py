@@ -3,7 +3,7 @@ The mirror imports the bundle, and the remaining member connects to it. With --c
 
 Expected (DEL7, MIR1): the member reads the message.
 Got: the mirror stored the message without its key package.
-Cause: App::encode_bundle_packages in crates/shardfeed-node/src/app/groups/bundle_keys.rs authenticated the packages with the
+Cause: App::encode_bundle_packages in crates/shardfeed-node/src/app/control/bundle_keys.rs authenticated the packages with the
 key that a leaver draws for the export, which is that of no epoch.
 """
 

@@ -4,7 +4,7 @@ store_bytes_max is used up instead of its disk.
 
 Expected (MIR5; mirrors.md: `full` is "It has no room for new messages"; the API: `active` is "It stores the group's messages"): mirror_state is not "active".
 Got: it stays "active" for as long as the disk is full, although every audit shows that the mirror lacks the messages.
-Cause: App::build_inventory in crates/shardfeed-node/src/app/groups/mirrors/audit/mod.rs derives is_full from the quotas only, and
+Cause: App::build_inventory in crates/shardfeed-node/src/app/mirrors/audit/mod.rs derives is_full from the quotas only, and
 requests.rs keeps a mirror verified until its next start, whatever later audits find.
 """
 

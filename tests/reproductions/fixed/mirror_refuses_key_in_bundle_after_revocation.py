@@ -6,7 +6,7 @@ member has left at the mirror meanwhile.
 Expected (DEL7, MIR1, MIR5): the admin reads the message, as it does if the author connects to the mirror instead.
 Got: the import reports no refusal, and the mirror stores and serves the message without its key package. No member can read it,
 nor any later message of that log, until its author connects.
-Cause: App::accept_bundle_package in crates/shardfeed-node/src/app/groups/bundle_keys.rs stores a package only if the epoch of its
+Cause: App::accept_bundle_package in crates/shardfeed-node/src/app/control/bundle_keys.rs stores a package only if the epoch of its
 MAC is safe after the import, apart from departures on the frontier. The author's root precedes the group in the bundle, so the mirror
 appends its own RevokeDevice (copy_urgent_revocations), which makes the author's epoch unsafe. So does any concurrent removal.
 The messages of that epoch are accepted nevertheless.

@@ -5,7 +5,7 @@ the neighbour invites it again, and the user enters that code. With --control th
 Expected: within 60 s the neighbour is the first group's admin and sees the decline; the new code admits the user (B4, GRP9, GRP6, DEL2).
 Got: neither departure arrives, and the new code is refused with 403 "joining needs a new invitation" (2 of 2 runs).
 REGRESSION: fc745e9 passes. docs/guarantees.md names the admin's delay, but neither that of a decline nor the refused code.
-Cause: get_departure_delay in crates/shardfeed-node/src/app/groups/departure_waits.rs holds both for 24 hours of wall clock,
+Cause: get_departure_delay in crates/shardfeed-node/src/app/settings/departure_waits.rs holds both for 24 hours of wall clock,
 during which an admin can only repeat the code of the declined admission.
 """
 

@@ -4,7 +4,7 @@ With --control the user leaves on a linked device instead of a copy.
 
 Expected (DUR8, DUR3, GRP3, DEV12): the old computer hands the message over before it deletes it.
 Got: the admin declines the message, which was written before the departure, and the old computer deletes the only copy.
-Cause: find_departure_limit in crates/shardfeed-node/src/app/groups/handover/logs.rs takes the copy's cut-offs for those
+Cause: find_departure_limit in crates/shardfeed-node/src/app/handover/logs.rs takes the copy's cut-offs for those
 of the original, because both have one device id. The receipt WithoutLateEntries lets a leaver delete.
 """
 

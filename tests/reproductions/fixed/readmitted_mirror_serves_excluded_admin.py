@@ -7,7 +7,7 @@ Expected (GRP2; MIR7, "a stale member cannot make it rejoin"): the relay, which 
 and gives the excluded user nothing.
 Got: it joins again on the stale roster and serves the message to the excluded user, who was never online together with its author
 after it was written. The admin's departure instead of the demotion also makes it rejoin. d3eb3b1 refuses the member's request.
-Cause: App::precedes_tombstone in crates/shardfeed-node/src/app/groups/mirrors/tombstones.rs (a40d922) takes any further removal or
+Cause: App::precedes_tombstone in crates/shardfeed-node/src/app/mirrors/tombstones.rs (a40d922) takes any further removal or
 demotion of an inviter as proof of a current roster, also one that the excluded admin signed. It does not require the held exclusion.
 """
 

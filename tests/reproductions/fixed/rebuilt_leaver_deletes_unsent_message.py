@@ -4,7 +4,7 @@ With --control the flipped bit is in an unrelated post.
 
 Expected (DUR8, DUR3, OPS9): the leaver keeps the message until it has handed it over, and the member gets it.
 Got: the device deletes the only copy at once, without waiting_for "delivery". The member never gets it.
-Cause: App::is_last_member in crates/shardfeed-node/src/app/groups/handover/empty_groups.rs trusts a roster from which the rebuild
+Cause: App::is_last_member in crates/shardfeed-node/src/app/handover/empty_groups.rs trusts a roster from which the rebuild
 has dropped operations. known_removals.rs remembers lost removals, but nothing remembers lost additions, or that the roster awaits a sync.
 """
 

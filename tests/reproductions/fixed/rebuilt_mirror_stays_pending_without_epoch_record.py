@@ -5,7 +5,7 @@ With --control the bit flips in an unrelated post.
 Expected (OPS9, MIR4, MIR5 "mirror_state is accurate"): the members refill the mirror, which is "active" within 60 s.
 Got: it is "pending" on every member for good, although it lacks no message, key package or file. Random runs that
 destroyed whole pages showed this symptom three times.
-Cause: App::list_available_epochs in crates/shardfeed-node/src/app/groups/mirrors/key_packages.rs reads only EPOCHS_RECORD, which
+Cause: App::list_available_epochs in crates/shardfeed-node/src/app/mirrors/key_packages.rs reads only EPOCHS_RECORD, which
 no rebuild derives from the packages again. finish_audit in mirrors/audit/mod.rs therefore always has lacks_keys, while
 find_key_gaps reads the packages and finds no gap, so no member seals one and store_key_package never rewrites the record.
 """

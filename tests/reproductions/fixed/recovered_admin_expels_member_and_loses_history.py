@@ -8,7 +8,7 @@ Expected (GRP4, DUR3, DEV7): the newcomer stays a member, and the recovered devi
 Result: the newcomer is `excluded` although nobody removed it, and the recovered device lists no message, not even its user's own.
 With `--alone` there is no newcomer, and the device also lists none (7a91121 stays `joining`). Without the post the newcomer stays, and
 with `--alone` the excluded member's three messages from before its exclusion are still missing.
-Cause: `apply_transfer` (app/groups/admission.rs, db6e077) joins through `list_lost_exclusions` with the excluded member's stale
+Cause: `apply_transfer` (app/control/admission.rs, db6e077) joins through `list_lost_exclusions` with the excluded member's stale
 ledger, whose keyring tag "sole member" is outdated. The repeated exclusion and the phone's revocation name no message log and not the
 addition, so the addition is void and all messages are late, held only by non-members.
 """

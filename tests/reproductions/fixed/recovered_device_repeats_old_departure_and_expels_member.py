@@ -6,7 +6,7 @@ the phrase and retires the old one, while only the stale member is online. The o
 not retired.
 Expected (GRP4, OPS11): the newcomer stays a member.
 Result: it is `excluded`, although nobody removed it.
-Cause: `adopt_departure` (app/groups/departure.rs, b5a60e6) requires announced heads only if `record.role` is admin. An earlier release
+Cause: `adopt_departure` (app/membership/departure.rs, b5a60e6) requires announced heads only if `record.role` is admin. An earlier release
 published none, so the new phone appends a second departure with the stale member's cut-offs, which voids the addition.
 """
 

@@ -6,7 +6,7 @@ returns, as protocol/groups says. With --control nobody excludes Bob.
 Expected (GRP4 "nobody drops off unremoved", DEV4, DEV7): Bob stays a member, and the new phone joins through him.
 Got: the new phone signs a notice of Bob's exclusion by itself. Bob's state is `excluded` and he cannot write. The phone stays `joining`,
 so nobody can invite him again. On build 592f0b09 the phone stays `joining` too, but Bob remains a member.
-Cause: App::send_lost_exclusion_notice in crates/shardfeed-node/src/app/groups/removed_parties.rs (commit ecaabfb1) trusts the register
+Cause: App::send_lost_exclusion_notice in crates/shardfeed-node/src/app/settings/removed_parties.rs (commit ecaabfb1) trusts the register
 RemovedParties. No device of the user corrects that register when its roster keeps a party that the register names.
 """
 

@@ -5,7 +5,7 @@ The admin goes offline and gives the user a new code. The user joins through the
 With `--control` the user does not delete the chat.
 Expected (GRP3, WEB2): only entries beyond the exclusion's cut-off are `late`.
 Result: the user's whole history is `late` on the member and the user, until a holder of the exclusion returns.
-Cause: since 3c05c93c a joining device calls `record_own_exclusion` (app/groups/lost_removals.rs). Its `list_own_cut_offs` names only
+Cause: since 3c05c93c a joining device calls `record_own_exclusion` (app/control/lost_removals.rs). Its `list_own_cut_offs` names only
 the logs that the device holds, and the purge has deleted its message logs, which are therefore cut at zero.
 """
 

@@ -4,7 +4,7 @@ and writes a message as soon as it can. Then the tablet and the friend connect. 
 
 Expected (GRP4, DEV5): the friend stays a member, because the live tablet holds the addition.
 Got: the laptop restarts the group with an empty roster, and its cut-offs void everything of the phone. The friend cannot post.
-Cause: is_source_removed in crates/shardfeed-node/src/app/groups/restart.rs allows the restart while the tablet is live, and
+Cause: is_source_removed in crates/shardfeed-node/src/app/membership/restart.rs allows the restart while the tablet is live, and
 has_other_holder in restart_group ignores devices that the primary linked itself.
 """
 

@@ -6,7 +6,7 @@ tablet on the new phone before the restart, which avoids the loss; --retire-late
 
 Expected (DUR8, DUR3; handover.md: from a retired device the receiver takes "Everything"): the new phone shows the earlier note. Build 2e7b9a94 does.
 Got: it never does. The retired tablet has the only copy. The known issue names only a revocation by the new primary, and unsent messages.
-Cause: commit 1bc209d1, App::may_precede_restart in crates/shardfeed-node/src/app/groups/handover/receiver.rs. restart_group copies the old
+Cause: commit 1bc209d1, App::may_precede_restart in crates/shardfeed-node/src/app/handover/receiver.rs. restart_group copies the old
 revocation with a certificate of the new primary, so it requires confirmation and leaves the tablet unconfirmed. The handover then waits for
 cut-offs that may_name_cut_offs never allows, because this device did not make the revocation.
 """

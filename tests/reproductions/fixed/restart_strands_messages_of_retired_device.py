@@ -6,7 +6,7 @@ Expected: DUR8, DUR3. groups.md, Restart after recovery: "The lost device return
 handover.md: from a retired device the receiver takes "Everything". The phone, and the friend after accepting, show the message.
 Got: neither ever shows it, and the phone reports the chat as up to date. It is lost when the tablet is put away. No fault and no
 recovery is needed.
-Cause: crates/shardfeed-node/src/app/groups/restart.rs, restart_group does not wait for a retired device, and starts an unrelated
+Cause: crates/shardfeed-node/src/app/membership/restart.rs, restart_group does not wait for a retired device, and starts an unrelated
 epoch. handover/receiver.rs is_handover_allowed needs shares_epoch, which a restarted group never has with the retired device,
 and handover/removed_devices.rs apply_removed_device_transfer takes its operations and keys only while this device is `joining`.
 """

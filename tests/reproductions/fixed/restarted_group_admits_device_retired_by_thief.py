@@ -7,7 +7,7 @@ the user revokes with include_linked.
 Expected (B3, GRP2, DEV4, DEV6; devices.md: such a device "is cut off like the stolen one"): the tablet has no authority after the revocation.
 Got: the thief's account becomes a member and reads the new note. The forged message is shown without `late`, with --direct also to the
 partner. Builds 592f0b09 and 5a5bebbc pass.
-Cause: commit 51162b91, App::may_precede_restart in crates/shardfeed-node/src/app/groups/handover/receiver.rs takes the handover of every
+Cause: commit 51162b91, App::may_precede_restart in crates/shardfeed-node/src/app/handover/receiver.rs takes the handover of every
 retired device of the founder. A restarted group names no cut-offs until confirm_restart (restart.rs), or in a direct chat until the first
 sync, so the check of commit f20ebd64 does not apply, and the later cut-offs include what the tablet handed over.
 """

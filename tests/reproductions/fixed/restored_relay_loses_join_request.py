@@ -5,7 +5,7 @@ restarted.
 Expected (OPS6, GRP12, B4): the admin lists the request within 60 s, and nobody has to act.
 Got: the admin does not list it in 75 s, and the requester keeps waiting for `approval`. 3 of 3 runs. A replacement
 without a backup has the same result (1 run). Invitations are sent again.
-Cause: seal_join_requests in crates/shardfeed-node/src/app/groups/links/sent.rs sends a request once, as a notice, and
+Cause: seal_join_requests in crates/shardfeed-node/src/app/invitations/links/sent.rs sends a request once, as a notice, and
 Outbox::accept_receipts deletes it at the first receipt, as in restored_relay_loses_notices. The requester keeps its
 SentRequest, but nothing sends it again.
 """

@@ -4,7 +4,7 @@ Steps: a group has an admin with a phone and a tablet, and one member. Offline, 
 retires the tablet and leaves, so the member becomes admin. The tablet reconnects. With `--control` the tablet excludes nobody.
 Expected (GRP10, DUR8): the member ends `excluded`, as it does without the retirement or without the departure, or it gets the message.
 Result: neither. The member stays admin. The tablet keeps and shows the message, as `member` with `waiting_for: key`. Nothing is deleted.
-Cause (by reading): a retired device only hands over, and `find_current_peer` (app/groups/handover/mod.rs) accepts no receiver that its
+Cause (by reading): a retired device only hands over, and `find_current_peer` (app/handover/mod.rs) accepts no receiver that its
 roster has removed. The phone has left and gives no receipt, so no node takes the exclusion.
 """
 

@@ -6,7 +6,7 @@ Expected: the laptop hands the message over to the mirror, which delivers it (MI
 show an invitation by a member on the sender's roster).
 Got: the admin never gets it (3 of 3 runs). A leaver in the same position does hand over. fc745e9 fails too.
 Cause: the laptop's roster lacks the mirror, and a mirror that joined by a request has no invitation for
-find_invited_role in crates/shardfeed-node/src/app/groups/handover/mod.rs.
+find_invited_role in crates/shardfeed-node/src/app/handover/mod.rs.
 """
 
 import sys

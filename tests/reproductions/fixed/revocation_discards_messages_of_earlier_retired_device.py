@@ -7,7 +7,7 @@ Expected (DUR8, DUR3, DEV5 "a revocation withdraws nothing; `device late` lists 
 receiver takes "Everything"): the message is shown, or the user can keep it. Build 592f0b09 shows it after 2 s in both variants.
 Got: no member and no device of the user gets it. The revocation names no unreviewed device, /v1/late-entries is empty, and a retired
 device cannot be confirmed, so no call brings it back.
-Cause: commit f20ebd64, App::append_revocation in crates/shardfeed-node/src/app/groups/revocations.rs, removes from confirmed_devices each
+Cause: commit f20ebd64, App::append_revocation in crates/shardfeed-node/src/app/membership/revocations.rs, removes from confirmed_devices each
 retired device whose linker is revoked, unless this very store retired it. It does not ask which primary signed the retirement.
 devices.md now states the cut-off, but the loss is not among the known issues.
 """

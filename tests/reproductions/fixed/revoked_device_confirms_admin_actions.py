@@ -3,7 +3,7 @@ that it is revoked. Its user then hides the member's message. With --control the
 
 Expected (DEV4: a revoked device "refuses to publish once it knows"): an error, as for a message, an invitation, an appointment or an exclusion.
 Got: status 200, although no member ever applies it. `PUT /v1/groups/ID/mirrors` can succeed likewise.
-Cause: App::set_hidden in crates/shardfeed-node/src/app/groups/decisions.rs checks the user's role, but not the state of the device.
+Cause: App::set_hidden in crates/shardfeed-node/src/app/membership/decisions.rs checks the user's role, but not the state of the device.
 """
 
 import json

@@ -4,7 +4,7 @@ the laptop publishes a post instead.
 Expected: API3, WEB2, DEV4. The refusal has the reason `device_removed`, for which the app says "This device was revoked".
 Got: the reason is `excluded_from_group`, and the message names the internal own-devices group. Follow and Block in the app show
 "You were removed from this group, or your invitation was cancelled. Ask an admin for a new invitation."
-Cause: crates/shardfeed-node/src/app/groups/shared_state.rs, append_shared_state, passes on the error of seal_group_content.
+Cause: crates/shardfeed-node/src/app/settings/shared_state.rs, append_shared_state, passes on the error of seal_group_content.
 follow_user and the other settings do not call require_active_device first.
 """
 

@@ -5,7 +5,7 @@ never suspended or revoked, comes online and stays online. With --control the lo
 Expected: DUR8, DUR3, DEV6 (no device is revoked unless named). handover.md: from a retired device the receiver takes "Everything".
 Got: the message reaches neither the member nor the new phone, and /v1/late-entries does not list it. It is lost when the tablet
 is put away. A tablet that is confirmed instead of retired delivers it.
-Cause: crates/shardfeed-node/src/app/groups/revocations.rs, append_revocation confirms only the devices that have a log in the
+Cause: crates/shardfeed-node/src/app/membership/revocations.rs, append_revocation confirms only the devices that have a log in the
 group on this device, and the live ones. The revocation of a former primary therefore also applies to a retired device whose log
 the new primary has not seen, and cuts it at zero. handover/logs.rs LogImporter::new then distrusts the sender (is_uncut is false),
 and its log is declined. This is not the cause of retired_suspended_device_loses_messages: no suspension is involved.

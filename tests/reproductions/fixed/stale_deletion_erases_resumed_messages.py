@@ -5,7 +5,7 @@ With --stale-tablet the phone is online, and the laptop deletes while it is conn
 Expected (B1, DUR3; delete_chat: "a resumption that this device missed" lists the chat again): the phone keeps it.
 Got: all of the user's devices leave the resumed chat and erase the message and its file; only the partner keeps them.
 3 of 3 runs, and 2 of 2 with --stale-tablet. fc745e9 fails too: the fix of stale_deletion_leaves_resumed_chat is incomplete.
-Cause: finish_conditional_departure in crates/shardfeed-node/src/app/groups/departure_waits.rs evaluates the condition on the
+Cause: finish_conditional_departure in crates/shardfeed-node/src/app/settings/departure_waits.rs evaluates the condition on the
 deleting device after its first sync. The shared departure has no held_ids, so the device that resumed applies it.
 """
 

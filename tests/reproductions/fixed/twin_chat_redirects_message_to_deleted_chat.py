@@ -4,7 +4,7 @@ invitation, and both stay online. With --control Bob does not delete his chat.
 
 Expected (B4, GRP7, GRP13): Bob shows every message that Alice wrote to the group which he has joined. Build 592f0b09 delivers it.
 Got: the message is stored_elsewhere and both have waiting_for null, but Bob never gets it, while he gets the ones before and after it.
-Cause: App::select_message_group in crates/shardfeed-node/src/app/groups/direct.rs (commit 8401280f) writes it to Bob's group, which he
+Cause: App::select_message_group in crates/shardfeed-node/src/app/chat/direct.rs (commit 8401280f) writes it to Bob's group, which he
 has left. has_undelivered_write invites him to that group again only if he is the founder of the other twin.
 """
 

@@ -5,7 +5,7 @@ that she started, while she and the tablet are connected to the relay. With --co
 Expected (B4, GRP13): the tablet, a connected member of the group that Alice named, shows the message. Build 592f0b09 delivers it at once.
 Got: the message is stored_elsewhere, and both devices have waiting_for null. The tablet gets neither it nor any later message,
 whichever id Alice uses, until the phone reaches a relay or the tablet.
-Cause: App::select_message_group in crates/shardfeed-node/src/app/groups/direct.rs (commit 8401280f) moves the message to the twin
+Cause: App::select_message_group in crates/shardfeed-node/src/app/chat/direct.rs (commit 8401280f) moves the message to the twin
 if any device of the partner has joined that one. It does not check that the partner's devices with a log in the named group
 have one in the twin.
 """

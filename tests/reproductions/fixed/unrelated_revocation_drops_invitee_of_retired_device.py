@@ -4,7 +4,7 @@ laptop that has linked nothing. The old phone is never revoked. Then all are onl
 
 Expected (GRP4 "nobody drops off unremoved", DEV5, DEV6): the newcomer stays a member. guarantees.md exempts only the tablet's unsent messages.
 Got: the newcomer is `excluded` and listed as `unconfirmed` until an admin invites it again. Builds 592f0b09 and c37bc0e2 pass.
-Cause: commit a385a4be, App::append_revocation in crates/shardfeed-node/src/app/groups/revocations.rs. Every revocation by a later primary now
+Cause: commit a385a4be, App::append_revocation in crates/shardfeed-node/src/app/membership/revocations.rs. Every revocation by a later primary now
 cuts each retired device of an earlier one at what that primary holds, which voids operations that members had received long before.
 """
 

@@ -5,7 +5,7 @@ use shardfeed_core::{GroupId, UserId};
 use utoipa::ToSchema;
 
 use crate::app::feed::PageRequest;
-use crate::app::groups::{HostedGroupList, MirrorChange};
+use crate::app::mirrors::{HostedGroupList, MirrorChange};
 use crate::engine::MirrorOverview;
 use crate::{Node, Result};
 

@@ -8,7 +8,7 @@ use shardfeed_core::{GroupId, Hash, Topic};
 
 use super::BundleOptions;
 use super::format::{FrameWriter, Item};
-use crate::app::groups::BundleSeal;
+use crate::app::control::BundleSeal;
 use crate::engine::Engine;
 use crate::{App, Error, Node, Result};
 

@@ -13,7 +13,7 @@ use shardfeed_sync::link::Protocol;
 use shardfeed_sync::{LinkId, LinkKind, Priority, Role};
 
 use super::{Address, AddressKind, Engine, Output, PeerAddress, PeerCode, log_failure};
-use crate::app::groups::StartHint;
+use crate::app::mirrors::StartHint;
 use crate::{Event, Result};
 
 shardfeed_store::define_tables! {

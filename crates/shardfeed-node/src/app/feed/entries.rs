@@ -8,7 +8,7 @@ use shardfeed_store::{ContentEntry, EntryFilter};
 use super::content::parse_content;
 use super::paging::encode_cursor;
 use super::{Deletion, EntryOrder, PageRequest};
-use crate::app::groups::departure_cut_offs::is_beyond_departure;
+use crate::app::chat::is_beyond_departure;
 use crate::{App, Result};
 
 /// Conditions on entries. An entry must satisfy all that are set.

@@ -13,7 +13,7 @@ use shardfeed_store::{ContentEntry, EntryCursor};
 use super::content::parse_content;
 use super::timeline::create_missing_error;
 use super::{Content, POSTS_PURPOSE, PROFILE_PURPOSE, PublishedEntry};
-use crate::app::groups::NameUpdate;
+use crate::app::chat::NameUpdate;
 use crate::{App, Error, Reason, Result};
 
 /// The most entries in one call of [`App::publish_entries`].

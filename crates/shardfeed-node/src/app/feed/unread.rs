@@ -8,7 +8,7 @@ use shardfeed_store::{EntryCursor, ReadState};
 
 use super::PageRequest;
 use crate::app::Action;
-use crate::app::groups::read_history_end;
+use crate::app::chat::read_history_end;
 use crate::{App, Error, Event, Result};
 
 shardfeed_store::define_tables! {

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use shardfeed_core::tree::DeviceRecord;
 use shardfeed_core::{DeviceId, Topic};
 
-use crate::app::groups::Settings;
+use crate::app::settings::Settings;
 use crate::{App, Result};
 
 shardfeed_store::define_tables! {

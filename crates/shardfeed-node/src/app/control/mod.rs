@@ -1,0 +1,24 @@
+//! The control protocol, which passes membership logs and epoch keys to devices that have proved their
+//! identity, and tells former members of their removal.
+
+mod admission;
+mod bundle_keys;
+pub(crate) mod lost_removals;
+mod message;
+mod removal_checks;
+mod secret_requests;
+mod session;
+mod verdict;
+
+pub(super) use self::admission::Transfer;
+pub(crate) use self::bundle_keys::BundleSeal;
+pub(super) use self::message::{
+    BlindedHead, BlindedId, ControlMessage, Hello, Verdict, blind_id, create_protocol_error,
+};
+#[cfg(test)]
+pub(super) use self::message::{compute_challenge, compute_epoch_proof};
+pub(super) use self::secret_requests::RequestDeadlines;
+pub(super) use self::session::ControlSession;
+#[cfg(test)]
+pub(super) use self::session::{MAX_SESSION_BUFFER_BYTES, MAX_TOTAL_BUFFER_BYTES};
+pub(super) use self::verdict::{BATCH_TARGET_BYTES, covers_operation};

@@ -1,0 +1,285 @@
+//! Detects that no member remains.
+//!
+//! A mirror then deletes the group. A device only stops offering its copy between removal checks,
+//! because a stale device of the last leaver may have added someone.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use shardfeed_core::codec::encode_value;
+use shardfeed_core::group::{Author, Membership, VerifiedOperation};
+use shardfeed_core::{GroupId, Topic, UserId};
+use shardfeed_store::LogKind;
+
+use super::message::HandoverMessage;
+use super::{GroupValue, iter_remaining_members};
+use crate::app::control::ControlSession;
+use crate::app::identity::DeviceState;
+use crate::app::membership::{GroupState, Ledger};
+use crate::{App, Result};
+
+/// Names a topic's record of the other members on the roster when a session last showed that none remains.
+const EMPTY_REPORT_RECORD: GroupValue<Option<BTreeSet<UserId>>> =
+    GroupValue::new(b"handover empty report");
+/// Names a topic's [`DepartureReport`].
+const REPORT_RECORD: GroupValue<DepartureReport> = GroupValue::new(b"handover departure report");
+/// The device that reported its user's departure follows it in the name of a topic's record.
+const REPORTER_RECORD_PREFIX: GroupValue<bool> = GroupValue::new(b"handover departure reporter");
+/// Names a topic's record of the most memberships that its operations have ever added.
+const INVITEE_COUNT_RECORD: GroupValue<usize> = GroupValue::new(b"handover invitee count");
+/// The most sessions in which a former member tries to reach the mirrors, which may be gone.
+const MAX_REPORT_SESSIONS: u8 = 16;
+/// A mirror awaits the reports of this many last departures. In a larger group, the sessions of a
+/// report may all be with members.
+const AWAITED_DEPARTURE_COUNT: usize = 2;
+
+/// The mirrors that have yet to hear from this device that it applied its user's departure.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+struct DepartureReport {
+    mirror_ids: BTreeSet<UserId>,
+    session_count: u8,
+}
+
+fn build_reporter_name(reporter: &Author) -> GroupValue<bool> {
+    let key = encode_value(&(reporter.membership, reporter.device_id));
+    REPORTER_RECORD_PREFIX.with_suffix(&key)
+}
+
+/// Collects the memberships that any operation of `ledger` adds, valid or void.
+fn collect_invitees(ledger: &Ledger) -> BTreeSet<Membership> {
+    let operations = ledger.graph.iter();
+    (operations
+        .flat_map(|operation| operation.change.get_invitees())
+        .copied())
+    .collect()
+}
+
+impl App {
+    /// Called at each review, so that [`Self::has_lost_addition`] detects a later loss.
+    pub(super) fn save_invitee_count(&mut self, group_id: GroupId) -> Result<()> {
+        let count = collect_invitees(&*self.load_ledger(group_id)?).len();
+        if count > self.read_group_value(group_id, &INVITEE_COUNT_RECORD)? {
+            self.write_group_value(group_id, &INVITEE_COUNT_RECORD, &count)?;
+        }
+        Ok(())
+    }
+
+    /// Whether damage to the store has destroyed an addition, so that the roster may lack a member.
+    fn has_lost_addition(&mut self, group_id: GroupId) -> Result<bool> {
+        let ledger = self.load_ledger(group_id)?;
+        let invitees = collect_invitees(&ledger);
+        if invitees.len() < self.read_group_value(group_id, &INVITEE_COUNT_RECORD)? {
+            return Ok(true);
+        }
+        // An earlier build saved no count, but a member that has joined has a message log.
+        for log in (self.store).list_logs_of_kind(&Topic::Group(group_id), LogKind::Group)? {
+            let membership = self.get_log_author(&log)?.membership;
+            if log.author != self.get_user_id()
+                && !invitees.contains(&membership)
+                && ledger.roster.get_role(&membership).is_none()
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether the roster has no other member, and this device holds its user's departure or applies a
+    /// deletion of the conversation. A device that resumed that conversation keeps its own copy.
+    pub(super) fn is_last_member(&mut self, group_id: GroupId) -> Result<bool> {
+        Ok(self.list_other_member_ids(group_id)?.is_empty()
+            && !self.has_lost_addition(group_id)?
+            && (self.holds_own_departure(group_id)?
+                || self.is_chat_deletion_pending(group_id)?
+                || self.has_left_deleted_chat(group_id)?))
+    }
+
+    /// Whether `membership` is this user's, and its departure has left the group without members.
+    pub(super) fn is_last_leaver(
+        &mut self,
+        group_id: GroupId,
+        membership: Membership,
+    ) -> Result<bool> {
+        let ledger = self.load_ledger(group_id)?;
+        let is_own =
+            |operation: &VerifiedOperation| operation.source.author.membership == membership;
+        let frontier = ledger.roster.get_frontier();
+        Ok(membership == self.get_record(group_id)?.membership
+            && iter_remaining_members(&ledger.roster, &[]).count() == 0
+            && ledger.iter_departures().last().is_some_and(is_own)
+            && (ledger.iter_departures())
+                .all(|departure| is_own(departure) || !frontier.contains(&departure.source.id)))
+    }
+
+    /// Records that a session showed no remaining member.
+    pub(super) fn record_empty_group(&mut self, group_id: GroupId) -> Result<()> {
+        let member_ids = Some(self.list_other_member_ids(group_id)?);
+        self.write_group_value(group_id, &EMPTY_REPORT_RECORD, &member_ids)?;
+        self.review_group(group_id)
+    }
+
+    pub(super) fn delete_empty_report(&mut self, group_id: GroupId) -> Result<()> {
+        self.write_group_value(group_id, &EMPTY_REPORT_RECORD, &None)
+    }
+
+    /// Whether [`Self::record_empty_group`] was called, and the roster has gained no member since.
+    pub(super) fn has_empty_report(&mut self, group_id: GroupId) -> Result<bool> {
+        let reported: Option<BTreeSet<UserId>> =
+            self.read_group_value(group_id, &EMPTY_REPORT_RECORD)?;
+        Ok(match reported {
+            Some(member_ids) => self.list_other_member_ids(group_id)?.is_subset(&member_ids),
+            None => false,
+        })
+    }
+
+    /// Whether the handover opens the control channel only for removal checks.
+    pub(in crate::app) fn is_handover_paused(&self, group_id: GroupId) -> Result<bool> {
+        Ok(self.read_progress(group_id)?.is_group_empty
+            && self.is_departed_holder(group_id)?
+            && (self.read_group_value(group_id, &EMPTY_REPORT_RECORD)?).is_some())
+    }
+
+    fn list_other_member_ids(&mut self, group_id: GroupId) -> Result<BTreeSet<UserId>> {
+        let ledger = self.load_ledger(group_id)?;
+        Ok(iter_remaining_members(&ledger.roster, &[self.get_user_id()]).collect())
+    }
+
+    /// Whether this device holds the end of its user's membership, or is the only one to append it.
+    /// A setting or a notice does not bring the operations that precede it.
+    pub(super) fn holds_own_departure(&mut self, group_id: GroupId) -> Result<bool> {
+        let ledger = self.load_ledger(group_id)?;
+        if (ledger.roster).is_removed(&self.get_record(group_id)?.membership) {
+            return Ok(true);
+        }
+        let mut devices = self.list_devices()?.into_iter();
+        Ok(self.is_departure_pending(group_id)?
+            && !self.is_departure_deferred(group_id)?
+            && devices.all(|device| device.is_local || device.state != DeviceState::Live))
+    }
+
+    /// Returns `GroupEmpty` if no user remains in `ledger` except that of the sender `peer`.
+    /// `ledger` includes all of the sender's operations.
+    pub(super) fn report_empty_group(
+        &mut self,
+        session: &mut ControlSession,
+        peer: &Author,
+        ledger: &Ledger,
+    ) -> Result<Option<HandoverMessage>> {
+        let group_id = session.group_id;
+        let state = self.get_record(group_id)?.state;
+        let leaver_ids = match state {
+            GroupState::Left if self.holds_own_departure(group_id)? => vec![self.get_user_id()],
+            GroupState::Left | GroupState::Member => Vec::new(),
+            _ => return Ok(None),
+        };
+        // The sender's user continues the group with its invitees, whose additions are void for others.
+        let user_id = peer.membership.user_id;
+        if user_id != self.get_user_id()
+            && (ledger.roster.iter_void_additions()).any(|addition| addition.author == user_id)
+            && (ledger.roster)
+                .compute_fallback(&self.get_record(group_id)?.descriptor, &ledger.graph)
+                .is_some_and(|fallback| iter_remaining_members(&fallback, &[]).count() > 0)
+        {
+            return Ok(None);
+        }
+        let member_ids = Vec::from_iter(iter_remaining_members(&ledger.roster, &leaver_ids));
+        let is_empty = member_ids.is_empty() || self.read_progress(group_id)?.is_group_empty;
+        session.owes_empty_report &= !is_empty;
+        // The user of a removed device remains a member.
+        let is_sender_last =
+            member_ids == [peer.membership.user_id] && session.peer_state == DeviceState::Live;
+        Ok(
+            (is_empty || is_sender_last).then_some(HandoverMessage::GroupEmpty {
+                is_sender_listed: !is_empty,
+            }),
+        )
+    }
+
+    /// Whether the user has left, and this device would repeat a departure that becomes void.
+    pub(in crate::app) fn is_departure_final(&self, group_id: GroupId) -> Result<bool> {
+        let record = self.get_record(group_id)?;
+        Ok(record.state == GroupState::Left
+            && self.is_device_linked()
+            && !self.is_chat_deletion_pending(group_id)?
+            && (self.is_primary() || self.is_departure_shared(group_id, record.membership)?))
+    }
+
+    /// Starts to tell the mirrors of the departure, if the user has several devices in the group.
+    pub(super) fn start_departure_report(&mut self, group_id: GroupId) -> Result<()> {
+        let device_ids = self.list_joined_devices(group_id, self.get_user_id())?;
+        if device_ids.iter().all(|id| *id == self.get_device_id()) {
+            return Ok(());
+        }
+        let report = DepartureReport {
+            mirror_ids: self.list_mirror_ids(group_id)?.iter().copied().collect(),
+            session_count: 0,
+        };
+        self.write_group_value(group_id, &REPORT_RECORD, &report)
+    }
+
+    /// Whether the control channel stays open for [`Self::start_departure_report`].
+    pub(in crate::app) fn is_reporting_departure(&self, group_id: GroupId) -> Result<bool> {
+        Ok(self.get_record(group_id)?.state == GroupState::Left
+            && !self.is_chat_deletion_pending(group_id)?
+            && DepartureReport::default() != self.read_group_value(group_id, &REPORT_RECORD)?)
+    }
+
+    /// Counts a `session` that has ended against the report.
+    pub(super) fn advance_departure_report(&mut self, session: &ControlSession) -> Result<()> {
+        let group_id = session.group_id;
+        if !self.is_reporting_departure(group_id)? {
+            return Ok(());
+        }
+        let mut report: DepartureReport = self.read_group_value(group_id, &REPORT_RECORD)?;
+        if let Some(peer) = session.peer.filter(|_| session.has_reported_departure) {
+            report.mirror_ids.remove(&peer.membership.user_id);
+        }
+        report.session_count += 1;
+        if report.mirror_ids.is_empty() || report.session_count >= MAX_REPORT_SESSIONS {
+            report = DepartureReport::default();
+        }
+        self.write_group_value(group_id, &REPORT_RECORD, &report)?;
+        self.update_group_channels(group_id)
+    }
+
+    /// Records on a mirror that `reporter` has applied the departure of its user.
+    pub(super) fn record_departure_report(
+        &mut self,
+        group_id: GroupId,
+        reporter: &Author,
+    ) -> Result<()> {
+        let ledger = self.load_ledger(group_id)?;
+        if self.is_file_mirror(group_id)
+            && ledger.roster.get_role(&reporter.membership).is_some()
+            && (self.list_joined_devices(group_id, reporter.membership.user_id)?)
+                .contains(&reporter.device_id)
+        {
+            self.write_group_value(group_id, &build_reporter_name(reporter), &true)?;
+            self.mark_hosted_group_changed(group_id);
+        }
+        Ok(())
+    }
+
+    /// Whether one of the last leavers has other devices and none of them has reported the departure.
+    /// They may have revoked the device that signed it. It also holds while an addition is lost.
+    pub(in crate::app) fn has_voidable_departure(&mut self, group_id: GroupId) -> Result<bool> {
+        if self.has_lost_addition(group_id)? {
+            return Ok(true);
+        }
+        let ledger = self.load_ledger(group_id)?;
+        let leavers = (ledger.roster.iter_valid_operations(&ledger.graph).rev())
+            .filter(|operation| operation.is_departure())
+            .map(|operation| operation.source.author);
+        for leaver in leavers.take(AWAITED_DEPARTURE_COUNT) {
+            let (siblings, mut is_reported) =
+                (self.list_sibling_devices(group_id, &leaver)?, false);
+            for sibling in &siblings {
+                is_reported |= self.read_group_value(group_id, &build_reporter_name(sibling))?;
+            }
+            if !siblings.is_empty() && !is_reported {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}

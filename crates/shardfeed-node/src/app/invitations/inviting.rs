@@ -1,0 +1,386 @@
+//! The inviter's side of an invitation: offering it to the invitee's inbox.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use shardfeed_core::batch::MAX_ENVELOPE_BYTES;
+use shardfeed_core::crypto::EncryptionKey;
+use shardfeed_core::group::{
+    Change, Claim, Envelope, Invitation, MAX_ENVELOPE_RECIPIENTS, Membership, Role, Standing,
+};
+use shardfeed_core::{DeviceId, GroupId, Hash, LogId, UserId};
+
+use crate::Result;
+use crate::app::App;
+use crate::app::membership::{GroupState, Ledger};
+
+shardfeed_store::define_tables! {
+    const OFFERS: Table<(UserId, GroupId), Offer> = ("group offers/v1", Copied, User);
+    const REINSTATEMENTS: Table<Hash, ()> = ("group reinstatements/v1", Copied, User);
+}
+
+/// The most epoch secrets in one envelope. The invitee requests any others.
+const MAX_ENVELOPE_KEYS: usize = 64;
+
+/// How often in a row one offer is inserted again after a full inbox evicted it. The bound pauses the
+/// competition between more inviters than an inbox holds.
+const MAX_OFFER_REPEATS: u32 = 8;
+
+/// An invitation whose invitee has not been seen in the group.
+#[derive(Clone, Serialize, Deserialize)]
+pub(in crate::app) struct Offer {
+    membership: Membership,
+    invitation: Invitation,
+    /// The invitee's devices for which an envelope was sealed.
+    sealed_devices: Vec<DeviceId>,
+    envelopes: Vec<(LogId, Vec<u8>)>,
+    repeat_count: u32,
+}
+
+impl App {
+    pub(in crate::app) fn start_offers(&mut self) -> Result<()> {
+        for (_, offer) in self.store.list_rows(OFFERS)? {
+            let user_id = offer.membership.user_id;
+            self.groups.offers.insert(
+                (user_id, offer.invitation.descriptor.compute_group_id()),
+                offer,
+            );
+            self.update_invitee_subscriptions(user_id);
+        }
+        Ok(())
+    }
+
+    /// Signs an invitation and keeps it in the invitee's inbox until the invitee appears in the group.
+    pub(in crate::app) fn offer_invitation(
+        &mut self,
+        group_id: GroupId,
+        membership: Membership,
+        role: Role,
+    ) -> Result<Invitation> {
+        self.offer_claim(group_id, Claim::Invited(membership, role), membership, role)
+    }
+
+    /// Like [`Self::offer_invitation`], with a `claim` that names `membership` in `role`.
+    pub(in crate::app) fn offer_claim(
+        &mut self,
+        group_id: GroupId,
+        claim: Claim,
+        membership: Membership,
+        role: Role,
+    ) -> Result<Invitation> {
+        let attestation = self.sign_claim(group_id, claim)?;
+        if role != Role::Mirror {
+            self.record_own_invitation(group_id)?;
+        }
+        let descriptor = &self.get_record(group_id)?.descriptor;
+        let invitation = Invitation {
+            descriptor: if role == Role::Mirror {
+                descriptor.to_mirror_form()
+            } else {
+                descriptor.clone()
+            },
+            attestation,
+            preview: self.build_preview(group_id, role)?,
+            removed_parties: self.collect_removed_parties(group_id)?,
+        };
+        self.save_offer(
+            group_id,
+            Offer {
+                membership,
+                invitation: invitation.clone(),
+                sealed_devices: Vec::new(),
+                envelopes: Vec::new(),
+                repeat_count: 0,
+            },
+        )?;
+        self.set_root_watch(group_id, membership.user_id, role != Role::Mirror)?;
+        self.update_invitee_subscriptions(membership.user_id);
+        self.seal_offers(membership.user_id)?;
+        Ok(invitation)
+    }
+
+    fn save_offer(&mut self, group_id: GroupId, offer: Offer) -> Result<()> {
+        let user_id = offer.membership.user_id;
+        self.store.put_row(OFFERS, &(user_id, group_id), &offer)?;
+        self.groups.offers.insert((user_id, group_id), offer);
+        Ok(())
+    }
+
+    pub(super) fn withdraw_offer(&mut self, user_id: UserId, group_id: GroupId) -> Result<()> {
+        if self.groups.offers.remove(&(user_id, group_id)).is_some() {
+            self.store.delete_row(OFFERS, &(user_id, group_id))?;
+            self.update_invitee_subscriptions(user_id);
+        }
+        Ok(())
+    }
+
+    /// Withdraws the offer to `membership`, one of whose logs has changed.
+    pub(in crate::app) fn acknowledge_offer(
+        &mut self,
+        group_id: GroupId,
+        membership: Membership,
+    ) -> Result<()> {
+        match self.groups.offers.get(&(membership.user_id, group_id)) {
+            Some(offer) if offer.membership == membership => {
+                self.withdraw_offer(membership.user_id, group_id)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub(in crate::app) fn list_offers(&self, user_id: UserId) -> Vec<(GroupId, Offer)> {
+        let range = (user_id, GroupId([0; 32]))..=(user_id, GroupId([u8::MAX; 32]));
+        self.groups
+            .offers
+            .range(range)
+            .map(|((_, group_id), offer)| (*group_id, offer.clone()))
+            .collect()
+    }
+
+    pub(in crate::app) fn update_root_interest(&mut self, user_id: UserId) {
+        let is_interested = !self.list_offers(user_id).is_empty()
+            || self.groups.root_watches.contains_user(user_id)
+            || self.groups.sent_requests.needs_root(user_id);
+        self.set_root_interest(user_id, is_interested);
+    }
+
+    /// Lists the users whom this device invited to the group and who have not appeared in it.
+    pub(in crate::app) fn list_invitee_ids(&self, group_id: GroupId) -> Vec<UserId> {
+        let offers = self
+            .groups
+            .offers
+            .keys()
+            .filter(|offer| offer.1 == group_id);
+        offers.map(|(user_id, _)| *user_id).collect()
+    }
+
+    /// Lists the devices of `user_id` to which the invitation to the group was sealed.
+    pub(in crate::app) fn list_offered_devices(
+        &self,
+        group_id: GroupId,
+        user_id: UserId,
+    ) -> &[DeviceId] {
+        let offer = self.groups.offers.get(&(user_id, group_id));
+        offer.map_or(&[], |offer| &offer.sealed_devices)
+    }
+
+    pub(super) fn update_invitee_subscriptions(&mut self, user_id: UserId) {
+        let has_offer = !self.list_offers(user_id).is_empty();
+        self.update_root_interest(user_id);
+        let is_watched = self.groups.link_watches.list_issuers().contains(&user_id);
+        self.set_inbox_interest(user_id, has_offer || is_watched);
+    }
+
+    /// Seals each offer for `user_id` to those of the user's known live devices that lack it.
+    pub(in crate::app) fn seal_offers(&mut self, user_id: UserId) -> Result<()> {
+        for (group_id, offer) in self.list_offers(user_id) {
+            let mut devices = self.store.list_recipient_devices(&user_id)?;
+            devices.retain(|device| !offer.sealed_devices.contains(&device.device_id));
+            devices.truncate(MAX_ENVELOPE_RECIPIENTS - offer.sealed_devices.len());
+            if devices.is_empty() {
+                continue;
+            }
+            self.review_changed_roster(group_id)?;
+            if let Some(mut offer) = self.groups.offers.get(&(user_id, group_id)).cloned() {
+                (offer.sealed_devices).extend(devices.iter().map(|device| device.device_id));
+                let keys = devices.iter().map(|device| device.encryption_key);
+                self.seal_offer(group_id, offer, keys.collect())?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Replaces the envelopes of the group's offers that name other mirrors than those that serve it.
+    pub(in crate::app) fn review_offered_mirrors(&mut self, group_id: GroupId) -> Result<()> {
+        let invitee_ids = self.list_invitee_ids(group_id);
+        if invitee_ids.is_empty() || self.get_record(group_id)?.state != GroupState::Member {
+            return Ok(());
+        }
+        let (mirror_ids, ledger) = (
+            self.list_serving_mirrors(group_id)?,
+            self.load_ledger(group_id)?,
+        );
+        for user_id in invitee_ids {
+            let offer = &self.groups.offers[&(user_id, group_id)];
+            if offer.invitation.preview.mirror_ids == mirror_ids
+                || ledger.roster.get_role(&offer.membership) < Some(Role::Member)
+                || ledger.roster.is_removed(&offer.membership)
+            {
+                continue;
+            }
+            let mut devices = self.store.list_recipient_devices(&user_id)?;
+            devices.retain(|device| offer.sealed_devices.contains(&device.device_id));
+            if !devices.is_empty() {
+                let offer = Offer {
+                    envelopes: Vec::new(),
+                    ..offer.clone()
+                };
+                let keys = devices.iter().map(|device| device.encryption_key);
+                self.seal_offer(group_id, offer, keys.collect())?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds an envelope for `recipient_keys` to `offer` and to its invitee's inbox.
+    fn seal_offer(
+        &mut self,
+        group_id: GroupId,
+        mut offer: Offer,
+        recipient_keys: Vec<EncryptionKey>,
+    ) -> Result<()> {
+        let user_id = offer.membership.user_id;
+        let role = self
+            .load_ledger(group_id)?
+            .roster
+            .get_role(&offer.membership);
+        let role = role.unwrap_or(Role::Mirror);
+        offer.invitation.preview = self.build_preview(group_id, role)?;
+        offer.invitation.removed_parties = self.collect_removed_parties(group_id)?;
+        // Only with a mirror can the invitee join without meeting a holder of the secrets.
+        let record = self.get_record(group_id)?;
+        let key_count = if record.mirror_count > 0 && role >= Role::Member {
+            MAX_ENVELOPE_KEYS
+        } else {
+            0
+        };
+        let keys = record
+            .get_current_key()
+            .into_iter()
+            .chain(record.keys.iter().map(|(_, key)| key));
+        let envelope = Envelope {
+            invitation: offer.invitation.clone(),
+            keys: keys.take(key_count).cloned().collect(),
+        };
+        let sealed = envelope.seal(&user_id, recipient_keys.into_iter(), &mut self.rng);
+        if sealed.len() <= MAX_ENVELOPE_BYTES {
+            offer
+                .envelopes
+                .push((self.store.insert_envelope(&user_id, &sealed)?, sealed));
+        } else {
+            tracing::warn!(%user_id, "the invitation is too large for an inbox");
+        }
+        self.save_offer(group_id, offer)
+    }
+
+    pub(super) fn repeat_evicted_offers(&mut self, user_id: UserId) -> Result<()> {
+        for (group_id, mut offer) in self.list_offers(user_id) {
+            let previous_count = offer.repeat_count;
+            for (envelope_id, sealed) in &offer.envelopes {
+                if offer.repeat_count < MAX_OFFER_REPEATS
+                    && self.store.get_envelope(&user_id, envelope_id)?.is_none()
+                {
+                    self.store.insert_envelope(&user_id, sealed)?;
+                    // An inbox that is full up to its ceiling takes nothing until that is raised.
+                    let stored = self.store.get_envelope(&user_id, envelope_id)?;
+                    offer.repeat_count += u32::from(stored.is_some());
+                }
+            }
+            if offer.repeat_count > previous_count {
+                self.save_offer(group_id, offer)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Allows each offer that has reached [`MAX_OFFER_REPEATS`] one more repetition.
+    pub(super) fn resume_exhausted_offers(&mut self) -> Result<()> {
+        let mut user_ids = BTreeSet::new();
+        for ((user_id, _), offer) in &mut self.groups.offers {
+            if offer.repeat_count >= MAX_OFFER_REPEATS {
+                offer.repeat_count = MAX_OFFER_REPEATS - 1;
+                user_ids.insert(*user_id);
+            }
+        }
+        (user_ids.into_iter()).try_for_each(|user_id| self.repeat_evicted_offers(user_id))
+    }
+
+    /// Withdraws the offers to invitees that are not on the roster, and all offers once this user is removed.
+    /// A leaver keeps them during its handover, because its invitees may be the only receivers.
+    pub(in crate::app) fn review_offers(
+        &mut self,
+        group_id: GroupId,
+        ledger: &Ledger,
+    ) -> Result<()> {
+        let record = self.get_record(group_id)?;
+        let is_active = record.is_active()
+            || record.state == GroupState::Left && self.is_handing_over(group_id)?;
+        let offers = self
+            .groups
+            .offers
+            .iter()
+            .filter(|((_, offer_group_id), offer)| {
+                *offer_group_id == group_id
+                    && (!is_active
+                        || ledger.roster.is_removed(&offer.membership)
+                        || ledger.roster.get_role(&offer.membership).is_none())
+            });
+        let user_ids: Vec<_> = offers.map(|((user_id, _), _)| *user_id).collect();
+        for user_id in user_ids {
+            self.withdraw_offer(user_id, group_id)?;
+        }
+        self.review_offered_mirrors(group_id)
+    }
+
+    /// Invites the refusing mirror `mirror_id` once per void addition of its membership. It has deleted
+    /// the group, and returns in that admission only by an invitation.
+    pub(in crate::app) fn reinstate_mirror(
+        &mut self,
+        group_id: GroupId,
+        mirror_id: UserId,
+    ) -> Result<()> {
+        let ledger = self.load_ledger(group_id)?;
+        let Standing::Active(membership, Role::Mirror) =
+            ledger.roster.get_user_standing(&mirror_id)
+        else {
+            return Ok(());
+        };
+        if self
+            .get_record(group_id)?
+            .require_role(Role::Admin)
+            .is_err()
+            || !self.is_device_linked()
+        {
+            return Ok(());
+        }
+        let valid_operations = ledger.roster.iter_valid_operations(&ledger.graph);
+        let valid_ids = BTreeSet::from_iter(valid_operations.map(|operation| operation.source.id));
+        for operation in ledger.graph.iter() {
+            let id = operation.source.id;
+            if operation.change.get_invitees().contains(&membership)
+                && !valid_ids.contains(&id)
+                && !self.store.has_row(REINSTATEMENTS, &id)?
+            {
+                self.store.put_row(REINSTATEMENTS, &id, &())?;
+                self.offer_invitation(group_id, membership, Role::Mirror)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Invites again the members whose exclusion proved void. They may have accepted its notice and
+    /// closed the control channel, so only their inbox reaches them.
+    pub(in crate::app) fn reinstate_members(
+        &mut self,
+        group_id: GroupId,
+        ledger: &Ledger,
+    ) -> Result<()> {
+        if self.get_record(group_id)?.role != Role::Admin {
+            return Ok(());
+        }
+        for operation in ledger.graph.iter() {
+            if let Change::Remove { membership, .. } = operation.change
+                && membership.user_id != self.get_user_id()
+                && let Standing::Active(active, role) =
+                    ledger.roster.get_user_standing(&membership.user_id)
+                && active == membership
+                && !self.store.has_row(REINSTATEMENTS, &operation.source.id)?
+            {
+                self.store
+                    .put_row(REINSTATEMENTS, &operation.source.id, &())?;
+                self.offer_invitation(group_id, membership, role.min(Role::Member))?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,193 @@
+//! Keeps a group from being left to admins that have never joined.
+//!
+//! If no admin remains, the roster appoints the member that was added first. It cannot tell whether
+//! that user has joined, so a resigning admin names the users that have not.
+
+use shardfeed_core::group::{Change, Claim, CutOff, Membership, OperationBody, Role};
+use shardfeed_core::{GroupId, Topic};
+use shardfeed_store::LogKind;
+
+use super::ledger::Ledger;
+use crate::{App, Result};
+
+shardfeed_store::define_tables! {
+    /// Maps a group that the user has left to its pending invitees, until the departure is appended.
+    const PENDING_INVITEES: Table<GroupId, Vec<Membership>> = ("pending invitees/v1", Copied, User);
+}
+
+/// The most pending invitees that a resignation names, so that it fits in an entry.
+const MAX_PENDING_INVITEES: usize = 256;
+
+/// Lists the users on the roster that are not mirrors, admins first and then by seniority.
+fn list_by_precedence(ledger: &Ledger) -> Vec<(Membership, Role)> {
+    let mut members = Vec::from_iter(ledger.roster.iter_members());
+    members.retain(|(_, role)| *role >= Role::Member);
+    members.sort_by_cached_key(|(member, _)| ledger.roster.get_precedence(member));
+    members
+}
+
+impl App {
+    /// Lists the most senior users on the roster that have not joined.
+    pub(super) fn list_pending_invitees(&mut self, group_id: GroupId) -> Result<Vec<Membership>> {
+        let (ledger, mut invitees) = (self.load_ledger(group_id)?, Vec::new());
+        // Without any message log, every user would seem not to have joined.
+        if (self
+            .store
+            .list_logs_of_kind(&Topic::Group(group_id), LogKind::Group)?)
+        .is_empty()
+        {
+            return Ok(invitees);
+        }
+        for (member, _) in list_by_precedence(&ledger) {
+            if invitees.len() < MAX_PENDING_INVITEES && !self.has_any_log(group_id, member)? {
+                invitees.push(member);
+            }
+        }
+        Ok(invitees)
+    }
+
+    /// Stores [`Self::list_pending_invitees`], because the handover may delete the message logs
+    /// before the departure is appended.
+    pub(super) fn save_pending_invitees(&mut self, group_id: GroupId) -> Result<()> {
+        let invitees = self.list_pending_invitees(group_id)?;
+        if !invitees.is_empty() {
+            self.store.put_row(PENDING_INVITEES, &group_id, &invitees)?;
+        }
+        Ok(())
+    }
+
+    /// Deletes and returns what [`Self::save_pending_invitees`] stored.
+    pub(super) fn take_pending_invitees(&mut self, group_id: GroupId) -> Result<Vec<Membership>> {
+        let invitees = self.store.get_row(PENDING_INVITEES, &group_id)?;
+        self.store.delete_row(PENDING_INVITEES, &group_id)?;
+        Ok(invitees.unwrap_or_default())
+    }
+
+    /// Repeats the appointments of those `pending_invitees` whose appointer is no longer an admin. Only
+    /// the signer of the last appointment can name such a user in a resignation.
+    pub(super) fn repeat_appointments(
+        &mut self,
+        group_id: GroupId,
+        pending_invitees: &[Membership],
+    ) -> Result<()> {
+        let ledger = self.load_ledger(group_id)?;
+        let roster = &ledger.roster;
+        let is_admin = |member: &Membership| {
+            roster.get_role(member) == Some(Role::Admin) && !roster.is_removed(member)
+        };
+        if !is_admin(&self.get_record(group_id)?.membership) {
+            return Ok(());
+        }
+        for &invitee in pending_invitees {
+            if is_admin(&invitee)
+                && !roster.was_pending_invitee(&invitee)
+                && let Some(appointment) = roster.iter_valid_operations(&ledger.graph).rfind(
+                    |operation| matches!(operation.change, Change::Appoint(member) if member == invitee),
+                )
+                && !is_admin(&appointment.get_signer().membership)
+            {
+                self.append_claim(group_id, Claim::Appointed(invitee), Vec::new())?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Appends `claim`, which is a departure or a demotion. An admin names `pending_invitees` in it.
+    pub(super) fn append_resignation(
+        &mut self,
+        group_id: GroupId,
+        claim: Claim,
+        cut_offs: Vec<CutOff>,
+        pending_invitees: Vec<Membership>,
+    ) -> Result<()> {
+        let role =
+            (self.load_ledger(group_id)?.roster).get_role(&self.get_record(group_id)?.membership);
+        if pending_invitees.is_empty() || role != Some(Role::Admin) {
+            return self.append_claim(group_id, claim, cut_offs);
+        }
+        let attestation = Box::new(self.sign_claim(group_id, claim)?);
+        self.append_operation(
+            group_id,
+            OperationBody::Resign {
+                attestation,
+                cut_offs,
+                pending_invitees,
+            },
+        )
+    }
+
+    /// If this user is the only admin, appoints the most senior member that has joined.
+    pub(super) fn appoint_successor(&mut self, group_id: GroupId) -> Result<()> {
+        let (ledger, own) = (
+            self.load_ledger(group_id)?,
+            self.get_record(group_id)?.membership,
+        );
+        let admins = (ledger.roster.iter_members()).filter(|(_, role)| *role == Role::Admin);
+        if admins.eq([(own, Role::Admin)])
+            && let Some(successor) = self.find_successor(group_id, &ledger)?
+        {
+            self.append_claim(group_id, Claim::Appointed(successor), Vec::new())?;
+        }
+        Ok(())
+    }
+
+    /// Appoints this user if no admin has joined and it is the most senior member that has. Returns
+    /// whether it did.
+    pub(super) fn claim_succession(&mut self, group_id: GroupId, ledger: &Ledger) -> Result<bool> {
+        let (record, roster) = (self.get_record(group_id)?, &ledger.roster);
+        if record.role != Role::Member {
+            return Ok(false);
+        }
+        for (admin, role) in roster.iter_members() {
+            if role == Role::Admin
+                && (!roster.was_pending_invitee(&admin) || self.has_any_log(group_id, admin)?)
+            {
+                return Ok(false);
+            }
+        }
+        let own = record.membership;
+        if self.find_successor(group_id, ledger)? != Some(own) {
+            return Ok(false);
+        }
+        let body = OperationBody::Attest {
+            attestation: Box::new(self.sign_claim(group_id, Claim::Appointed(own))?),
+            cut_offs: Vec::new(),
+        };
+        let is_valid = self
+            .preview_operation(group_id, body.clone())?
+            .roster
+            .get_role(&own)
+            == Some(Role::Admin);
+        if is_valid {
+            self.append_operation(group_id, body)?;
+        }
+        Ok(is_valid)
+    }
+
+    /// Returns the most senior ordinary member that has joined.
+    fn find_successor(&self, group_id: GroupId, ledger: &Ledger) -> Result<Option<Membership>> {
+        for (member, role) in list_by_precedence(ledger) {
+            if role == Role::Member && self.has_any_log(group_id, member)? {
+                return Ok(Some(member));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Like [`Self::has_joined`], but a membership log counts too. It arrives earlier and is never purged.
+    pub(in crate::app) fn has_any_log(
+        &self,
+        group_id: GroupId,
+        member: Membership,
+    ) -> Result<bool> {
+        for log in self
+            .store
+            .list_author_logs(&Topic::Group(group_id), &member.user_id)?
+        {
+            if log.kind == LogKind::Membership && self.get_log_author(&log)?.membership == member {
+                return Ok(true);
+            }
+        }
+        self.has_joined(group_id, member)
+    }
+}
