@@ -53,7 +53,7 @@ pub(crate) struct Attachments {
 impl App {
     pub(super) fn start_attachments(&mut self) -> Result<()> {
         self.attachments = Attachments::default();
-        if super::upgrade::is_upgrade_pending(&self.store)? {
+        if super::migrations::is_upgrade_pending(&self.store)? {
             self.copy_mirrored_references()?;
         }
         self.load_scans()?;

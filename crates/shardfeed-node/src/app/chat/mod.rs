@@ -8,7 +8,6 @@ mod events;
 mod file_keys;
 pub(crate) mod history_ends;
 pub(crate) mod late;
-pub(crate) mod migrated_blocks;
 pub(crate) mod names;
 mod visibility;
 

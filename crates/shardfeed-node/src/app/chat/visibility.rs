@@ -16,25 +16,6 @@ use crate::app::{Action, App};
 use crate::{Event, Result};
 
 impl App {
-    /// Records which logs lack a key and where this user is hidden. Releases up to 0.4.0 stored only
-    /// the visible limits.
-    pub(in crate::app) fn migrate_visibility_causes(&mut self) -> Result<()> {
-        if !crate::app::upgrade::is_upgrade_pending(&self.store)? {
-            return Ok(());
-        }
-        for group_id in self.list_active_group_ids() {
-            if (self.get_record(group_id)?.require_role(Role::Member)).is_ok()
-                && (self.store.list_topic_logs(&Topic::Group(group_id))?.iter())
-                    .any(|log| log.visible_limit.is_some())
-            {
-                let ledger = self.load_ledger(group_id)?;
-                self.save_posting_right(group_id, &ledger.roster)?;
-                self.update_group_visibility(group_id)?;
-            }
-        }
-        Ok(())
-    }
-
     /// Updates every message log of the group after its roster or keys changed.
     pub(crate) fn update_group_visibility(&mut self, group_id: GroupId) -> Result<()> {
         let mut has_changed = false;

@@ -9,7 +9,7 @@ use shardfeed_store::Store;
 
 use super::timeline::create_missing_error;
 use crate::Result;
-use crate::app::upgrade::is_upgrade_pending;
+use crate::app::migrations::is_upgrade_pending;
 
 shardfeed_store::define_tables! {
     const ARRIVAL_ORDER: Table<(), ArrivalOrder> = ("volatile/arrival order", Derived, User);

@@ -21,8 +21,6 @@ use crate::{App, Result};
 shardfeed_store::define_tables! {
     /// The valid removals of each group.
     const KNOWN_REMOVALS: Table<GroupId, BTreeSet<Removal>> = ("known removals/v1", Copied, User);
-    /// Set once [`KNOWN_REMOVALS`] covers every group.
-    const KNOWN_REMOVAL_MIGRATION: Table<(), ()> = ("known removals/v1", Copied, User, b"");
     const MISSING_REMOVALS: Table<GroupId, MissingRemovals> = ("missing removals/v1", Copied, User);
     /// Maps a group id and a log id to a batch with that membership log, as of its last removal.
     const REMOVAL_LOG_COPIES: Table<(GroupId, LogId), Vec<u8>> =
@@ -82,7 +80,7 @@ impl Removal {
 
 impl App {
     /// Saves the removals in `ledger`, and returns the epochs that missing ones make unsafe.
-    pub(super) fn review_known_removals(
+    pub(in crate::app) fn review_known_removals(
         &mut self,
         group_id: GroupId,
         ledger: &Ledger,
@@ -252,22 +250,7 @@ impl App {
         Ok(())
     }
 
-    /// Saves the removals of the groups that release 0.3.0 reviewed last. A relay has too many groups for that.
-    pub(in crate::app) fn migrate_known_removals(&mut self) -> Result<()> {
-        if self.config.is_relay
-            || self.store.is_disk_full()
-            || self.store.has_row(KNOWN_REMOVAL_MIGRATION, &())?
-        {
-            return Ok(());
-        }
-        for group_id in self.list_joined_group_ids() {
-            let ledger = self.load_ledger(group_id)?;
-            self.review_known_removals(group_id, &ledger)?;
-        }
-        Ok(self.store.put_row(KNOWN_REMOVAL_MIGRATION, &(), &())?)
-    }
-
-    fn list_joined_group_ids(&self) -> Vec<GroupId> {
+    pub(in crate::app) fn list_joined_group_ids(&self) -> Vec<GroupId> {
         let records = self.groups.registry.iter();
         records
             .filter(|(_, record)| record.state == GroupState::Member)

@@ -16,7 +16,7 @@ mod pending_deliveries;
 mod record;
 pub(crate) mod registry;
 pub(crate) mod restart;
-pub(crate) mod review;
+mod review;
 mod revocations;
 pub(crate) mod root_watches;
 pub(crate) mod succession;

@@ -144,7 +144,7 @@ impl Registry {
     }
 
     /// Clears the record's `current_epoch` in memory only.
-    pub(super) fn clear_current_epoch(&mut self, group_id: GroupId) -> Result<()> {
+    pub(in crate::app) fn clear_current_epoch(&mut self, group_id: GroupId) -> Result<()> {
         self.get_group_mut(group_id)?.record.current_epoch = None;
         Ok(())
     }

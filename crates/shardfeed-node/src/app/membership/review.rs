@@ -17,11 +17,6 @@ use super::record::GroupRecord;
 use crate::Result;
 use crate::app::{Action, App, Service, Timer};
 
-shardfeed_store::define_tables! {
-    /// Set once [`App::migrate_unsafe_epochs`] has covered every group.
-    const EPOCH_MIGRATION: Table<(), ()> = ("epoch migration/v2", Copied, User);
-}
-
 /// Members that find no safe epoch wait a random time of up to this much per member, so that few
 /// of them start one.
 const REKEY_JITTER_PER_MEMBER: Duration = Duration::from_millis(100);
@@ -107,42 +102,12 @@ impl App {
         Ok(())
     }
 
-    fn is_review_outdated(&mut self, group_id: GroupId) -> Result<bool> {
+    pub(in crate::app) fn is_review_outdated(&mut self, group_id: GroupId) -> Result<bool> {
         let reviewed = self.get_record(group_id)?.membership_fingerprint;
         let fingerprint = self
             .store
             .get_fingerprint(&get_membership_subscription(group_id))?;
         Ok(reviewed != compute_review_fingerprint(fingerprint))
-    }
-
-    /// Ends each current epoch that was safe only under the rules of an earlier release. It runs before
-    /// any link is up, and on a full disk it writes nothing.
-    pub(in crate::app) fn migrate_unsafe_epochs(&mut self) -> Result<()> {
-        if self.store.has_row(EPOCH_MIGRATION, &())? {
-            return Ok(());
-        }
-        let is_disk_full = self.store.is_disk_nearly_full();
-        for group_id in self.groups.registry.list_ids() {
-            let mut record = self.get_record(group_id)?.clone();
-            let previous_epoch = record.current_epoch;
-            if previous_epoch.is_none() || !self.is_review_outdated(group_id)? {
-                continue;
-            }
-            record.summarize_roster(&*self.load_ledger(group_id)?, &BTreeSet::new());
-            if record.current_epoch == previous_epoch {
-                // A relay has too many groups to keep every ledger in memory.
-                self.groups.registry.set_cached_ledger(group_id, None);
-            } else if is_disk_full {
-                self.groups.registry.clear_current_epoch(group_id)?;
-                self.update_group_channels(group_id)?;
-            } else {
-                self.review_group(group_id)?;
-            }
-        }
-        if !is_disk_full {
-            self.store.put_row(EPOCH_MIGRATION, &(), &())?;
-        }
-        Ok(())
     }
 
     /// Brings everything that depends on the group's roster and keys up to date.
@@ -426,7 +391,11 @@ impl GroupRecord {
         }
     }
 
-    fn summarize_roster(&mut self, ledger: &Ledger, unsafe_epochs: &BTreeSet<EpochId>) {
+    pub(in crate::app) fn summarize_roster(
+        &mut self,
+        ledger: &Ledger,
+        unsafe_epochs: &BTreeSet<EpochId>,
+    ) {
         let roster = &ledger.roster;
         self.membership_fingerprint = compute_review_fingerprint(ledger.fingerprint);
         self.uncopied_revocations.retain(|(user_id, device_id)| {

@@ -10,7 +10,6 @@ use shardfeed_core::group::Role;
 use super::register::{Register, Setting};
 use super::shared_state::compute_progress;
 use crate::app::membership::GroupState;
-use crate::app::upgrade::is_upgrade_pending;
 use crate::{App, Result};
 
 /// The value of a [`Setting::ChatRetention`].
@@ -25,7 +24,7 @@ pub(in crate::app) enum Retention {
 
 impl Register {
     /// Returns the erasure that this register asks for, if a release up to 0.4.0 wrote it.
-    pub(super) fn derive_legacy_erasure(&self) -> Option<Self> {
+    pub(in crate::app) fn derive_legacy_erasure(&self) -> Option<Self> {
         let Setting::Group(group) = &self.setting else {
             return None;
         };
@@ -88,27 +87,6 @@ impl App {
             self.share_retention(group_id, Retention::Deleted)?;
         }
         Ok(self.get_details(group_id)?.is_deleted || retention == Some(Retention::Erased))
-    }
-
-    /// Keeps the request to erase the messages that each departure under an earlier release made.
-    pub(in crate::app) fn migrate_left_chats(&mut self) -> Result<()> {
-        if !is_upgrade_pending(&self.store)? {
-            return Ok(());
-        }
-        for group_id in self.groups.registry.list_ids() {
-            // Damage to a current store can also make the upgrade pending.
-            if self.get_record(group_id)?.state != GroupState::Left
-                || self.has_departure_record(group_id)?
-            {
-                continue;
-            }
-            self.mark_purge_requested(group_id)?;
-            let register = self.read_group_register(group_id)?;
-            if let Some(erasure) = register.and_then(|register| register.derive_legacy_erasure()) {
-                self.merge_register(&erasure)?;
-            }
-        }
-        Ok(())
     }
 
     /// Does nothing on a device that cannot write a setting now.
@@ -187,7 +165,7 @@ mod tests {
                         network.call(node, |app| app.delete_handover_progress(group_id))?;
                     }
                     let mut store = network.stop_node(node);
-                    store.delete_row(crate::app::upgrade::MIGRATED_VERSION, &())?;
+                    store.delete_row(crate::app::migrations::upgrade::MIGRATED_VERSION, &())?;
                     network.start_node(node, store)?;
                     assert_eq!(
                         network.call(node, |app| app.is_purge_requested(group_id))?,

@@ -309,7 +309,7 @@ impl App {
     }
 
     /// Stores `register` if it wins over the stored one, and returns whether it did.
-    pub(super) fn merge_register(&mut self, register: &Register) -> Result<bool> {
+    pub(in crate::app) fn merge_register(&mut self, register: &Register) -> Result<bool> {
         let key = register.setting.compute_key();
         let stored = self.store.get_row(REGISTERS, &key)?;
         let is_newer = stored.is_none_or(|stored| register.compute_rank() > stored.compute_rank());

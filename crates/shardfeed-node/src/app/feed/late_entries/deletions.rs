@@ -7,18 +7,9 @@ use std::collections::BTreeSet;
 use shardfeed_core::{GroupId, Hash};
 
 use super::PublicItem;
-use crate::app::upgrade::is_upgrade_pending;
 use crate::{App, Error, Reason, Result};
 
 impl App {
-    /// Deletes the markers with which release 0.4.0 offered the targets of late deletions.
-    pub(crate) fn migrate_void_deletions(&mut self) -> Result<()> {
-        if is_upgrade_pending(&self.store)? {
-            self.store.delete_obsolete_markers()?;
-        }
-        Ok(())
-    }
-
     /// Ends the review of the late deletions `entry_ids` and changes nothing else. Each target keeps
     /// its id, replies and likes, and stays erased on the peers that applied the deletion.
     /// Fails for the deletion of a suspended device, which its confirmation would apply.

@@ -34,7 +34,7 @@ impl App {
         Ok(self.store.put_row(INVITATION_MIGRATION, &(), &())?)
     }
 
-    pub(in crate::app) fn migrate_blocks(&mut self) -> Result<()> {
+    pub(super) fn migrate_blocks(&mut self) -> Result<()> {
         self.migrate_dropped_invitations()?;
         self.migrate_leaver_messages()?;
         let user_ids = self.store.take_migrated_blocks()?;
@@ -54,7 +54,7 @@ impl App {
 
     /// Called before the message `log` becomes visible. If its author was hidden at the upgrade, this
     /// records which of its entries had been shown before.
-    pub(super) fn migrate_hidden_log(&mut self, log: &LogRow) -> Result<()> {
+    pub(in crate::app) fn migrate_hidden_log(&mut self, log: &LogRow) -> Result<()> {
         let Some(upgrade_position) = self.store.find_unrecorded_history(log)? else {
             return Ok(());
         };

@@ -8,7 +8,7 @@ use shardfeed_store::Store;
 use crate::Result;
 
 shardfeed_store::define_tables! {
-    pub(super) const MIGRATED_VERSION: Table<(), u32> = ("storage/migrated version", Copied, Machine);
+    pub(in crate::app) const MIGRATED_VERSION: Table<(), u32> = ("storage/migrated version", Copied, Machine);
 }
 
 /// Whether the migrations from store version 4 must run. The result is `true` from the first start on
@@ -18,7 +18,7 @@ pub(crate) fn is_upgrade_pending(store: &Store) -> Result<bool> {
 }
 
 /// Records that the values of `store` are current.
-pub(super) fn finish_upgrade(store: &mut Store) -> Result<()> {
+pub(in crate::app) fn finish_upgrade(store: &mut Store) -> Result<()> {
     if is_upgrade_pending(store)? {
         store.put_row(MIGRATED_VERSION, &(), &Store::SCHEMA_VERSION)?;
     }
