@@ -8,17 +8,12 @@ use axum::{
     response::{IntoResponse, Response},
     routing::get,
 };
-use rust_embed::Embed;
 use shardfeed_api::{ApiError, ApiState};
 
 /// Allows only the app's own scripts and styles, and makes every HTML-parsing DOM call throw.
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; \
     img-src 'self' blob: data:; media-src blob:; connect-src 'self'; base-uri 'none'; form-action 'none'; \
     frame-ancestors 'none'; require-trusted-types-for 'script'";
-
-#[derive(Embed)]
-#[folder = "web/static"]
-pub(crate) struct StaticFiles;
 
 pub(crate) fn create_router() -> Router<ApiState> {
     Router::new()
@@ -30,9 +25,7 @@ pub(crate) fn create_router() -> Router<ApiState> {
 }
 
 fn serve_file(path: &str) -> Response {
-    // A debug build reads the file system, where `get` would follow a symbolic link outside the directory.
-    let is_listed = StaticFiles::iter().any(|name| name == path);
-    let Some(file) = is_listed.then(|| StaticFiles::get(path)).flatten() else {
+    let Some(file) = shardfeed_ui::find_file(path) else {
         return ApiError::new(
             StatusCode::NOT_FOUND,
             format!("the web app has no file {path:?}"),

@@ -5,7 +5,7 @@
  * Expected: WEB2. The post is sent with the draft's saved copy, or the app says that the file has changed or is gone.
  * Got: each attempt shows "Shardfeed is not running on this device. Start it and try again.", below "Up to date". The app of a
  * native node does the same.
- * Cause: crates/shardfeed-cli/web/static/js/drafts.js, #upload, reads the picker's File, which a change on disk makes unreadable.
+ * Cause: crates/shardfeed-ui/static/js/drafts.js, #upload, reads the picker's File, which a change on disk makes unreadable.
  * api.js, sendRequest, maps every rejection of fetch to `unreachable`.
  */
 

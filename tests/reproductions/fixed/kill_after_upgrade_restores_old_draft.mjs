@@ -5,7 +5,7 @@
  * Expected (WEB6): the composer has the new text, which IndexedDB has committed.
  * Got: it has the text from before the upgrade, and the new one is overwritten. A draft that was sent returns likewise.
  * Cause: a killed Chromium restores the removed keys of local storage. readLegacyState in
- * crates/shardfeed-cli/web/static/js/draft-states.js (b9850ed) gives them Date.now() as revision, which beats the saved record.
+ * crates/shardfeed-ui/static/js/draft-states.js (b9850ed) gives them Date.now() as revision, which beats the saved record.
  */
 
 import { resolve } from "node:path";

@@ -5,7 +5,7 @@
  * Expected: WEB2. The chat does not claim that a message is unsent.
  * Got: below the message, marked "Stored elsewhere", it says "Your message is only on this device". So does every other chat.
  * Cause: crates/shardfeed-node/src/app/membership/views.rs, find_waiting_reason, also counts the annotation with the name, and
- * crates/shardfeed-cli/web/static/js/views/conversation.js, WaitingNotice, describes `delivery` as a message.
+ * crates/shardfeed-ui/static/js/views/conversation.js, WaitingNotice, describes `delivery` as a message.
  */
 
 import { Browser, IS_CONTROL, Node, reportFailures, sleep, waitUntil } from "../browser_driver.mjs";

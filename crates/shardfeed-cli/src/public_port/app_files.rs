@@ -13,8 +13,6 @@ use axum::routing::get;
 use data_encoding::HEXLOWER;
 use shardfeed_store::Store;
 
-use crate::web_app::StaticFiles;
-
 /// The policy of the web app, plus its worker, WebAssembly and links to any relay.
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self' 'wasm-unsafe-eval'; \
     style-src 'self'; img-src 'self' blob: data:; media-src blob:; connect-src 'self' ws: wss:; \
@@ -86,8 +84,9 @@ fn assemble_release() -> Option<Release> {
     let host_files = shardfeed_web::list_files()?
         .into_iter()
         .map(|(name, file)| (format!("/host/{name}"), file));
-    let app_files = StaticFiles::iter()
-        .filter_map(|name| Some((format!("/app/{name}"), StaticFiles::get(&name)?)));
+    let app_files = shardfeed_ui::list_files()
+        .into_iter()
+        .map(|(name, file)| (format!("/app/{name}"), file));
     let mut sources = BTreeMap::from_iter(
         host_files
             .chain(app_files)
@@ -235,7 +234,7 @@ mod tests {
 
     #[test]
     fn the_page_has_the_tag_that_the_host_replaces() {
-        let page = StaticFiles::get("index.html").unwrap();
+        let page = shardfeed_ui::find_file("index.html").unwrap();
         assert!(String::from_utf8_lossy(&page.data).contains(APP_SCRIPT_TAG));
     }
 }

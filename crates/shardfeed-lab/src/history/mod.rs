@@ -67,7 +67,7 @@ pub struct HistoryArguments {
     /// Give every node a wrong wall clock at each start, through this libfaketime library.
     #[arg(long, value_name = "FILE")]
     faketime_library: Option<PathBuf>,
-    /// Run two members' devices in Chromium, through crates/shardfeed-cli/web/tests/history-adapter.js.
+    /// Run two members' devices in Chromium, through crates/shardfeed-ui/tests/history-adapter.js.
     #[arg(long, value_name = "FILE", conflicts_with = "upgrade_from")]
     browser_adapter: Option<PathBuf>,
     /// The nodes' log filter.

@@ -14,7 +14,7 @@ export { expect };
 /** @typedef {import("@playwright/test").Page} Page */
 
 export const EXECUTABLE =
-  process.env.SHARDFEED ?? join(import.meta.dirname, "../../../../target/debug/shardfeed");
+  process.env.SHARDFEED ?? join(import.meta.dirname, "../../../target/debug/shardfeed");
 export const PHONE_VIEWPORT = { width: 390, height: 780 };
 
 /**
