@@ -14,7 +14,7 @@ reached its target. The solution must work without a relay and must bound the co
 | A log of pointers per thread | Not built. A log that anyone may write needs the eviction rules that the inbox already has. |
 | An unsigned hint in the inbox makes the recipient replicate the sender | Chosen. The reply arrives as an ordinary entry. |
 
-The [protocol](../docs/protocol/notices.md) lists the budgets.
+The [protocol](../docs/protocol/inbox-messages.md) lists the budgets.
 
 ## Measurements
 

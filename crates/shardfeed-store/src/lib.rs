@@ -6,6 +6,7 @@
 
 #![forbid(unsafe_code)]
 
+mod attributes;
 mod authors;
 mod backup;
 mod blobs;
@@ -27,7 +28,6 @@ mod open;
 mod peer_state;
 mod policy;
 mod query;
-mod records;
 mod recovery;
 mod replica;
 mod starts;
@@ -39,6 +39,7 @@ mod topics;
 mod transaction;
 mod wal;
 
+pub use attributes::{KeyValue, RecordOwner};
 pub use authors::AuthorUsage;
 pub use backup::{Snapshot, extract_backup, extract_edited_backup, list_damaged_stores};
 pub use blobs::{
@@ -61,7 +62,6 @@ pub use query::{
     LogCache, LogFilter, Order, Page, ReadState, RelatedEntry, Relation,
     UNINDEXED_POSITION_COUNT_MAX, UnreadEntries,
 };
-pub use records::{KeyValue, RecordOwner};
 pub use recovery::{
     DamageReport, IDENTITY_KEY, IDENTITY_NAMESPACE, IncompleteLog, UnsignedEntries,
 };

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use shardfeed_core::PeerKey;
 use shardfeed_core::replica::PeerStateKind;
 
+use crate::attributes::decode_checked;
 use crate::database::compute_checksum;
-use crate::records::decode_checked;
 use crate::{Store, StoreError};
 
 /// The total size of the records that are kept. The least recently saved are evicted.

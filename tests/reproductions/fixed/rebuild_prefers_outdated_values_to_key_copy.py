@@ -7,7 +7,7 @@ Expected (OPS9, DUR3; storage.md: "`store.keys` supplies the damaged ones"): the
 Got: nobody can ever read it. Its ciphertext is intact and store.keys had the epoch's secret, but the rebuild takes the group's record
 from before the exclusion, and then overwrites store.keys. Any setting reverts likewise, such as store_bytes_max.
 Cause: Wal::from_frames drops a frame without its salts, so PageReader reads an earlier version of that page, whose rows have valid
-checksums. salvage_values in crates/shardfeed-store/src/recovery/key_copy.rs prefers those rows to the newer ones in the copy.
+checksums. salvage_values in crates/shardfeed-store/src/recovery/value_backup.rs prefers those rows to the newer ones in the copy.
 """
 
 import os

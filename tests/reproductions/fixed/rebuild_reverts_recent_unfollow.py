@@ -5,7 +5,7 @@ replace. With --control store.keys is updated again before the kill.
 Expected (OPS9; storage.md: the rebuild "commits the intact keys, settings, follows, blocks", and "`store.keys` supplies the damaged and
 outdated ones"): the follow and the block stay removed. No current page is damaged.
 Got: both are back.
-Cause: salvage_values in crates/shardfeed-store/src/recovery/key_copy.rs adds every key of the copy that the pages lack, whenever the WAL
+Cause: salvage_values in crates/shardfeed-store/src/recovery/value_backup.rs adds every key of the copy that the pages lack, whenever the WAL
 is damaged. It does not tell a lost row from one that an intact page after the copy's mark has deleted.
 """
 

@@ -3,7 +3,7 @@ On the same day Bob deletes the reply on his laptop, which has written no post. 
 
 Expected: STO5, and "Other devices delete it when they next sync". The reply leaves Ann's device within 60 s.
 Got: it stays, with its text.
-Cause: the deletion's hint equals the reply's, so it subscribes nobody (crates/shardfeed-node/src/app/social/notice.rs, Hint::new), and
+Cause: the deletion's hint equals the reply's, so it subscribes nobody (crates/shardfeed-node/src/app/social/inbox_message.rs, Hint::new), and
 crates/shardfeed-store/src/replica/deletion_counts.rs, export_deletions, sends only tombstones in logs that the asker knows.
 """
 

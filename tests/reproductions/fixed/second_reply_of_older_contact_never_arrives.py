@@ -4,7 +4,7 @@ likes another post. With --control Ann gains 255.
 
 Expected: DEL6. "A hint makes its author a contact" and the newest 256 are subscribed, so both arrive within 60 s.
 Got: neither arrives, and Ann gets no notification. Only a hint of a later day, or for another thread, would fetch them.
-Cause: crates/shardfeed-node/src/app/social/notice.rs, Hint::new. The hints of one day are equal and the inbox ignores the second,
+Cause: crates/shardfeed-node/src/app/social/inbox_message.rs, Hint::new. The hints of one day are equal and the inbox ignores the second,
 but contacts.rs, apply_limits, has meanwhile unsubscribed Bob. is_unique in hints.rs covers only the allowance.
 """
 

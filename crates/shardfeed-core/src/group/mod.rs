@@ -12,12 +12,12 @@ mod envelope;
 mod final_suspension;
 mod graph;
 mod invitation;
+mod invite_url;
 mod keys;
-mod link;
 mod moderation;
-mod notice;
 mod operation;
 mod removal_digest;
+mod removal_proof;
 mod removed_parties;
 mod replay;
 mod resolve;
@@ -32,14 +32,14 @@ pub use descriptor::{GroupDescriptor, GroupKind, MAX_GROUP_NAME_BYTES};
 pub use envelope::{Envelope, MAX_ENVELOPE_RECIPIENTS, open_envelope, seal_envelope};
 pub use graph::{Change, OperationGraph, OperationSource, Revocation, VerifiedOperation};
 pub use invitation::{Invitation, InvitationPreview, InviteCodeError};
+pub use invite_url::{GroupLink, JoinRefusal, JoinRequest, LinkToken, OpenedRequest};
 pub use keys::{EpochId, EpochKey, EpochKeys, SEALED_OVERHEAD_BYTES};
-pub use link::{GroupLink, JoinRefusal, JoinRequest, LinkToken, OpenedRequest};
 pub use moderation::{Moderation, WitnessedPrefix};
-pub use notice::RemovalNotice;
 pub use operation::{
     AdminAction, Author, CutOff, HiddenContent, MAX_PREDECESSORS, Membership, Operation,
     OperationBody, OperationError, Role, encode_founding_operations,
 };
+pub use removal_proof::RemovalNotice;
 pub use removed_parties::{BlindedRemovals, BlindedVoidAdditions, RemovedParties};
 pub use roster::{Roster, Standing, Visibility};
 pub use suspension::LateChange;

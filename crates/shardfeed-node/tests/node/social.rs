@@ -1,7 +1,7 @@
 //! Replies, likes and follows between users who do not follow each other, and the directory.
 
 mod likes;
-mod lost_notices;
+mod lost_inbox_messages;
 mod notifications;
 mod positions;
 mod threads;

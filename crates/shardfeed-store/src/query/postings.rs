@@ -8,8 +8,8 @@ use std::ops::RangeInclusive;
 
 use shardfeed_core::codec::{Reader, write_varint};
 
+use crate::attributes::decode_checked;
 use crate::database::compute_checksum;
-use crate::records::decode_checked;
 use crate::{Store, StoreError};
 
 /// A term's hash: its shard, followed by [`TERM_BITS`] bits.

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use shardfeed_core::codec::{decode_prefix, encode_value};
 use shardfeed_core::replica::Origin;
 
-use super::key_copy::ValueKey;
+use super::value_backup::ValueKey;
 use crate::database::compute_checksum;
 use crate::directory::{open_private_file, sync_directory};
 use crate::table::is_copied;

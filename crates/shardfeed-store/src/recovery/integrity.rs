@@ -4,11 +4,11 @@ use std::ops::ControlFlow;
 
 use rusqlite::{Connection, Row};
 
+use crate::attributes::decode_checked;
 use crate::database::Database;
 use crate::entries::decode_entry;
 use crate::log_row::{SELECT_LOGS, decode_log};
 use crate::open::SCHEMA;
-use crate::records::decode_checked;
 use crate::{LogKey, Store, StoreError, UserList};
 
 impl Store {

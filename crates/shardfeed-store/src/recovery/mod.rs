@@ -8,7 +8,6 @@ pub(crate) mod commit_record;
 mod damage_report;
 pub(crate) mod detached;
 mod integrity;
-mod key_copy;
 pub(crate) mod own_shards;
 mod pages;
 mod rebuild;
@@ -19,6 +18,7 @@ mod salvage;
 mod source;
 mod unreadable_wal;
 pub(crate) mod unsigned;
+mod value_backup;
 mod version_copy;
 
 use std::fs;
@@ -31,12 +31,12 @@ use shardfeed_core::SeededRng;
 
 pub(crate) use self::commit_record::{CommitRecord, CommitRecorder, RecordLocation};
 pub use self::damage_report::{DamageReport, IncompleteLog};
-pub(crate) use self::key_copy::{FILE_NAME as KEY_COPY_FILE_NAME, KeyCopyState};
-pub use self::key_copy::{IDENTITY_KEY, IDENTITY_NAMESPACE};
 pub(crate) use self::redaction::Redaction;
 pub(crate) use self::source::DamagedEntries;
 pub(crate) use self::unreadable_wal::read_wal_past_errors;
 pub use self::unsigned::UnsignedEntries;
+pub(crate) use self::value_backup::{FILE_NAME as KEY_COPY_FILE_NAME, KeyCopyState};
+pub use self::value_backup::{IDENTITY_KEY, IDENTITY_NAMESPACE};
 use crate::backup::INCOMPLETE_MARKER_NAME;
 use crate::blobs::{BlobStore, DirectoryStorage};
 use crate::database::Database;
@@ -123,7 +123,7 @@ impl Store {
         }
         let file_bytes =
             fs::metadata(directory.join(DATABASE_FILE_NAME)).map_or(0, |metadata| metadata.len());
-        let has_key_copy = directory.join(key_copy::FILE_NAME).exists();
+        let has_key_copy = directory.join(value_backup::FILE_NAME).exists();
         if file_bytes == 0 && has_key_copy {
             return Err(StoreError::Damaged(format!(
                 "{DATABASE_FILE_NAME} is missing or empty"

@@ -9,9 +9,9 @@ use rusqlite::{Connection, config::DbConfig};
 use shardfeed_core::SeededRng;
 
 use super::commit_record::{CommitRecord, FILE_NAME as COMMIT_RECORD_FILE_NAME};
-use super::key_copy::{ValueFilter, Values, find_owner, salvage_values};
 use super::pages::PageReader;
 use super::source::DamagedDatabase;
+use super::value_backup::{ValueFilter, Values, find_owner, salvage_values};
 use super::{
     CommitRecorder, DAMAGED_DIRECTORY_NAME, REBUILD_MARK, RecordLocation, read_wal_past_errors,
 };

@@ -10,10 +10,10 @@ use shardfeed_core::replica::Head;
 use shardfeed_core::tree::{Record, RootEntry, ShardDescriptor, compute_root_id};
 use shardfeed_core::{Hash, Topic, UserId};
 
-use super::key_copy::{ValueFilter, ValueKey, Values};
 use super::pages::PageReader;
 use super::replaced::{ReplacedRows, list_rows};
 use super::rows::Row;
+use super::value_backup::{ValueFilter, ValueKey, Values};
 use crate::database::Database;
 use crate::log_row::encode_head;
 use crate::open::SCHEMA;

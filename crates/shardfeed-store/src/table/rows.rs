@@ -6,7 +6,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use shardfeed_core::codec::{DecodeError, decode_value, encode_value};
 
 use super::{PrefixedKey, Table, TableInfo, TableKey, TableOwner};
-use crate::records::decode_checked;
+use crate::attributes::decode_checked;
 use crate::{Store, StoreError, iter_store_tables};
 
 /// Receives the stored key and value of a row.

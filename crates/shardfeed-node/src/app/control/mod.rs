@@ -2,15 +2,16 @@
 //! identity, and tells former members of their removal.
 
 mod admission;
+mod authorization;
 mod bundle_keys;
 pub(crate) mod lost_removals;
 mod message;
 mod removal_checks;
 mod secret_requests;
 mod session;
-mod verdict;
 
 pub(super) use self::admission::Transfer;
+pub(super) use self::authorization::{BATCH_TARGET_BYTES, covers_operation};
 pub(crate) use self::bundle_keys::BundleSeal;
 pub(super) use self::message::{
     BlindedHead, BlindedId, ControlMessage, Hello, Verdict, blind_id, create_protocol_error,
@@ -21,4 +22,3 @@ pub(super) use self::secret_requests::RequestDeadlines;
 pub(super) use self::session::ControlSession;
 #[cfg(test)]
 pub(super) use self::session::{MAX_SESSION_BUFFER_BYTES, MAX_TOTAL_BUFFER_BYTES};
-pub(super) use self::verdict::{BATCH_TARGET_BYTES, covers_operation};

@@ -9,7 +9,7 @@ use shardfeed_core::{GroupId, UserId};
 use shardfeed_store::Table;
 
 use super::commands::create_non_member_error;
-use super::ledger::Ledger;
+use super::history::Ledger;
 use crate::{App, Error, Reason, Result};
 
 shardfeed_store::define_tables! {

@@ -11,7 +11,7 @@ use shardfeed_core::{GroupId, UserId};
 
 use super::GroupState;
 use super::administration::parse_group_name;
-use super::record::GroupRecord;
+use super::stored_group::GroupRecord;
 use crate::app::chat::NameUpdate;
 use crate::app::mirrors::await_default_mirrors;
 use crate::app::{Action, App, Service};

@@ -7,11 +7,11 @@ use shardfeed_core::group::{HiddenContent, InvitationPreview, MAX_GROUP_NAME_BYT
 use shardfeed_core::{GroupId, Hash, UserId};
 
 use super::GroupState;
-use super::ledger::Ledger;
+use super::history::Ledger;
 use crate::app::chat::save_history_end;
 use crate::{App, Result};
 
-/// Stored beside the [`GroupRecord`](super::record::GroupRecord).
+/// Stored beside the [`GroupRecord`](super::stored_group::GroupRecord).
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(in crate::app) struct GroupDetails {
     /// The name in the last renaming, or in the invitation until the roster has arrived.

@@ -15,7 +15,7 @@ use shardfeed_core::replica::{LogRequest, Origin, Replica};
 use shardfeed_core::{DeviceId, GroupId, LogId, UserId};
 
 use super::GroupState;
-use super::ledger::{Ledger, get_membership_subscription};
+use super::history::{Ledger, get_membership_subscription};
 use crate::{App, Result};
 
 shardfeed_store::define_tables! {

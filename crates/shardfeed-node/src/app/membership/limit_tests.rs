@@ -9,8 +9,8 @@ use shardfeed_core::{GroupId, Hash, Instant, SeededRng, UserId};
 use shardfeed_sync::CircuitId;
 
 use super::commands::MAX_GROUP_MEMBERS;
-use super::ledger::MAX_CUT_OFFS;
-use super::record::{GroupRecord, MAX_GROUPS};
+use super::history::MAX_CUT_OFFS;
+use super::stored_group::{GroupRecord, MAX_GROUPS};
 use super::{GroupState, NewGroup};
 use crate::app::control::{
     ControlMessage, Hello, MAX_SESSION_BUFFER_BYTES, MAX_TOTAL_BUFFER_BYTES, compute_challenge,

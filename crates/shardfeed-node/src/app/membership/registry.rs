@@ -7,8 +7,8 @@ use shardfeed_core::GroupId;
 use shardfeed_store::{Store, Table};
 
 use super::details::GroupDetails;
-use super::ledger::Ledger;
-use super::record::GroupRecord;
+use super::history::Ledger;
+use super::stored_group::GroupRecord;
 use crate::{Error, Result};
 
 shardfeed_store::define_tables! {

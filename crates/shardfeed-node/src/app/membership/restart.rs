@@ -11,7 +11,7 @@ use shardfeed_core::GroupId;
 use shardfeed_core::group::{AdminAction, Author, Change, GroupKind, Role};
 
 use super::GroupState;
-use super::ledger::Ledger;
+use super::history::Ledger;
 use crate::app::chat::PartnerState;
 use crate::app::control::ControlSession;
 use crate::app::identity::DeviceState;

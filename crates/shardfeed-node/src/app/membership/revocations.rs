@@ -16,8 +16,8 @@ use shardfeed_core::{DeviceId, GroupId, Topic, UserId};
 use shardfeed_store::{LogFilter, LogKind, LogRow};
 
 use super::GroupState;
-use super::ledger::{Ledger, is_leaf};
-use super::record::GroupRecord;
+use super::history::{Ledger, is_leaf};
+use super::stored_group::GroupRecord;
 use crate::Result;
 use crate::app::App;
 use crate::app::identity::DeviceState;

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use shardfeed_core::group::{Membership, Standing};
 use shardfeed_core::{GroupId, Topic, UserId};
 
-use super::ledger::{Ledger, is_leaf};
+use super::history::{Ledger, is_leaf};
 use crate::{App, Result};
 
 shardfeed_store::define_tables! {

@@ -7,7 +7,7 @@ use shardfeed_core::group::{Change, Claim, CutOff, Membership, OperationBody, Ro
 use shardfeed_core::{GroupId, Topic};
 use shardfeed_store::LogKind;
 
-use super::ledger::Ledger;
+use super::history::Ledger;
 use crate::{App, Result};
 
 shardfeed_store::define_tables! {

@@ -8,8 +8,8 @@ use shardfeed_core::{GroupId, Topic, UserId};
 use utoipa::ToSchema;
 
 use super::GroupState;
-use super::record::GroupRecord;
 use super::registry::create_not_found_error;
+use super::stored_group::GroupRecord;
 use crate::Result;
 use crate::app::App;
 use crate::app::chat::UnreadableLogs;

@@ -4,7 +4,7 @@
 //!
 //! | Migration | Module | Caller |
 //! |---|---|---|
-//! | `migrate_requests` | `invitations::links::stored` | `start_join_requests` |
+//! | `migrate_requests` | `invitations::invite_urls::stored` | `start_join_requests` |
 //! | `migrate_left_chats` | `migrations::messages` | `start_groups`, before it opens the channels |
 //! | `migrate_device_trust` | `identity::revocation` | `start_groups`, at its end |
 //! | `migrate_leaver_messages` | `chat::late` | `migrate_blocks` |

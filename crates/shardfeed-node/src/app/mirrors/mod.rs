@@ -7,6 +7,7 @@ pub(crate) mod audit;
 pub(crate) mod awaited_default;
 mod choice;
 mod contact;
+mod duplicate_chats;
 mod hosted_views;
 pub(crate) mod hosting;
 mod join_queue;
@@ -21,7 +22,6 @@ mod start_ids;
 #[cfg(test)]
 mod tests;
 pub(crate) mod tombstones;
-mod twins;
 
 pub(super) use self::awaited_default::await_default_mirrors;
 pub use self::choice::{DefaultMirrors, MAX_MIRRORS};

@@ -3,7 +3,7 @@
 use shardfeed_core::batch::MAX_ENVELOPE_BYTES;
 use shardfeed_core::{Hash, Topic, UserId};
 
-use super::notice::{Notice, compute_receipt};
+use super::inbox_message::{Notice, compute_receipt};
 use super::outbox::MAX_BATCH_COUNT;
 use super::repetitions::ConfirmedNotice;
 use crate::{App, Result};

@@ -8,7 +8,7 @@ use shardfeed_core::log::PayloadHeader;
 use shardfeed_core::{Hash, Topic, UserId};
 use shardfeed_store::LogKind;
 
-use super::notice::Hint;
+use super::inbox_message::Hint;
 use super::{NotificationKind, read_reaction};
 use crate::app::feed::{Content, LIKES_PURPOSE, POSTS_PURPOSE};
 use crate::{App, Result};

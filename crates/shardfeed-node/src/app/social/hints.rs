@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use shardfeed_core::{Hash, Topic, UserId};
 use shardfeed_store::Store;
 
-use super::notice::{Hint, ThreadTag, compute_thread_tag};
+use super::inbox_message::{Hint, ThreadTag, compute_thread_tag};
 use super::threads::PostReference;
 use super::{NotificationKind, contacts, read_reaction};
 use crate::app::feed::{Content, PublishedEntry};

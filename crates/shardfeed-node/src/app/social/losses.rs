@@ -8,7 +8,7 @@ use shardfeed_core::batch::MAX_LOSS_NOTICES;
 use shardfeed_core::{Topic, UserId};
 use shardfeed_store::LogKind;
 
-use super::notice::{Loss, encode_file_loss, encode_loss};
+use super::inbox_message::{Loss, encode_file_loss, encode_loss};
 use crate::app::attachments::{FileLossNotice, Keeper};
 use crate::{App, Result};
 

@@ -2,7 +2,7 @@
 //!
 //! A device that replies, likes or follows puts a notice into the other user's inbox. That user's
 //! devices then replicate the sender's public logs within a budget, so a reply is verified, deleted
-//! and blocked like any other entry. `docs/protocol/notices.md` has the formats and limits.
+//! and blocked like any other entry. `docs/protocol/inbox-messages.md` has the formats and limits.
 
 pub(crate) mod absent_replies;
 pub(crate) mod contacts;
@@ -12,8 +12,8 @@ mod directory;
 pub(crate) mod evicted_notifications;
 pub(crate) mod former_follows;
 pub(crate) mod hints;
+mod inbox_message;
 mod losses;
-mod notice;
 pub(crate) mod notifications;
 pub(crate) mod outbox;
 mod own_posts;
@@ -31,7 +31,7 @@ use shardfeed_store::{ContentEntry, EntryFilter, LogCache, Relation};
 use self::contacts::Contacts;
 pub(crate) use self::directory::DirectoryMessage;
 pub use self::directory::{PeopleList, Person};
-use self::notice::{FollowNotice, Hint};
+use self::inbox_message::{FollowNotice, Hint};
 pub(super) use self::notifications::Record as NotificationRecord;
 use self::notifications::{MAX_NOTIFICATIONS, Notifications, Record};
 pub use self::notifications::{Notification, NotificationKind, NotificationList};
@@ -247,7 +247,7 @@ impl App {
             let Some(envelope) = self.store.get_envelope(&owner, &change.head.log_id)? else {
                 continue;
             };
-            losses.extend(notice::decode_loss(&envelope).filter(|_| is_own));
+            losses.extend(inbox_message::decode_loss(&envelope).filter(|_| is_own));
             if let Some(hint) = Hint::decode(&envelope) {
                 if is_own || self.social.threads.matches_hint(owner, &hint) {
                     self.add_contact(hint.author)?;

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use shardfeed_core::{Hash, Instant, UserId};
 use shardfeed_store::Store;
 
-use super::notice::{Notice, compute_receipt};
+use super::inbox_message::{Notice, compute_receipt};
 use crate::Result;
 
 shardfeed_store::define_tables! {

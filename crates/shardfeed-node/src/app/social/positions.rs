@@ -11,7 +11,7 @@ use shardfeed_core::{LogId, Topic, UserId};
 use shardfeed_store::LogKind;
 
 use super::DirectoryMessage;
-use super::notice::Hint;
+use super::inbox_message::Hint;
 use crate::{App, Result};
 
 const MAX_QUERY_POSITIONS: usize = 16;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use shardfeed_core::{Hash, Instant, UserId};
 use shardfeed_store::Store;
 
-use super::notice::{Notice, compute_receipt, decode_loss};
+use super::inbox_message::{Notice, compute_receipt, decode_loss};
 use crate::Result;
 
 shardfeed_store::define_tables! {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::Serialize;
 use shardfeed_core::{Hash, Instant, UserId};
 
-use super::notice::{Hint, ThreadTag, compute_thread_tag};
+use super::inbox_message::{Hint, ThreadTag, compute_thread_tag};
 use crate::app::feed::{Content, TimelineEntry};
 use crate::{App, Error, Result};
 

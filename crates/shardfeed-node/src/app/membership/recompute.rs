@@ -12,8 +12,8 @@ use shardfeed_core::{DeviceId, GroupId, Hash, Topic};
 use shardfeed_store::LogKind;
 
 use super::GroupState;
-use super::ledger::{Ledger, get_membership_subscription};
-use super::record::GroupRecord;
+use super::history::{Ledger, get_membership_subscription};
+use super::stored_group::GroupRecord;
 use crate::Result;
 use crate::app::{Action, App, Service, Timer};
 

@@ -12,10 +12,10 @@ use shardfeed_core::UserId;
 use shardfeed_core::codec::{decode_value, encode_value, write_bytes};
 
 use super::CommitRecord;
+use crate::attributes::decode_checked;
 use crate::database::{compute_checksum, verify_checksum};
 use crate::directory::replace_file;
 use crate::hosted::{read_hosted_key_copy, write_hosted_key_copy};
-use crate::records::decode_checked;
 use crate::table::is_copied;
 use crate::wal::{PageVersion, Wal, WalMark, WalState};
 use crate::{Durability, Store, StoreError, iter_store_tables};
