@@ -35,7 +35,7 @@ pub(crate) fn import_batches(input: &[u8]) -> Option<()> {
 
 /// Asserts that no leaf log of the receiver advanced to an entry that the author lacks.
 fn assert_authentic_heads(fixture: &mut Fixture, receiver_index: usize) {
-    for change in fixture.stores[receiver_index].take_unreviewed_changes() {
+    for change in fixture.stores[receiver_index].take_unhandled_changes() {
         for head in change.heads.iter().map(|change| change.head) {
             let [received, authored] = [receiver_index, AUTHOR].map(|index| {
                 fixture.stores[index]

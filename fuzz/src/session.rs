@@ -129,7 +129,7 @@ impl<'a> SessionEnd<'a> {
             self.now = self.now + Duration::from_secs(opcode.into());
         }
         self.replicator.handle_timeout(self.now, self.store);
-        let changes = self.store.take_unreviewed_changes();
+        let changes = self.store.take_unhandled_changes();
         self.replicator
             .handle_commit(self.now, self.store, &changes);
         let mut replies = Vec::new();

@@ -49,7 +49,7 @@ impl Store {
 
     /// Updates [`Store::lacks_disk_space`] and [`Store::is_disk_full`]. It reads the free space only
     /// after a write has failed.
-    pub fn review_disk_space(&mut self) {
+    pub fn refresh_disk_space(&mut self) {
         let has_failed_write = self.blobs.has_failed_write.swap(false, Ordering::Relaxed);
         let Some(directory) = self
             .directory

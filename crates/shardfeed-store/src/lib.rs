@@ -128,8 +128,8 @@ pub struct Store {
     owner: Option<shardfeed_core::UserId>,
     counters: transaction::Counters,
     changes: Vec<transaction::PendingChange>,
-    /// The number of leading `changes` that `take_unreviewed_changes` has returned.
-    reviewed_change_count: usize,
+    /// The number of leading `changes` that `take_unhandled_changes` has returned.
+    handled_change_count: usize,
     topics: topics::TopicCache,
     last_insertion: Option<logs::LastInsertion>,
     /// The last topic that was found to have no tombstone that waits for its target.

@@ -246,7 +246,7 @@ impl Store {
             owner: None,
             counters: Default::default(),
             changes: Vec::new(),
-            reviewed_change_count: 0,
+            handled_change_count: 0,
             topics: Default::default(),
             last_insertion: None,
             topic_without_pending_tombstones: None,

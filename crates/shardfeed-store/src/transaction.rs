@@ -58,14 +58,14 @@ impl Store {
         if self.key_copy == KeyCopyState::IdentityStale {
             self.save_key_copy();
         }
-        self.reviewed_change_count = 0;
+        self.handled_change_count = 0;
         Ok(merge_changes(&std::mem::take(&mut self.changes)))
     }
 
     /// Returns the uncommitted changes since the last call, so that state derived from them can
     /// be written in the same transaction. [`Store::commit`] still returns all of them.
-    pub fn take_unreviewed_changes(&mut self) -> Vec<TopicChange> {
-        let first_index = std::mem::replace(&mut self.reviewed_change_count, self.changes.len());
+    pub fn take_unhandled_changes(&mut self) -> Vec<TopicChange> {
+        let first_index = std::mem::replace(&mut self.handled_change_count, self.changes.len());
         merge_changes(&self.changes[first_index..])
     }
 
@@ -120,7 +120,7 @@ impl Store {
     pub fn rollback(&mut self) -> Result<(), StoreError> {
         self.changes.clear();
         self.new_forks.clear();
-        self.reviewed_change_count = 0;
+        self.handled_change_count = 0;
         self.peer_states = Default::default();
         self.database.rollback()?;
         self.reload_state()
@@ -183,7 +183,7 @@ impl Store {
         }
         if has_writes {
             self.changes.truncate(savepoint.change_count);
-            self.reviewed_change_count = self.reviewed_change_count.min(savepoint.change_count);
+            self.handled_change_count = self.handled_change_count.min(savepoint.change_count);
             self.reload_state()?;
         }
         self.release_savepoint(savepoint)?;

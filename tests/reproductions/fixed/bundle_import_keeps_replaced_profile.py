@@ -3,7 +3,7 @@ one for a follower.
 
 Expected: the phone deletes the replaced profile, as after a sync, so the follower never gets its text.
 Got: both have it on disk.
-Cause: only the end of a sync called review_replaced_profiles.
+Cause: only the end of a sync called merge_replaced_profiles.
 """
 
 import time

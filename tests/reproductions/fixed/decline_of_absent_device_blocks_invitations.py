@@ -5,7 +5,7 @@ good and revoked on the phone. The inviter returns, and 65 s later invites the u
 With `--control` the tablet stays online.
 Expected (GRP4, GRP6): the decline reaches the roster, and the new code admits the phone.
 Result: the phone shows `left`, the inviter lists the user as invited for good, and every new code gets 403 ("needs a new invitation").
-Cause: `review_shared_departure` (app/membership/departure.rs) and `recheck_departures` (removal_checks.rs) let only a device with epoch keys
+Cause: `handle_shared_departure` (app/membership/departure.rs) and `recheck_departures` (removal_checks.rs) let only a device with epoch keys
 append a sibling's departure, and an invitee has none. The inviter thus repeats the same admission, for which `reopen_membership` and
 `withdraw_pending_decline` (joining.rs, declines.rs) reopen nothing on a device that did not decline itself.
 """

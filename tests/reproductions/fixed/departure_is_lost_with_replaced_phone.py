@@ -6,7 +6,7 @@ returns. With `--control` the old phone is not retired.
 Expected (GRP4, GRP9, B4): the user leaves the roster, and the member becomes admin.
 Result: the user's devices show `left`. The member lists the user as the only admin for good, and nobody
 can invite or exclude.
-Cause: the new phone has the departure as a setting but no epoch key, and `review_shared_departure` (app/membership/departure.rs) and
+Cause: the new phone has the departure as a setting but no epoch key, and `handle_shared_departure` (app/membership/departure.rs) and
 `recheck_departures` (removal_checks.rs) then append nothing. The retired phone is refused in every control session, so
 `append_pending_departure` never runs. decline_of_absent_device_blocks_invitations has the same first cause.
 """

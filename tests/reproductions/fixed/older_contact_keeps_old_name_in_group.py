@@ -4,7 +4,7 @@ effect. Bob changes his name and writes to the group. With --control Ann has gai
 Expected: WEB2, API10. Within 60 s Ann's chat shows the new name, which Bob's device has written to the group.
 Got: the chat keeps the old name, also after the deletion of the old profile has arrived.
 Cause: crates/shardfeed-node/src/app/feed/profile.rs. get_profile and save_known_name prefer a stored public profile, although it is no
-longer replicated, so the old name is saved instead of the new one. A deletion proof changes no head, so review_known_name keeps it.
+longer replicated, so the old name is saved instead of the new one. A deletion proof changes no head, so refresh_known_name keeps it.
 """
 
 import os

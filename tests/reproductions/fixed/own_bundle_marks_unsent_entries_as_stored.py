@@ -4,7 +4,7 @@ Its disk dies. The user restores the backup and imports the bundle. With --contr
 Expected (DUR5: "`stored_elsewhere` means a peer confirmed the entry"): neither entry has the mark.
 Got: both have it, although this device is the only node that ever existed.
 Cause: is_stored_elsewhere in crates/shardfeed-node/src/app/feed/receipts.rs is true for every own entry outside the unconfirmed
-range, and an import from a bundle does not extend that range as review_returned_entries does for forwarded entries.
+range, and an import from a bundle does not extend that range as handle_returned_entries does for forwarded entries.
 """
 
 import shutil

@@ -5,7 +5,7 @@ writes a message and goes offline; then the reader returns. With --control the f
 Expected (OPS9, MIR1, MIR5, B4): only the damaged departure is lost. The reader gets the leaver's intact message and the admin's new one.
 Got: the mirror never syncs the group again. It takes no new message, and keeps the only copy of the leaver's, while the members show
 mirror_state "active" and `doctor` finds nothing. Only the next removal in the group ends that.
-Cause: App::review_rebuilt_groups in crates/shardfeed-node/src/app/membership/known_removals.rs marks every epoch unsafe until the lost
+Cause: App::recompute_rebuilt_groups in crates/shardfeed-node/src/app/membership/known_removals.rs marks every epoch unsafe until the lost
 operation returns. Nobody has it, a mirror cannot start an epoch, and the members see no reason to.
 """
 

@@ -5,7 +5,7 @@ Expected: DEL6 (follows reach a user who does not follow back). The new phone li
 the neighbour sent at the same time.
 Got: the invitation is listed, the follow never is, although its envelope is in the inbox and the new phone holds its key.
 Cause: crates/shardfeed-node/src/app/social/mod.rs, read_notices opens follow notices only with this device's own decryption key.
-Invitations and join requests use list_decryption_keys and are opened again by review_own_inbox once the keyring yields the
+Invitations and join requests use list_decryption_keys and are opened again by reopen_own_envelopes once the keyring yields the
 lost phone's key; follow notices are not. The sender has its receipt and never seals the notice again.
 """
 

@@ -5,7 +5,7 @@ the phone has no relay either.
 Expected (DUR3, GRP4; protocol/groups "The acceptance wins"): the user stays a member.
 Got: after 10 s the decline removes the user, and the phone deletes the chat. A regression of 3edb7e2: 5727263 passes.
 Cause: record_acceptance in crates/shardfeed-node/src/app/settings/declines.rs skips `ConfirmDevice` if the accepting device
-has used a relay, but review_departure_wait in departure_waits.rs takes the short timeout if the declining one has not.
+has used a relay, but update_departure_wait in departure_waits.rs takes the short timeout if the declining one has not.
 """
 
 import sys

@@ -6,8 +6,8 @@ one message after the upgrade. With --bundle the invitee stays offline and impor
 Expected (B3, GRP2; CHANGELOG 0.4.0, "A group that holds a demotion, a lifting or a void addition starts one new epoch" and "A party
 that a roster has lost gets no later key"): nodes of 0.4.0 that know that the invitee is on no roster give it no entry.
 Got: no node starts an epoch, and the non-member receives and lists all 5 messages.
-Cause: compute_review_fingerprint in crates/shardfeed-node/src/app/membership/recompute.rs makes a group of an earlier release be reviewed
-only before a write or after a change. Nothing calls review_changed_roster at the first start, so record.current_epoch keeps an
+Cause: compute_state_fingerprint in crates/shardfeed-node/src/app/membership/recompute.rs makes a group of an earlier release be reviewed
+only before a write or after a change. Nothing calls recompute_outdated_group_state at the first start, so record.current_epoch keeps an
 epoch that is unsafe under the new removal digest; the data channel and create_bundle_seal use its key.
 Needs SHARDFEED_BINARY_0_3_0.
 """

@@ -4,7 +4,7 @@ With --control both clocks stay right.
 
 Expected: API10, DUR3 and DEL2. One of the two profiles applies, and only the other is deleted.
 Got: each device deletes the other's profile. The user has no name and no description on any node.
-Cause: crates/shardfeed-node/src/app/feed/profile.rs, review_replaced_profiles. A device deletes the other profiles if its own
+Cause: crates/shardfeed-node/src/app/feed/profile.rs, merge_replaced_profiles. A device deletes the other profiles if its own
 is the newest by order time, which differs between devices: the phone orders the laptop's future-dated profile at its own
 start (store/query/wrong_clocks.rs, sort_entries), so each takes its own for the newest. A deletion needs an order that all
 devices share, such as (signed time, id). A clock that is set back can also give the reverse: each takes the other's for the

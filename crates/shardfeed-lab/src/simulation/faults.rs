@@ -315,7 +315,7 @@ impl Simulation<'_> {
     }
 
     /// Records each repeated recovery whose new delegation has reached another node.
-    pub(super) fn review_repeated_recoveries(&mut self) -> Result<()> {
+    pub(super) fn record_repeated_recoveries(&mut self) -> Result<()> {
         for (actor, previous_numbers) in std::mem::take(&mut self.model.repeated_recoveries) {
             if self
                 .list_delegation_numbers(actor)?

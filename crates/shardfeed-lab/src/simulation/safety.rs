@@ -39,7 +39,7 @@ impl Simulation<'_> {
     pub(super) fn check_safety(&mut self, node: NodeId) -> Result<()> {
         // The node handles its pending input first, so that all checks observe one state.
         self.network.call(self.get_index(node), |_| Ok(()))?;
-        self.review_repeated_recoveries()?;
+        self.record_repeated_recoveries()?;
         self.check_devices(node)?;
         self.check_rosters(node)?;
         let store = self.network.get_store(self.model.nodes[&node].index);

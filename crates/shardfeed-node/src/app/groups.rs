@@ -92,20 +92,20 @@ impl App {
     }
 
     /// Reacts to `changes` before they are committed. One topic's failure does not skip the others.
-    pub(super) fn review_groups_changes(&mut self, changes: &[TopicChange]) -> Result<()> {
+    pub(super) fn handle_groups_changes(&mut self, changes: &[TopicChange]) -> Result<()> {
         let mut result = Ok(());
         for change in changes {
             result = result.and(match change.topic {
                 Topic::Group(group_id) => {
                     self.mark_hosted_group_changed(group_id);
-                    self.review_group_heads(group_id, &change.heads)
+                    self.handle_group_heads(group_id, &change.heads)
                         .and(self.keep_preceding_settings(group_id))
                 }
                 Topic::Inbox(user_id) => self
                     .raise_inbox_ceiling(user_id)
-                    .and(self.review_inbox_heads(user_id, &change.heads)),
+                    .and(self.handle_inbox_heads(user_id, &change.heads)),
                 Topic::User(user_id) => self
-                    .review_user_root(user_id, &change.heads)
+                    .handle_user_root_change(user_id, &change.heads)
                     .and(self.seal_join_requests()),
                 Topic::PrivateShards(_) => Ok(()),
             });
@@ -158,7 +158,7 @@ impl App {
                 self.finish_hosted_join(group_id);
                 self.infer_read_marks(group_id)?;
                 self.mark_group_synced(group_id)?;
-                self.review_pending_invitees(group_id)
+                self.handle_pending_invitees(group_id)
             }
             Topic::Inbox(user_id) => self.raise_inbox_ceiling(user_id),
             // Writing before this sync could fork a log after an undetected rollback.

@@ -74,9 +74,9 @@ impl Node {
                 }
                 Frame::End(_) => {
                     let summary = self.store_items(state).await?.summary;
-                    // The import is committed, and the next sync repeats the review.
+                    // The import is committed, and the next sync repeats the recomputation.
                     if summary.stored_count > 0
-                        && let Err(error) = self.call(|app| app.review_replaced_profiles()).await
+                        && let Err(error) = self.call(|app| app.merge_replaced_profiles()).await
                     {
                         tracing::warn!(%error, "cannot delete the replaced profiles");
                     }

@@ -192,7 +192,7 @@ impl Engine {
                 Action::RequestReceipt(topic) => self.renew_receipt(topic),
                 Action::AnnounceRefusal(topic) => {
                     self.replicator
-                        .review_refusal(now, &mut self.app.store, topic)
+                        .recheck_refusal(now, &mut self.app.store, topic)
                 }
                 Action::RemoveService(service) => self.remove_service(service),
                 Action::SendStartHints { is_for_relay } => self.send_start_hints(is_for_relay),

@@ -78,7 +78,7 @@ impl Engine {
                     .map(|listed| (listed.address.clone(), listed.key)),
             );
         }
-        let is_retained = self.review_sibling_retention();
+        let is_retained = self.update_sibling_retention();
         let unneeded = self.peers.iter().filter(|(address, peer)| {
             peer.source == PeerSource::Failover
                 && needed.get(*address) != peer.record.pinned_key.as_ref()
@@ -118,7 +118,7 @@ impl Engine {
     }
 
     /// Returns whether the sibling is still kept, and tells the router which parents to avoid.
-    fn review_sibling_retention(&mut self) -> bool {
+    fn update_sibling_retention(&mut self) -> bool {
         let Some(mut retention) = self.sibling_retention else {
             return false;
         };

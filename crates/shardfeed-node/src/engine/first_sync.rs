@@ -11,7 +11,7 @@ use shardfeed_core::{Instant, Topic};
 use super::Engine;
 
 /// How often a mirror checks that a link session still covers the group.
-const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// How long it relies on link sessions, in case the member stalls.
 const MAX_DELAY: Duration = Duration::from_secs(20);
 
@@ -19,12 +19,12 @@ const MAX_DELAY: Duration = Duration::from_secs(20);
 #[derive(Default)]
 pub(super) struct DeferredJoins {
     deadlines: BTreeMap<Topic, Instant>,
-    review_at: Option<Instant>,
+    check_at: Option<Instant>,
 }
 
 impl DeferredJoins {
     pub(super) fn poll_timeout(&self) -> Option<Instant> {
-        self.review_at
+        self.check_at
     }
 }
 
@@ -35,7 +35,7 @@ impl Engine {
         }
         let (now, joins) = (self.app.now, &mut self.channels.deferred_joins);
         joins.deadlines.insert(topic, now + MAX_DELAY);
-        joins.review_at.get_or_insert(now + REVIEW_INTERVAL);
+        joins.check_at.get_or_insert(now + CHECK_INTERVAL);
         self.set_topic_deferred(topic, true);
     }
 
@@ -52,15 +52,15 @@ impl Engine {
         }
     }
 
-    pub(super) fn review_deferred_joins(&mut self) {
+    pub(super) fn start_due_deferred_joins(&mut self) {
         let (now, joins) = (self.app.now, &mut self.channels.deferred_joins);
-        if joins.review_at.is_none_or(|review_at| now < review_at) {
+        if joins.check_at.is_none_or(|check_at| now < check_at) {
             return;
         }
         let due = Vec::from_iter(joins.deadlines.extract_if(.., |topic, deadline| {
             *deadline <= now || self.replicator.list_sharing_links(topic).is_empty()
         }));
-        joins.review_at = (!joins.deadlines.is_empty()).then_some(now + REVIEW_INTERVAL);
+        joins.check_at = (!joins.deadlines.is_empty()).then_some(now + CHECK_INTERVAL);
         for (topic, _) in due {
             self.set_topic_deferred(topic, false);
             self.request_history(topic);

@@ -275,7 +275,7 @@ impl Engine {
     /// Sets the time of the following inputs and step.
     pub fn set_clock(&mut self, clock: Clock) {
         self.app.set_clock(clock.now, clock.wall_clock_ms);
-        self.app.store.review_disk_space();
+        self.app.store.refresh_disk_space();
     }
 
     /// Runs an application operation, all or nothing. Its result must not be used before the next
@@ -368,7 +368,7 @@ impl Engine {
         self.split().0.handle_timeout(now);
         self.run_file_step();
         self.run_subscribers(|subscribers, context| subscribers.save_checkpoints(context, false));
-        self.review_deferred_joins();
+        self.start_due_deferred_joins();
         self.expire_rekey_urgency();
         self.open_receipt_circuits();
         self.advance_suspension();

@@ -167,7 +167,7 @@ impl Engine {
     }
 
     /// The calls since the last step need the result of that step's commit, and a stale application
-    /// must not review imported changes.
+    /// must not handle imported changes.
     fn can_commit_early(&self) -> bool {
         self.app.config.is_relay && !self.needs_commit() && self.reload_at.is_none()
     }

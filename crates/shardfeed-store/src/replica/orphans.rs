@@ -109,7 +109,7 @@ impl Store {
     }
 
     /// Deletes the markers of the orphans of `log` whose entries have arrived.
-    pub(super) fn review_orphans(&mut self, log: &LogRow) -> Result<(), StoreError> {
+    pub(super) fn delete_resolved_orphans(&mut self, log: &LogRow) -> Result<(), StoreError> {
         if self.topic_without_pending_tombstones == Some(log.topic) {
             return Ok(());
         }

@@ -125,7 +125,7 @@ impl Store {
             Insertion::Unlinked
         };
         if insertion == Insertion::Stored {
-            self.review_orphans(log)?;
+            self.delete_resolved_orphans(log)?;
             if log.kind == LogKind::Group {
                 self.settle_fork(log)?;
             }

@@ -165,7 +165,7 @@ impl Session {
                 .extend_transfer(replica, committed.change, committed.is_live)?;
         // A pending pull ends in an advertisement if the peer lacks anything. A blocked one may
         // wait for the very transfer whose entries the peer needs.
-        let was_pending = self.review_pull(node, replica, &shared)?;
+        let was_pending = self.handle_foreign_change(node, replica, &shared)?;
         let is_circuit = self.kind == SessionKind::Circuit;
         let is_offered =
             !is_circuit || is_extended || (self.is_circuit_source && !committed.is_live);

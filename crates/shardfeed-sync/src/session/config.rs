@@ -23,15 +23,15 @@ pub struct SessionConfig {
     /// The number of pulls after which a circuit whose topic keeps changing ends.
     pub max_circuit_pull_count: usize,
     /// How often a session must show progress to keep the locks that others wait for.
-    pub lock_review_interval: Duration,
+    pub lock_check_interval: Duration,
     /// How long pulls of a topic wait after a large backlog update for the next one.
     pub update_idle_timeout: Duration,
-    /// For this many reviews any new record counts as progress, because a congested relay is slow.
-    pub lenient_review_count: u32,
-    /// During those reviews, so do this many bytes of an incomplete batch.
+    /// For this many checks any new record counts as progress, because a congested relay is slow.
+    pub lenient_check_count: u32,
+    /// During those checks, so do this many bytes of an incomplete batch.
     pub min_fragment_bytes: u64,
-    /// The new bytes per review that count as progress afterwards.
-    pub min_review_bytes: u64,
+    /// The new bytes per check that count as progress afterwards.
+    pub min_check_bytes: u64,
     /// The size of a session's first message of batches. It then doubles, so a link that soon drops delivers
     /// something. A batch is not started in less space, because each one repeats a signature.
     pub first_message_bytes: usize,
@@ -71,11 +71,11 @@ impl Default for SessionConfig {
             upload_window_bytes: 4 << 20,
             upload_activity_timeout: Duration::from_secs(5),
             max_circuit_pull_count: 6,
-            lock_review_interval: Duration::from_secs(5),
+            lock_check_interval: Duration::from_secs(5),
             update_idle_timeout: Duration::from_secs(2),
-            lenient_review_count: 3,
+            lenient_check_count: 3,
             min_fragment_bytes: 16 * 1024,
-            min_review_bytes: 128 * 1024,
+            min_check_bytes: 128 * 1024,
             first_message_bytes: 4 * 1024,
             slow_message_bytes: 16 * 1024,
             fast_message_bytes: 96 * 1024,

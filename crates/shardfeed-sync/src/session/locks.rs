@@ -1,11 +1,11 @@
 //! Lets one session at a time pull a topic, so that each entry is fetched about once.
 //!
-//! A lock is not trusted. At each review its holder must have delivered new data; otherwise the lock is
-//! ignored until the next review. Less is expected while other sessions fill a device's link, because a
+//! A lock is not trusted. At each check its holder must have delivered new data; otherwise the lock is
+//! ignored until the next check. Less is expected while other sessions fill a device's link, because a
 //! second pull would then only fetch a second copy.
 //!
 //! An ignored lock starts a race. If its pulls share a slow link, each slows the others, so the next
-//! review ends all but the fastest, which then counts as a new holder.
+//! check ends all but the fastest, which then counts as a new holder.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -36,22 +36,22 @@ struct Provider {
     /// The bytes of incomplete batches, which are unverified.
     fragment_bytes: u64,
     /// When it has held the lock for one interval.
-    review_at: Instant,
+    check_at: Instant,
 }
 
 struct Lock {
     holders: Vec<SessionId>,
-    /// A woken session stays here until it gets the lock or gives up, which keeps the reviews running
+    /// A woken session stays here until it gets the lock or gives up, which keeps the checks running
     /// while a peer repeatedly releases and retakes the lock.
     waiters: BTreeSet<SessionId>,
     /// The holders, and those that have released the lock in this interval.
     providers: BTreeMap<SessionId, Provider>,
     /// Whether a session has taken the lock over after its release. The first gets a whole interval.
     was_taken_over: bool,
-    review_at: Instant,
-    review_count: u32,
-    /// The consecutive reviews without any new data.
-    idle_review_count: u32,
+    check_at: Instant,
+    check_count: u32,
+    /// The consecutive checks without any new data.
+    idle_check_count: u32,
     /// The stored bytes of all sessions at the start of the interval.
     total_bytes: u64,
     is_ignored: bool,
@@ -80,7 +80,7 @@ impl Lock {
                 && self.holders.contains(session)
                 && new_bytes[session] == 0
                 && (provider.fragment_bytes > 0 || is_winner_fast)
-                && provider.review_at <= joined_by
+                && provider.check_at <= joined_by
         });
         losers.map(|(session, _)| *session).collect()
     }
@@ -89,7 +89,7 @@ impl Lock {
 #[derive(Default)]
 pub(super) struct TopicLocks {
     locks: BTreeMap<Topic, Lock>,
-    reviews: BTreeSet<(Instant, Topic)>,
+    checks: BTreeSet<(Instant, Topic)>,
     stored_bytes: BTreeMap<SessionId, u64>,
     total_bytes: u64,
     wakeups: Vec<(SessionId, Topic)>,
@@ -106,18 +106,18 @@ impl TopicLocks {
         lock.map(|lock| lock.waiters.insert(session)).is_some()
     }
 
-    /// `review_at` applies if the topic has no lock yet.
-    pub(super) fn acquire_lock(&mut self, topic: Topic, session: SessionId, review_at: Instant) {
+    /// `check_at` applies if the topic has no lock yet.
+    pub(super) fn acquire_lock(&mut self, topic: Topic, session: SessionId, check_at: Instant) {
         let lock = self.locks.entry(topic).or_insert_with(|| {
-            self.reviews.insert((review_at, topic));
+            self.checks.insert((check_at, topic));
             Lock {
                 holders: Vec::new(),
                 waiters: BTreeSet::new(),
                 providers: BTreeMap::new(),
                 was_taken_over: false,
-                review_at,
-                review_count: 0,
-                idle_review_count: 0,
+                check_at,
+                check_count: 0,
+                idle_check_count: 0,
                 total_bytes: self.total_bytes,
                 is_ignored: false,
             }
@@ -126,9 +126,9 @@ impl TopicLocks {
         if lock.holders.is_empty() && !lock.providers.contains_key(&session) {
             let is_takeover = !std::mem::take(&mut lock.providers).is_empty();
             if is_takeover && !std::mem::replace(&mut lock.was_taken_over, true) {
-                self.reviews.remove(&(lock.review_at, topic));
-                self.reviews.insert((review_at, topic));
-                (lock.review_at, lock.is_ignored) = (review_at, false);
+                self.checks.remove(&(lock.check_at, topic));
+                self.checks.insert((check_at, topic));
+                (lock.check_at, lock.is_ignored) = (check_at, false);
             }
         }
         lock.holders.push(session);
@@ -136,7 +136,7 @@ impl TopicLocks {
         lock.providers.entry(session).or_insert(Provider {
             initial_bytes: stored_bytes,
             fragment_bytes: 0,
-            review_at,
+            check_at,
         });
     }
 
@@ -156,7 +156,7 @@ impl TopicLocks {
                 .extend(lock.waiters.iter().map(|waiter| (*waiter, topic)));
         }
         if lock.holders.is_empty() && lock.waiters.is_empty() {
-            self.reviews.remove(&(lock.review_at, topic));
+            self.checks.remove(&(lock.check_at, topic));
             self.locks.remove(&topic);
         }
     }
@@ -174,7 +174,7 @@ impl TopicLocks {
         }
         let deadline = now + config.update_idle_timeout;
         if self.update_deadlines.insert(topic, deadline).is_none() {
-            self.acquire_lock(topic, UPDATE_HOLDER, now + config.lock_review_interval);
+            self.acquire_lock(topic, UPDATE_HOLDER, now + config.lock_check_interval);
         }
         match progress {
             UpdateProgress::Fragment(count) => self.record_fragment(&topic, UPDATE_HOLDER, count),
@@ -226,9 +226,9 @@ impl TopicLocks {
     }
 
     pub(super) fn poll_timeout(&self) -> Option<Instant> {
-        let review_at = self.reviews.first().map(|(review_at, _)| *review_at);
+        let check_at = self.checks.first().map(|(check_at, _)| *check_at);
         let release_at = self.update_deadlines.front().map(|(_, deadline)| *deadline);
-        review_at.into_iter().chain(release_at).min()
+        check_at.into_iter().chain(release_at).min()
     }
 
     pub(super) fn handle_timeout(&mut self, now: Instant, config: &SessionConfig, is_relay: bool) {
@@ -237,8 +237,8 @@ impl TopicLocks {
         {
             self.release_update_lock(topic);
         }
-        while (self.reviews.first()).is_some_and(|(review_at, _)| *review_at <= now)
-            && let Some((_, topic)) = self.reviews.pop_first()
+        while (self.checks.first()).is_some_and(|(check_at, _)| *check_at <= now)
+            && let Some((_, topic)) = self.checks.pop_first()
             && let Some(lock) = self.locks.get_mut(&topic)
         {
             let new_bytes =
@@ -250,8 +250,8 @@ impl TopicLocks {
                 }));
             let losers = lock.list_losers(
                 &new_bytes,
-                now + config.lock_review_interval / 2,
-                config.min_review_bytes / 2,
+                now + config.lock_check_interval / 2,
+                config.min_check_bytes / 2,
             );
             let (new_bytes, mut fragment_bytes) = (new_bytes.values().sum::<u64>(), 0);
             lock.providers.retain(|session, provider| {
@@ -261,29 +261,28 @@ impl TopicLocks {
             // One batch can take several intervals on a slow path, and a second pull would double that.
             let is_receiving = fragment_bytes >= config.min_fragment_bytes;
             if !losers.is_empty() && (is_receiving || new_bytes > 0) {
-                lock.review_count = 0;
+                lock.check_count = 0;
                 (self.losers).extend(losers.into_iter().map(|session| (session, topic)));
             }
-            let is_lenient = lock.review_count < config.lenient_review_count;
+            let is_lenient = lock.check_count < config.lenient_check_count;
             lock.is_ignored = match is_lenient {
                 true => new_bytes == 0 && !is_receiving,
-                false => new_bytes < config.min_review_bytes,
+                false => new_bytes < config.min_check_bytes,
             };
             let total_bytes =
                 self.total_bytes - std::mem::replace(&mut lock.total_bytes, self.total_bytes);
             // A mirror that fills thousands of groups is the bottleneck of their pulls, like a device's link.
             let is_link_busy = (!is_relay || matches!(topic, Topic::Group(_)))
-                && total_bytes >= config.min_review_bytes / 2;
-            lock.idle_review_count = if new_bytes == 0 {
-                lock.idle_review_count.saturating_add(1)
+                && total_bytes >= config.min_check_bytes / 2;
+            lock.idle_check_count = if new_bytes == 0 {
+                lock.idle_check_count.saturating_add(1)
             } else {
                 0
             };
-            lock.is_ignored &=
-                !is_link_busy || lock.idle_review_count > config.lenient_review_count;
-            lock.review_count = lock.review_count.saturating_add(1);
-            lock.review_at = now + config.lock_review_interval;
-            self.reviews.insert((lock.review_at, topic));
+            lock.is_ignored &= !is_link_busy || lock.idle_check_count > config.lenient_check_count;
+            lock.check_count = lock.check_count.saturating_add(1);
+            lock.check_at = now + config.lock_check_interval;
+            self.checks.insert((lock.check_at, topic));
             if lock.is_ignored {
                 self.wakeups
                     .extend(lock.waiters.iter().map(|waiter| (*waiter, topic)));
@@ -299,13 +298,13 @@ mod tests {
     use super::*;
     use crate::CircuitId;
 
-    /// Returns the number of reviews after which a waiting session is woken, if that is at most 20.
-    fn count_reviews(holder_bytes: u64, other_bytes: u64, is_relay: bool) -> Option<u32> {
+    /// Returns the number of checks after which a waiting session is woken, if that is at most 20.
+    fn count_checks(holder_bytes: u64, other_bytes: u64, is_relay: bool) -> Option<u32> {
         let topic = Topic::User(UserId([1; 32]));
-        count_topic_reviews(topic, holder_bytes, other_bytes, is_relay)
+        count_topic_checks(topic, holder_bytes, other_bytes, is_relay)
     }
 
-    fn count_topic_reviews(
+    fn count_topic_checks(
         topic: Topic,
         holder_bytes: u64,
         other_bytes: u64,
@@ -314,13 +313,13 @@ mod tests {
         let config = SessionConfig::default();
         let [holder, waiter, other] = [0, 1, 2].map(|id| SessionId::Circuit(CircuitId(id)));
         let mut locks = TopicLocks::default();
-        locks.acquire_lock(topic, holder, Instant::ZERO + config.lock_review_interval);
+        locks.acquire_lock(topic, holder, Instant::ZERO + config.lock_check_interval);
         assert!(locks.wait_if_locked(&topic, waiter));
-        (1..=20).find(|review| {
+        (1..=20).find(|check| {
             locks.record_progress(holder, holder_bytes);
             locks.record_progress(other, other_bytes);
             locks.handle_timeout(
-                Instant::ZERO + config.lock_review_interval * *review,
+                Instant::ZERO + config.lock_check_interval * *check,
                 &config,
                 is_relay,
             );
@@ -350,7 +349,7 @@ mod tests {
         locks.acquire_lock(topic, second, at_seconds(19));
         locks.record_progress(first, 60_000);
         assert!(is_locked_at(&mut locks, 19));
-        // Fragments are unverified, so they count only in the lenient reviews.
+        // Fragments are unverified, so they count only in the lenient checks.
         locks.record_fragment(&topic, first, 200_000);
         assert!(!is_locked_at(&mut locks, 24));
         assert_eq!(locks.take_losers(), []);
@@ -369,12 +368,12 @@ mod tests {
     fn a_holder_that_stores_much_ends_the_pulls_that_have_received_nothing() {
         let (config, topic) = (SessionConfig::default(), Topic::User(UserId([1; 32])));
         let [winner, queued] = [0, 1].map(|id| SessionId::Circuit(CircuitId(id)));
-        let review_at = Instant::ZERO + config.lock_review_interval;
+        let check_at = Instant::ZERO + config.lock_check_interval;
         let mut locks = TopicLocks::default();
-        locks.acquire_lock(topic, queued, review_at);
-        locks.acquire_lock(topic, winner, review_at);
-        locks.record_progress(winner, config.min_review_bytes / 2);
-        locks.handle_timeout(review_at, &config, false);
+        locks.acquire_lock(topic, queued, check_at);
+        locks.acquire_lock(topic, winner, check_at);
+        locks.record_progress(winner, config.min_check_bytes / 2);
+        locks.handle_timeout(check_at, &config, false);
         assert_eq!(locks.take_losers(), [(queued, topic)]);
     }
 
@@ -401,18 +400,18 @@ mod tests {
 
     #[test]
     fn a_slow_holder_keeps_its_lock_only_while_the_link_of_a_device_is_busy() {
-        assert_eq!(count_reviews(10_000, 500_000, false), None);
-        assert_eq!(count_reviews(10_000, 500_000, true), Some(4));
-        assert_eq!(count_reviews(10_000, 0, false), Some(4));
-        assert_eq!(count_reviews(0, 500_000, false), Some(4));
-        assert_eq!(count_reviews(0, 0, false), Some(1));
+        assert_eq!(count_checks(10_000, 500_000, false), None);
+        assert_eq!(count_checks(10_000, 500_000, true), Some(4));
+        assert_eq!(count_checks(10_000, 0, false), Some(4));
+        assert_eq!(count_checks(0, 500_000, false), Some(4));
+        assert_eq!(count_checks(0, 0, false), Some(1));
     }
 
     #[test]
     fn a_slow_holder_keeps_the_lock_of_a_group_while_the_mirror_is_busy() {
         let topic = Topic::Group(GroupId([1; 32]));
-        assert_eq!(count_topic_reviews(topic, 10_000, 500_000, true), None);
-        assert_eq!(count_topic_reviews(topic, 10_000, 0, true), Some(4));
-        assert_eq!(count_topic_reviews(topic, 0, 500_000, true), Some(4));
+        assert_eq!(count_topic_checks(topic, 10_000, 500_000, true), None);
+        assert_eq!(count_topic_checks(topic, 10_000, 0, true), Some(4));
+        assert_eq!(count_topic_checks(topic, 0, 500_000, true), Some(4));
     }
 }

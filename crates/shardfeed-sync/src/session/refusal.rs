@@ -22,7 +22,7 @@ pub(super) struct LocalRefusals {
     topics: BTreeMap<Topic, Vec<(UserId, RefusalReason)>>,
     /// The topics whose reason changed since [`Self::pop_change`] returned them.
     changes: Vec<Topic>,
-    last_reviewed: Option<Topic>,
+    last_checked: Option<Topic>,
     /// Whether every batch is refused, because the disk has no room for it.
     pub(super) is_disk_full: bool,
 }
@@ -107,11 +107,11 @@ impl LocalRefusals {
 
     /// Returns the next `count` topics of a round over all.
     pub(super) fn list_due_topics(&mut self, count: usize) -> Vec<Topic> {
-        let start = self.last_reviewed.map_or(Bound::Unbounded, Bound::Excluded);
+        let start = self.last_checked.map_or(Bound::Unbounded, Bound::Excluded);
         let later = self.topics.range((start, Bound::Unbounded));
         let topics = later.chain(&self.topics).take(count.min(self.topics.len()));
         let topics: Vec<_> = topics.map(|(topic, _)| *topic).collect();
-        self.last_reviewed = topics.last().copied();
+        self.last_checked = topics.last().copied();
         topics
     }
 

@@ -43,7 +43,7 @@ impl App {
     pub(super) fn run_file_checks(&mut self) -> Result<()> {
         if self.store.get_blobs().has_damage_reports() {
             for (path, block) in self.store.get_blobs().take_damage_reports() {
-                self.review_damage_report(path, block)?;
+                self.verify_damage_report(path, block)?;
             }
         }
         let (now, check) = (self.now, &mut self.attachments.check);
@@ -84,7 +84,7 @@ impl App {
     }
 
     /// Reads `block` again, because its reader may have named the wrong group.
-    fn review_damage_report(&mut self, (area, blob_id): BlobPath, block: Block) -> Result<()> {
+    fn verify_damage_report(&mut self, (area, blob_id): BlobPath, block: Block) -> Result<()> {
         let (blobs, references) = (
             self.store.get_blobs().clone(),
             self.list_blob_references(blob_id)?,

@@ -134,7 +134,7 @@ impl App {
             self.save_reference(&reference)?;
             self.push_action(Action::Emit(Event::Stored));
         }
-        self.attachments.unreviewed.push(reference);
+        self.attachments.changed_references.push(reference);
         Ok(())
     }
 }

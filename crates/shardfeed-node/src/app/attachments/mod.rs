@@ -43,7 +43,7 @@ pub(crate) struct Attachments {
     /// Committed deletions of files that have yet to be carried out.
     releases: BTreeSet<Release>,
     /// References in this user's entries that may need a transfer.
-    unreviewed: Vec<Reference>,
+    changed_references: Vec<Reference>,
     /// The roster fingerprint of each group in which this user has attached a file.
     rosters: BTreeMap<GroupId, Option<Hash>>,
     /// The mirrored groups whose files may differ from those on another mirror.
@@ -66,7 +66,7 @@ impl App {
             self.mark_inventory_changed(group_id);
         }
         self.discard_untagged_confirmations()?;
-        self.review_own_references(None)
+        self.mark_own_references_changed(None)
     }
 
     /// Runs the scans, checks and notices that are due.
@@ -78,7 +78,7 @@ impl App {
     }
 
     /// Updates the references in the transaction that changed their entries.
-    pub(super) fn review_attachments(&mut self) -> Result<()> {
+    pub(super) fn update_attachment_references(&mut self) -> Result<()> {
         self.release_removed_entries()?;
         self.scan_own_entries()?;
         let rosters = self.attachments.rosters.iter();
@@ -87,7 +87,7 @@ impl App {
         });
         for group_id in Vec::from_iter(changed.map(|(group_id, _)| *group_id)) {
             self.attachments.rosters.remove(&group_id);
-            self.review_own_references(Some(Topic::Group(group_id)))?;
+            self.mark_own_references_changed(Some(Topic::Group(group_id)))?;
         }
         Ok(())
     }
@@ -104,18 +104,18 @@ impl App {
         Ok(())
     }
 
-    pub(crate) fn has_unreviewed_references(&self) -> bool {
-        !self.attachments.unreviewed.is_empty()
+    pub(crate) fn has_changed_references(&self) -> bool {
+        !self.attachments.changed_references.is_empty()
     }
 
     /// Returns the references in this user's entries that are new, or whose keepers may have changed.
-    pub(crate) fn take_unreviewed_references(&mut self) -> Vec<Reference> {
-        std::mem::take(&mut self.attachments.unreviewed)
+    pub(crate) fn take_changed_references(&mut self) -> Vec<Reference> {
+        std::mem::take(&mut self.attachments.changed_references)
     }
 
     /// Returns when the engine should next take references, scan entries or delete files.
     pub(crate) fn poll_attachments_timeout(&self) -> Option<Instant> {
-        let has_work = !self.attachments.unreviewed.is_empty()
+        let has_work = !self.attachments.changed_references.is_empty()
             || (!self.attachments.releases.is_empty() && self.are_scans_complete())
             || !self.attachments.changed_inventories.is_empty()
             || self.store.get_blobs().has_damage_reports();
@@ -129,8 +129,8 @@ impl App {
         deadlines.into_iter().flatten().min()
     }
 
-    /// Marks this user's references in `topic`, or in all topics, as unreviewed.
-    pub(crate) fn review_own_references(&mut self, topic: Option<Topic>) -> Result<()> {
+    /// Marks this user's references in `topic`, or in all topics, as changed.
+    pub(crate) fn mark_own_references_changed(&mut self, topic: Option<Topic>) -> Result<()> {
         for mut reference in self.list_topic_references(true, topic)? {
             let (keeper_count, mut keepers) = (reference.keepers.len(), Vec::new());
             for keeper in std::mem::take(&mut reference.keepers) {
@@ -158,6 +158,6 @@ impl App {
                 .entry(group_id)
                 .or_insert(fingerprint);
         }
-        self.attachments.unreviewed.push(reference);
+        self.attachments.changed_references.push(reference);
     }
 }

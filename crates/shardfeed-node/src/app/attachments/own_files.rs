@@ -157,7 +157,8 @@ impl App {
 
     pub(super) fn queue_own_references(&mut self, blob_id: BlobId) -> Result<()> {
         let references = self.list_blob_references(blob_id)?.into_iter();
-        (self.attachments.unreviewed).extend(references.filter(|reference| reference.is_own));
+        (self.attachments.changed_references)
+            .extend(references.filter(|reference| reference.is_own));
         Ok(())
     }
 }

@@ -150,7 +150,7 @@ impl App {
     }
 
     /// Lists the references that the reader with `tag` has confirmed, and deletes its obsolete records.
-    pub(crate) fn review_reader_references(&mut self, tag: ReaderTag) -> Result<Vec<Reference>> {
+    pub(crate) fn collect_reader_references(&mut self, tag: ReaderTag) -> Result<Vec<Reference>> {
         let (mut references, mut obsolete_keys) = (Vec::new(), Vec::new());
         for (key, ()) in self.store.list_prefixed_rows(READERS, &tag)? {
             match self.get_reference(&key.1)? {

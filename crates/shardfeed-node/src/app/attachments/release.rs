@@ -51,7 +51,7 @@ impl App {
             if previous_topic.replace(log.topic) != Some(log.topic) {
                 self.emit_entries_event(log.topic);
             }
-            self.review_notified_log(&log);
+            self.report_lost_notifications(&log);
             self.release_log_references(&log)?;
             if let Some(group_id) = log.get_group_id() {
                 self.release_group_if_purged(group_id)?;

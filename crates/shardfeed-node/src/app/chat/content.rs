@@ -17,7 +17,7 @@ impl App {
         content: &[u8],
     ) -> Result<(LeafSpec, Vec<u8>)> {
         // A removal may have been imported since the last commit.
-        self.review_changed_roster(group_id)?;
+        self.recompute_outdated_group_state(group_id)?;
         self.confirm_restart(group_id)?;
         self.poll_unverified_mirrors(group_id)?;
         let seal_content = |record: &GroupRecord| -> Result<_> {
@@ -51,7 +51,7 @@ impl App {
 
     /// Returns the key for file transfers, or `None` while a member lacks the current epoch.
     pub(crate) fn derive_file_key(&mut self, group_id: GroupId) -> Result<Option<Secret>> {
-        self.review_changed_roster(group_id)?;
+        self.recompute_outdated_group_state(group_id)?;
         let record = self.get_record(group_id)?;
         record.require_role(Role::Member)?;
         Ok(record

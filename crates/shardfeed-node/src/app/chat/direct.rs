@@ -66,7 +66,7 @@ impl App {
         self.join_group(group_id)?;
         self.invite_partner_again(group_id)?;
         // A group that an earlier release stored may still need an offer from this device.
-        self.review_changed_roster(group_id)?;
+        self.recompute_outdated_group_state(group_id)?;
         self.offer_to_pending_partner(group_id)?;
         Ok(Some(group_id))
     }
@@ -129,7 +129,7 @@ impl App {
     /// of the conversation, or has not answered.
     pub(crate) fn extend_direct_group(&mut self, group_id: GroupId) -> Result<()> {
         self.offer_to_pending_partner(group_id)?;
-        self.review_twin_mirrors(group_id)?;
+        self.update_twin_mirrors(group_id)?;
         if self.has_partner_left(group_id)
             && (self.list_active_twins(group_id).into_iter())
                 .any(|twin_id| !self.has_partner_left(twin_id))
@@ -267,7 +267,7 @@ impl App {
 
     /// Updates the other user's state, and accepts that user's invitations to a conversation in
     /// which this user already takes part.
-    pub(in crate::app) fn review_direct_group(&mut self, group_id: GroupId) -> Result<()> {
+    pub(in crate::app) fn update_direct_group(&mut self, group_id: GroupId) -> Result<()> {
         let record = self.get_record(group_id)?;
         let Some(partner) = record.get_partner() else {
             return Ok(());
@@ -304,7 +304,7 @@ impl App {
         {
             self.join_group(invitation_id)?;
         }
-        self.review_twin_mirrors(group_id)?;
+        self.update_twin_mirrors(group_id)?;
         for &left_id in &group_ids {
             if self.has_undelivered_write(left_id, partner)? {
                 return self.invite_partner_again(left_id);

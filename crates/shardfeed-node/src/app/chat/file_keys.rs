@@ -21,7 +21,7 @@ pub(crate) struct FileKeys {
 impl App {
     /// Fails unless this node is a member or a mirror. Returns `None` while it lacks the epoch.
     pub(crate) fn derive_file_keys(&mut self, group_id: GroupId) -> Result<Option<FileKeys>> {
-        self.review_changed_roster(group_id)?;
+        self.recompute_outdated_group_state(group_id)?;
         let record = self.get_record(group_id)?;
         record.require_role(Role::Mirror)?;
         Ok(record.get_current_key().map(|key| FileKeys {

@@ -110,7 +110,7 @@ impl App {
     }
 
     /// Emits an event for each group whose members were listed with a name that has changed.
-    pub(in crate::app) fn review_listed_names(&mut self) -> Result<()> {
+    pub(in crate::app) fn report_changed_names(&mut self) -> Result<()> {
         let mut group_ids = BTreeSet::new();
         for user_id in self.listed_names.take_outdated_ids() {
             let name = self.get_profile(user_id)?.name;

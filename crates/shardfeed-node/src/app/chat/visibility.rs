@@ -37,12 +37,12 @@ impl App {
     }
 
     /// Limits `log` to the prefix that this device has accepted and can decrypt, so that no
-    /// list has a gap. Visible entries up to `reviewed_sequence` are not decrypted again.
+    /// list has a gap. Visible entries up to `checked_sequence` are not decrypted again.
     pub(in crate::app) fn update_log_visibility(
         &mut self,
         group_id: GroupId,
         log: &mut LogRow,
-        reviewed_sequence: u64,
+        checked_sequence: u64,
     ) -> Result<()> {
         let author = self.get_log_author(log)?;
         let ledger = self.load_ledger(group_id)?;
@@ -67,10 +67,10 @@ impl App {
             limit = Some(0);
         } else if let (Some(limit), Visibility::Visible) = (limit, visibility) {
             // A restriction on posting limits the messages of a member, and not its name.
-            let sequences = limit.max(reviewed_sequence) + 1..=log.head.sequence;
+            let sequences = limit.max(checked_sequence) + 1..=log.head.sequence;
             self.apply_entries(group_id, log, sequences)?;
         }
-        let first_sequence = reviewed_sequence.min(log.get_visible_length()) + 1;
+        let first_sequence = checked_sequence.min(log.get_visible_length()) + 1;
         let sequences = first_sequence..=limit.unwrap_or(u64::MAX).min(log.head.sequence);
         let unreadable_sequence = self.apply_entries(group_id, log, sequences)?;
         if (unreadable_sequence.is_some() || log.visible_limit.is_some())

@@ -66,7 +66,7 @@ impl App {
                         .has_new_void_addition(&ledger)
             {
                 self.append_operation(group_id, body)?;
-                self.review_group(group_id)?;
+                self.recompute_group_state(group_id)?;
             }
         }
         Ok(())
@@ -241,8 +241,8 @@ impl App {
             || was_member && !self.is_reported_removed(group_id, peer, &ledger)?
             || self.depends_on_departed_inviter(group_id, peer, &ledger)?;
         if is_trusted {
-            self.review_pending_decline(group_id, &ledger)?;
-            self.review_departure_wait(group_id)?;
+            self.reconsider_pending_decline(group_id, &ledger)?;
+            self.update_departure_wait(group_id)?;
         }
         let has_new_key = (is_trusted || is_handover) && self.insert_epoch_keys(group_id, keys)?;
         if is_trusted {
@@ -251,9 +251,9 @@ impl App {
         if is_trusted && self.get_record(group_id)?.state == GroupState::Joining {
             self.complete_join(group_id)?;
         } else if has_new_key {
-            self.review_group(group_id)?;
+            self.recompute_group_state(group_id)?;
         } else {
-            self.review_changed_roster(group_id)?;
+            self.recompute_outdated_group_state(group_id)?;
         }
         Ok(ledger)
     }
@@ -286,7 +286,7 @@ impl App {
     /// Makes this device a member if it now holds its own addition and a key.
     pub(in crate::app) fn complete_join(&mut self, group_id: GroupId) -> Result<()> {
         if self.would_resume_ended_admission(group_id)? {
-            return self.review_group(group_id);
+            return self.recompute_group_state(group_id);
         }
         let ledger = self.load_ledger(group_id)?;
         self.update_record(group_id, |record| {
@@ -301,7 +301,7 @@ impl App {
                 (record.state, record.remover) = (GroupState::Member, None);
             }
         })?;
-        self.review_group(group_id)?;
+        self.recompute_group_state(group_id)?;
         if self.get_record(group_id)?.state == GroupState::Member {
             self.delete_refusal_source(group_id)?;
             self.delete_tombstone(group_id)?;

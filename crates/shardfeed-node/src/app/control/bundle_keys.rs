@@ -303,7 +303,7 @@ impl App {
         };
         let keys = self.open_key_packages(group_id, std::slice::from_ref(&package))?;
         if self.insert_epoch_keys(group_id, keys)? {
-            self.review_group(group_id)?;
+            self.recompute_group_state(group_id)?;
         }
         if let Some(epoch_id) = epoch_id
             && self.has_unpackaged_epoch(group_id, &package)?
@@ -339,7 +339,7 @@ impl App {
             group_id,
             other_key.into_iter().chain([current_key.clone()]).collect(),
         )? {
-            self.review_group(group_id)?;
+            self.recompute_group_state(group_id)?;
         }
         Ok(())
     }

@@ -112,7 +112,7 @@ impl App {
     }
 
     /// Appends the notice that excluded this user, if no held operation decides the matter. Returns
-    /// whether it did. The caller reviews the group afterwards.
+    /// whether it did. The caller recomputes the group afterwards.
     pub(super) fn record_own_exclusion(&mut self, group_id: GroupId) -> Result<bool> {
         let record = self.get_record(group_id)?;
         let state = record.state;

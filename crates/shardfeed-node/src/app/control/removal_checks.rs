@@ -150,7 +150,7 @@ impl App {
             (record.state, record.remover) = (GroupState::Joining, None);
             (record.is_checking_removal, record.has_synced) = (false, false);
         })?;
-        self.review_group(group_id)
+        self.recompute_group_state(group_id)
     }
 
     /// Handles a verdict on a former member. A peer that accepts it may just be behind, so the
@@ -195,7 +195,7 @@ impl App {
         let is_resumed = is_accepted && (is_void || is_added_again || is_lost);
         // The check continues with the session that passes the record on.
         if is_accepted && !is_resumed && self.record_own_exclusion(group_id)? {
-            return self.review_group(group_id);
+            return self.recompute_group_state(group_id);
         }
         if is_accepted && !is_resumed && self.count_inconclusive_verdict(group_id)? {
             return Ok(());
@@ -372,6 +372,6 @@ impl App {
             self.share_group(group_id)?;
         }
         self.share_revoked_departure(group_id)?;
-        self.review_group(group_id)
+        self.recompute_group_state(group_id)
     }
 }

@@ -74,7 +74,7 @@ impl App {
                 }
             }
             if self.insert_epoch_keys(group_id, granted_keys)? {
-                return self.review_group(group_id);
+                return self.recompute_group_state(group_id);
             }
         }
         self.request_secrets(group_id, missing)?;
@@ -126,7 +126,7 @@ impl App {
         let (now, mut result) = (self.now, Ok(()));
         for (group_id, deadline) in self.groups.secret_deadlines.clone() {
             if deadline <= now && self.groups.registry.contains(&group_id) {
-                result = result.and(self.review_group(group_id));
+                result = result.and(self.recompute_group_state(group_id));
             }
         }
         // The groups that this device has left remain.

@@ -253,7 +253,7 @@ impl App {
             && self.is_joining(group_id)
             && self.record_own_exclusion(group_id)?
         {
-            self.review_group(group_id)?;
+            self.recompute_group_state(group_id)?;
         }
         Ok(())
     }

@@ -70,7 +70,7 @@ impl App {
             payload_bytes += item.entry.payload.len();
             let terms = match self.read_indexed_content(&item)? {
                 Some(content) => {
-                    self.review_reaction(&item, &content)?;
+                    self.handle_indexed_reaction(&item, &content)?;
                     extract_terms(&content)
                 }
                 None => EntryTerms {

@@ -67,15 +67,15 @@ pub(super) fn read_likes_clock(store: &Store, user_id: UserId) -> Result<u64> {
 }
 
 /// Lists the likes of `log` that it shows and that no earlier call has returned.
-fn take_unreviewed_likes(store: &mut Store, log: &LogRow) -> Result<Vec<ContentEntry>, StoreError> {
+fn take_new_likes(store: &mut Store, log: &LogRow) -> Result<Vec<ContentEntry>, StoreError> {
     let (owner, length) = (RecordOwner::Log(log.key), log.get_visible_length());
     let record = store.get_record(owner, REVIEWED_RECORD)?;
-    let reviewed_sequence: u64 = record.map_or(Ok(0), |bytes| decode_value(&bytes))?;
-    if reviewed_sequence != length {
+    let checked_sequence: u64 = record.map_or(Ok(0), |bytes| decode_value(&bytes))?;
+    if checked_sequence != length {
         store.put_record(owner, REVIEWED_RECORD, &encode_value(&length))?;
     }
     let (filter, mut cache) = (EntryFilter::default(), LogCache::default());
-    (reviewed_sequence + 1..=length)
+    (checked_sequence + 1..=length)
         .filter_map(|sequence| {
             (store.read_content_entry(log.key, sequence, &filter, &mut cache)).transpose()
         })
@@ -114,12 +114,12 @@ impl App {
     }
 
     /// Deletes the newly shown likes of this user that precede a withdrawal on this device.
-    pub(super) fn review_own_likes(&mut self) -> Result<()> {
+    pub(super) fn delete_withdrawn_likes(&mut self) -> Result<()> {
         if !self.is_device_linked() || self.require_active_device().is_err() {
             return Ok(());
         }
         for log in list_like_logs(&self.store, self.get_user_id())? {
-            for item in take_unreviewed_likes(&mut self.store, &log)? {
+            for item in take_new_likes(&mut self.store, &log)? {
                 if let Some(like) = Like::read(self, &item)?
                     && self.store.get_row(WITHDRAWN_LIKES, &like.content_digest)?
                         >= Some(read_clock(&item.entry.payload))

@@ -7,7 +7,7 @@ use crate::{App, Result};
 impl App {
     /// Does the storage work that must precede a commit, and schedules the rest.
     pub(crate) fn prepare_storage_commit(&mut self) -> Result<()> {
-        self.review_new_excerpts();
+        self.report_new_excerpts();
         let is_evicting = self.enforce_budget()?;
         if (is_evicting || self.store.needs_maintenance()) && !self.has_timer(Timer::Storage) {
             self.set_timer(Timer::Storage, SLICE_INTERVAL);

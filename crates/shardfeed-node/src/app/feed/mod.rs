@@ -117,14 +117,14 @@ impl App {
     }
 
     /// Reports the excerpts that have arrived, which change no head.
-    fn review_new_excerpts(&mut self) {
+    fn report_new_excerpts(&mut self) {
         for topic in self.store.take_excerpt_topics() {
             self.emit_entries_event(topic);
             self.schedule_indexing();
         }
     }
 
-    pub(crate) fn review_feed_changes(&mut self, changes: &[TopicChange]) -> Result<()> {
+    pub(crate) fn handle_feed_changes(&mut self, changes: &[TopicChange]) -> Result<()> {
         for topic in changes
             .iter()
             .map(|change| change.topic)
@@ -134,7 +134,7 @@ impl App {
         }
         self.schedule_indexing();
         if (changes.iter()).any(|change| change.topic == Topic::User(self.get_user_id())) {
-            self.review_own_likes()?;
+            self.delete_withdrawn_likes()?;
         }
         for log_id in self.store.take_new_forks() {
             self.push_action(Action::Emit(Event::Fork { log_id }));

@@ -250,7 +250,7 @@ impl App {
     ///
     /// Only the primary deletes another log's profile from which a current value comes. Any other device
     /// may have been revoked, which would hide its merge and leave no profile.
-    pub(crate) fn review_replaced_profiles(&mut self) -> Result<()> {
+    pub(crate) fn merge_replaced_profiles(&mut self) -> Result<()> {
         let Some(entry_id) = self.store.get_row(LAST_OWN_PROFILE, &())? else {
             return Ok(());
         };
@@ -289,7 +289,7 @@ impl App {
     }
 
     /// Replaces or deletes the known name of `user_id` if one of `heads` is that of a profile log.
-    pub(crate) fn review_known_name(
+    pub(crate) fn refresh_known_name(
         &mut self,
         user_id: UserId,
         heads: &[HeadChange],

@@ -55,7 +55,7 @@ fn collect_invitees(ledger: &Ledger) -> BTreeSet<Membership> {
 }
 
 impl App {
-    /// Called at each review, so that [`Self::has_lost_addition`] detects a later loss.
+    /// Called at each recomputation, so that [`Self::has_lost_addition`] detects a later loss.
     pub(super) fn save_invitee_count(&mut self, group_id: GroupId) -> Result<()> {
         let count = collect_invitees(&*self.load_ledger(group_id)?).len();
         if count > self.read_group_value(group_id, &INVITEE_COUNT_RECORD)? {
@@ -115,7 +115,7 @@ impl App {
     pub(super) fn record_empty_group(&mut self, group_id: GroupId) -> Result<()> {
         let member_ids = Some(self.list_other_member_ids(group_id)?);
         self.write_group_value(group_id, &EMPTY_REPORT_RECORD, &member_ids)?;
-        self.review_group(group_id)
+        self.recompute_group_state(group_id)
     }
 
     pub(super) fn delete_empty_report(&mut self, group_id: GroupId) -> Result<()> {

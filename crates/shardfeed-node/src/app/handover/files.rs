@@ -291,7 +291,7 @@ impl App {
     /// Whether the files of all `reference_keys` are kept and fit together. A mirror admits each file
     /// in place of older ones, which may belong to the same handover.
     pub(super) fn are_files_kept(&mut self, reference_keys: &BTreeSet<Vec<u8>>) -> Result<bool> {
-        self.review_mirror_quotas()?;
+        self.update_mirror_quotas()?;
         let (blobs, mut replica_sizes) = (self.store.get_blobs(), BTreeMap::new());
         for key in reference_keys {
             let Some(reference) = self.get_reference(key)? else {

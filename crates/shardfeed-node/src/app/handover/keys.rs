@@ -75,7 +75,7 @@ impl App {
         let (held, mut keys) = (&self.get_record(group_id)?.keys, keys.to_vec());
         keys.retain(|key| held.get(&key.compute_epoch_id()).is_some());
         if self.insert_epoch_keys(group_id, keys)? {
-            self.review_group(group_id)?;
+            self.recompute_group_state(group_id)?;
         }
         Ok(())
     }
@@ -115,7 +115,7 @@ impl App {
             self.append_operation(group_id, body)?;
         }
         if self.insert_epoch_keys(group_id, keys)? {
-            self.review_group(group_id)?;
+            self.recompute_group_state(group_id)?;
         }
         Ok(())
     }

@@ -315,7 +315,7 @@ impl LogImporter {
         }
         app.write_group_value(group_id, &self.witnessed_record_name, &true)?;
         app.append_operation(group_id, OperationBody::Witness(prefixes))?;
-        app.review_group(group_id)?;
+        app.recompute_group_state(group_id)?;
         Ok(Receipt::Complete)
     }
 }

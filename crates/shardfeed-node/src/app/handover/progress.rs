@@ -79,7 +79,7 @@ impl App {
             self.update_progress(group_id, |progress| {
                 (progress.is_purge_requested, progress.is_complete) = (true, true)
             })?;
-            self.review_group(group_id)
+            self.recompute_group_state(group_id)
         })
     }
 
@@ -227,10 +227,10 @@ impl App {
 
     /// Starts the handover of a group that the user left. If the user has deleted the chat, it hides the
     /// messages, and deletes them after the handover.
-    pub(in crate::app) fn review_handover(&mut self, group_id: GroupId) -> Result<()> {
+    pub(in crate::app) fn advance_handover(&mut self, group_id: GroupId) -> Result<()> {
         let topic = Topic::Group(group_id);
         self.save_invitee_count(group_id)?;
-        self.review_file_form(group_id)?;
+        self.convert_files_for_role(group_id)?;
         let record = self.get_record(group_id)?;
         let (state, role, membership) = (record.state, record.role, record.membership);
         let is_direct = record.get_partner().is_some();
@@ -243,7 +243,7 @@ impl App {
         }
         let was_purge_requested = self.read_progress(group_id)?.is_purge_requested;
         let is_purge_requested =
-            self.review_chat_retention(group_id)? || self.is_purge_requested(group_id)?;
+            self.apply_chat_retention(group_id)? || self.is_purge_requested(group_id)?;
         let is_new_departure = state == GroupState::Left
             && !was_purge_requested
             && !self.has_departure_record(group_id)?;
@@ -289,7 +289,7 @@ impl App {
     }
 
     /// Converts the kept files of a party whose role has changed without a handover.
-    fn review_file_form(&mut self, group_id: GroupId) -> Result<()> {
+    fn convert_files_for_role(&mut self, group_id: GroupId) -> Result<()> {
         let is_mirror = self.is_file_mirror(group_id);
         if is_mirror != self.read_group_value(group_id, &SEALED_FILES_RECORD)?
             && self.convert_group_files(group_id)?
@@ -312,7 +312,7 @@ impl App {
         self.update_progress(group_id, |progress| {
             (progress.is_complete, progress.first_holder) = (false, None)
         })?;
-        self.review_group(group_id)?;
+        self.recompute_group_state(group_id)?;
         self.get_message_log_spec(group_id)
     }
 
@@ -361,7 +361,7 @@ impl App {
         })?;
         if has_changed {
             self.push_action(Action::Emit(Event::Stored));
-            self.review_group(group_id)?;
+            self.recompute_group_state(group_id)?;
         }
         Ok(())
     }

@@ -259,7 +259,7 @@ impl App {
             confirmed_devices: Vec::new(),
         };
         self.append_operation(group_id, body)?;
-        self.review_group(group_id)?;
+        self.recompute_group_state(group_id)?;
         Ok(true)
     }
 

@@ -114,14 +114,14 @@ impl App {
                     break;
                 }
             }
-            self.review_returned_entries(change)?;
+            self.handle_returned_entries(change)?;
         }
         Ok(())
     }
 
     /// A forwarder may return a group's entries that this device sent before it was rolled back.
     /// That does not show that any node stores them.
-    fn review_returned_entries(&mut self, change: &TopicChange) -> Result<()> {
+    fn handle_returned_entries(&mut self, change: &TopicChange) -> Result<()> {
         let is_forwarded = matches!(change.origin, Origin::Multicast(_) | Origin::BACKLOG);
         if self.identity.is_rolled_back && is_forwarded && matches!(change.topic, Topic::Group(_)) {
             for head in &change.heads {

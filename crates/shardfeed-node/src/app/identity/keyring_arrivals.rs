@@ -166,7 +166,7 @@ impl App {
                     self.save_preceding_heads(pending.device_id, entry.settings)?;
                 }
             }
-            self.review_preceding_heads()?;
+            self.keep_all_preceding_settings()?;
         }
         Ok(())
     }

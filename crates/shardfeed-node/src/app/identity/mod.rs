@@ -192,8 +192,8 @@ impl App {
     pub(super) fn start_identity(&mut self) -> Result<()> {
         self.load_root()?;
         self.create_initial_root()?;
-        self.review_pending_recovery()?;
-        self.review_keyring_access()?;
+        self.start_pending_recovery()?;
+        self.recompute_keyring_access()?;
         self.push_action(Action::Subscribe {
             subscription: Topic::User(self.get_user_id()).into(),
             key: None,
@@ -237,25 +237,25 @@ impl App {
 
     /// Completes the changes that the user made before this device was linked.
     fn handle_device_linked(&mut self) -> Result<()> {
-        self.review_keyring_recipients()?;
-        self.review_replaced_profiles()
+        self.repeat_settings_for_new_recipients()?;
+        self.merge_replaced_profiles()
     }
 
-    pub(super) fn review_identity_changes(&mut self, changes: &[TopicChange]) -> Result<()> {
+    pub(super) fn handle_identity_changes(&mut self, changes: &[TopicChange]) -> Result<()> {
         let own_devices_topic = self.get_own_devices_group_id().map(Topic::Group);
         for change in changes {
             self.detect_rollback(change)?;
             self.record_keyring_arrivals(change)?;
             if Some(change.topic) == own_devices_topic {
-                self.review_read_state_sharing()?;
+                self.update_read_state_sharing()?;
             }
             if change.topic == Topic::User(self.get_user_id()) {
                 let was_linked = self.is_device_linked();
-                self.review_own_root(change)?;
+                self.handle_own_root_change(change)?;
                 self.update_issued_channels();
-                self.review_read_state_sharing()?;
+                self.update_read_state_sharing()?;
                 self.witness_settings()?;
-                self.review_keyring(change)?;
+                self.import_keyring_changes(change)?;
                 if !was_linked && !self.is_rolled_back() {
                     self.handle_device_linked()?;
                 }
@@ -267,7 +267,7 @@ impl App {
     pub(super) fn handle_identity_topic_synced(&mut self, topic: Topic) -> Result<()> {
         if topic == Topic::User(self.get_user_id()) {
             self.handle_keyring_synced()?;
-            self.review_replaced_profiles()?;
+            self.merge_replaced_profiles()?;
         } else if Some(topic) == self.get_own_devices_group_id().map(Topic::Group) {
             self.publish_earlier_read_state()?;
         }

@@ -102,7 +102,7 @@ impl App {
     /// Starts a recovery with a phrase from the configuration, unless the root lists this device. A
     /// restored store continues one only with that phrase: the original may have completed it and been
     /// revoked, which a new delegation would overrule.
-    pub(super) fn review_pending_recovery(&mut self) -> Result<()> {
+    pub(super) fn start_pending_recovery(&mut self) -> Result<()> {
         if let IdentitySource::Recover(phrase) = self.config.identity.clone() {
             if !self.is_recovering() && !self.is_device_certified()? {
                 self.start_recovery(&phrase)?;
@@ -136,7 +136,7 @@ impl App {
                 "this device completed its recovery before a rollback, and another primary has replaced it"
             );
             self.save_identity()?;
-            return self.review_keyring_access();
+            return self.recompute_keyring_access();
         }
         self.replace_primary(&UserKeys::from_phrase(&phrase))?;
         self.save_decryption_key()?;
@@ -146,7 +146,7 @@ impl App {
         if !self.has_other_live_device() {
             self.append_stored_settings_to_keyring()?;
         }
-        self.review_keyring_access()?;
+        self.recompute_keyring_access()?;
         tracing::info!("recovery is complete; this device is the primary");
         self.handle_device_linked()
     }

@@ -19,7 +19,7 @@ shardfeed_store::define_tables! {
 impl App {
     /// Repeats the settings that a new recipient of the keyring cannot read. The primary, which does
     /// that when it links a device, may never get those of this device.
-    pub(super) fn review_keyring_recipients(&mut self) -> Result<()> {
+    pub(super) fn repeat_settings_for_new_recipients(&mut self) -> Result<()> {
         if !self.is_device_linked() || !self.has_other_live_device() {
             return Ok(());
         }
@@ -87,7 +87,7 @@ impl App {
 
     /// Notices that later read state stays local: this device is suspended, or the last other
     /// device or mirror is gone.
-    pub(super) fn review_read_state_sharing(&mut self) -> Result<()> {
+    pub(super) fn update_read_state_sharing(&mut self) -> Result<()> {
         if !self.shares_read_state() && self.store.has_row(PUBLISHED_READ_STATE, &())? {
             self.store.delete_row(PUBLISHED_READ_STATE, &())?;
         }

@@ -126,7 +126,7 @@ impl App {
     pub(super) fn reload_root(&mut self) -> Result<()> {
         let previous = self.identity.certificate.clone();
         if self.load_root()? {
-            self.review_keyring_access()?;
+            self.recompute_keyring_access()?;
             self.schedule_identity_timer();
             match previous {
                 Some(previous) => self.retain_former_certificate(&previous)?,
@@ -176,7 +176,7 @@ impl App {
         Ok(current.into())
     }
 
-    pub(super) fn review_own_root(&mut self, change: &TopicChange) -> Result<()> {
+    pub(super) fn handle_own_root_change(&mut self, change: &TopicChange) -> Result<()> {
         if change.origin == Origin::Local {
             return Ok(());
         }
@@ -251,7 +251,7 @@ impl App {
         self.resolve_unknown_linkers(&links)?;
         self.suspend_unreviewed_devices()?;
         if self.identity.root.head() != previous_head.as_ref() && !self.is_rolled_back() {
-            self.review_keyring_recipients()?;
+            self.repeat_settings_for_new_recipients()?;
         }
         Ok(())
     }

@@ -180,7 +180,7 @@ impl App {
             if devices.is_empty() {
                 continue;
             }
-            self.review_changed_roster(group_id)?;
+            self.recompute_outdated_group_state(group_id)?;
             if let Some(mut offer) = self.groups.offers.get(&(user_id, group_id)).cloned() {
                 (offer.sealed_devices).extend(devices.iter().map(|device| device.device_id));
                 let keys = devices.iter().map(|device| device.encryption_key);
@@ -191,7 +191,7 @@ impl App {
     }
 
     /// Replaces the envelopes of the group's offers that name other mirrors than those that serve it.
-    pub(in crate::app) fn review_offered_mirrors(&mut self, group_id: GroupId) -> Result<()> {
+    pub(in crate::app) fn update_invitation_mirrors(&mut self, group_id: GroupId) -> Result<()> {
         let invitee_ids = self.list_invitee_ids(group_id);
         if invitee_ids.is_empty() || self.get_record(group_id)?.state != GroupState::Member {
             return Ok(());
@@ -297,7 +297,7 @@ impl App {
 
     /// Withdraws the offers to invitees that are not on the roster, and all offers once this user is removed.
     /// A leaver keeps them during its handover, because its invitees may be the only receivers.
-    pub(in crate::app) fn review_offers(
+    pub(in crate::app) fn withdraw_obsolete_invitations(
         &mut self,
         group_id: GroupId,
         ledger: &Ledger,
@@ -319,7 +319,7 @@ impl App {
         for user_id in user_ids {
             self.withdraw_offer(user_id, group_id)?;
         }
-        self.review_offered_mirrors(group_id)
+        self.update_invitation_mirrors(group_id)
     }
 
     /// Invites the refusing mirror `mirror_id` once per void addition of its membership. It has deleted

@@ -37,7 +37,7 @@ impl App {
         self.update_record(group_id, |record| record.state = GroupState::Joining)?;
         self.bar_revoked_devices(group_id)?;
         self.share_group(group_id)?;
-        self.review_group(group_id)?;
+        self.recompute_group_state(group_id)?;
         self.push_action(Action::PrioritizeService(Service::GroupControl(group_id)));
         Ok(())
     }
@@ -146,7 +146,7 @@ impl App {
     }
 
     /// Opens the envelopes that arrived for this user. Those for other devices do not open.
-    pub(in crate::app) fn review_inbox_heads(
+    pub(in crate::app) fn handle_inbox_heads(
         &mut self,
         user_id: UserId,
         heads: &[HeadChange],
@@ -168,7 +168,7 @@ impl App {
     }
 
     /// Opens the stored envelopes again, after a recovery yielded the key of another device.
-    pub(crate) fn review_own_inbox(&mut self) -> Result<()> {
+    pub(crate) fn reopen_own_envelopes(&mut self) -> Result<()> {
         let envelopes = self.store.list_envelopes(&self.get_user_id())?;
         envelopes
             .iter()
@@ -182,7 +182,7 @@ impl App {
 
     /// Handles the invitations that preceded the end of the present admission, once another device
     /// has ended it. Returns whether the admission changed.
-    pub(in crate::app) fn review_deferred_invitations(
+    pub(in crate::app) fn handle_deferred_invitations(
         &mut self,
         group_id: GroupId,
     ) -> Result<bool> {
@@ -308,6 +308,6 @@ impl App {
                 };
             }
         })?;
-        self.review_group(group_id)
+        self.recompute_group_state(group_id)
     }
 }

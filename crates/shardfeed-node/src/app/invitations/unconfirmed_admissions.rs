@@ -104,7 +104,7 @@ impl App {
             record.invitation = group.invitation.clone();
             (record.remover, record.is_checking_removal) = (None, false);
         })?;
-        self.review_group(group_id)
+        self.recompute_group_state(group_id)
     }
 
     /// Whether this device is past the stage of `group` although no held operation shows that.

@@ -179,9 +179,9 @@ impl App {
         record.require_role(Role::Admin)
     }
 
-    /// Like [`Self::check_posting_right`], after a review of the roster.
+    /// Like [`Self::check_posting_right`], after a recomputation of the roster.
     pub(crate) fn require_posting_right(&mut self, group_id: GroupId) -> Result<()> {
-        self.review_changed_roster(group_id)?;
+        self.recompute_outdated_group_state(group_id)?;
         self.check_posting_right(group_id)
     }
 

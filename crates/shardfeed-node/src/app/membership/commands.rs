@@ -110,7 +110,7 @@ impl App {
         record.keys.insert(key);
         record.has_synced = true;
         let group_id = self.insert_record(record)?;
-        self.review_group(group_id)?;
+        self.recompute_group_state(group_id)?;
         Ok(group_id)
     }
 
@@ -193,7 +193,7 @@ impl App {
             if is_direct && role == Role::Member {
                 self.append_claim(group_id, Claim::Appointed(membership), Vec::new())?;
             }
-            self.review_group(group_id)?;
+            self.recompute_group_state(group_id)?;
         }
         Ok(membership)
     }
@@ -233,7 +233,7 @@ impl App {
             ))),
             Standing::Active(membership, Role::Member) => {
                 self.append_claim(group_id, Claim::Appointed(membership), Vec::new())?;
-                self.review_group(group_id)
+                self.recompute_group_state(group_id)
             }
             _ => Err(create_non_member_error(group_id, user_id)),
         }

@@ -314,6 +314,6 @@ impl App {
         action: AdminAction,
     ) -> Result<()> {
         self.append_operation(group_id, OperationBody::Administer(action))?;
-        self.review_group(group_id)
+        self.recompute_group_state(group_id)
     }
 }

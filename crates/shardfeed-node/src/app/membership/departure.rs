@@ -74,7 +74,7 @@ impl App {
                 self.update_details(group_id, |details| details.has_postponed_departure = false)?;
                 self.leave_single_group(group_id)?;
                 self.mark_purge_requested(group_id)?;
-                self.review_group(group_id)?;
+                self.recompute_group_state(group_id)?;
             }
         }
         Ok(())
@@ -104,12 +104,12 @@ impl App {
         } else if !self.is_declined(group_id)? {
             self.share_group(group_id)?;
         }
-        self.review_group(group_id)
+        self.recompute_group_state(group_id)
     }
 
     /// Records that `writer_id` shared the departure from `membership`. That device may never reach a
     /// member. If it is this one before a rollback, the pending departure may have been lost.
-    pub(in crate::app) fn review_shared_departure(
+    pub(in crate::app) fn handle_shared_departure(
         &mut self,
         group_id: GroupId,
         membership: Membership,
@@ -135,7 +135,7 @@ impl App {
         };
         if may_append {
             self.mark_departure_pending(group_id)?;
-            self.review_group(group_id)?;
+            self.recompute_group_state(group_id)?;
         }
         self.adopt_departure(group_id)
     }
@@ -154,7 +154,7 @@ impl App {
         }
         if is_adopted {
             self.mark_departure_pending(group_id)?;
-            self.review_group(group_id)?;
+            self.recompute_group_state(group_id)?;
         }
         Ok(())
     }
@@ -202,7 +202,7 @@ impl App {
         for group_id in self.list_omitted_departures(is_exported)? {
             if force || !self.may_void_additions(group_id)? {
                 self.append_departure(group_id)?;
-                self.review_group(group_id)?;
+                self.recompute_group_state(group_id)?;
             }
         }
         Ok(())

@@ -433,7 +433,7 @@ impl App {
         self.build_ledger(group_id, Hash::default(), graph)
     }
 
-    /// Appends an operation that follows every held one. The caller reviews the group afterwards.
+    /// Appends an operation that follows every held one. The caller recomputes the group afterwards.
     pub(in crate::app) fn append_operation(
         &mut self,
         group_id: GroupId,

@@ -1,6 +1,6 @@
 //! Keeps a removal in force when damage to the store destroys its operation.
 //!
-//! Each review saves the group's removals apart from the membership logs. After a rebuild, those
+//! Each recomputation saves the group's removals apart from the membership logs. After a rebuild, those
 //! without an operation are *missing*. Until the operation returns, their party gets nothing and no
 //! earlier epoch is used. The user's own exclusions may exist nowhere else, so they are repeated.
 //! So may a departure that a mirror took, which therefore goes on in the members' epoch.
@@ -80,7 +80,7 @@ impl Removal {
 
 impl App {
     /// Saves the removals in `ledger`, and returns the epochs that missing ones make unsafe.
-    pub(in crate::app) fn review_known_removals(
+    pub(in crate::app) fn update_known_removals(
         &mut self,
         group_id: GroupId,
         ledger: &Ledger,
@@ -195,7 +195,7 @@ impl App {
     }
 
     /// Brings each group up to date with what a rebuild kept of its logs.
-    pub(in crate::app) fn review_rebuilt_groups(&mut self) -> Result<()> {
+    pub(in crate::app) fn recompute_rebuilt_groups(&mut self) -> Result<()> {
         for group_id in self.list_joined_group_ids() {
             self.restore_log_copies(group_id)?;
             let (ledger, mut removals) = (
@@ -220,7 +220,7 @@ impl App {
                 missing.removals = removals.clone();
                 self.store.put_row(MISSING_REMOVALS, &group_id, &missing)?;
             }
-            self.review_group(group_id)?;
+            self.recompute_group_state(group_id)?;
             for removal in removals {
                 self.repeat_own_exclusion(group_id, removal)?;
                 // The lost operation may have been this node's own copy from the user's root.

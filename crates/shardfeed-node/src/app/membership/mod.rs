@@ -1,6 +1,6 @@
 //! Who is in a group: its membership logs, roster and epochs, and what a device stores about it.
 //!
-//! After any change, `App::review_group` derives the group's state, both of its channels and the
+//! After any change, `App::recompute_group_state` derives the group's state, both of its channels and the
 //! visible part of every log from the roster, in the same transaction.
 
 pub(crate) mod administration;

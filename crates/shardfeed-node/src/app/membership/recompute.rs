@@ -25,14 +25,14 @@ const REKEY_JITTER_MAX: Duration = Duration::from_secs(3);
 const EPOCH_KEY_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Binds the `fingerprint` of the membership logs to the roster's rules. A group that an earlier
-/// release reviewed is therefore reviewed again before this device writes to it.
-fn compute_review_fingerprint(fingerprint: Hash) -> Hash {
+/// release recomputed is therefore recomputed again before this device writes to it.
+fn compute_state_fingerprint(fingerprint: Hash) -> Hash {
     compute_hash("shardfeed v1 roster rules 3", &[&fingerprint.0])
 }
 
 impl App {
     /// Handles heads of the group's topic that advanced.
-    pub(in crate::app) fn review_group_heads(
+    pub(in crate::app) fn handle_group_heads(
         &mut self,
         group_id: GroupId,
         heads: &[HeadChange],
@@ -42,7 +42,7 @@ impl App {
         }
         let has_left = self.is_purge_requested(group_id)?;
         if has_left {
-            self.review_handover(group_id)?;
+            self.advance_handover(group_id)?;
         }
         let (mut needs_review, mut has_arrival, mut has_marker) = (false, false, false);
         let mut has_late_entries = false;
@@ -64,7 +64,7 @@ impl App {
                     self.acknowledge_offer(group_id, author.membership)?;
                     if change.previous_sequence.is_none() {
                         self.emit_group_event(group_id);
-                        self.review_direct_group(group_id)?;
+                        self.update_direct_group(group_id)?;
                         self.discard_member_confirmations(group_id, author)?;
                         self.check_revocations(group_id, log.author, &[author.device_id])?;
                     }
@@ -84,7 +84,7 @@ impl App {
             self.update_undecided_count(group_id)?;
         }
         if needs_review {
-            self.review_changed_roster(group_id)?;
+            self.recompute_outdated_group_state(group_id)?;
             if self.is_own_devices_group(group_id)
                 || has_marker && !self.is_purge_requested(group_id)?
             {
@@ -94,25 +94,28 @@ impl App {
         Ok(())
     }
 
-    /// Reviews the group if its membership logs changed since the last review.
-    pub(in crate::app) fn review_changed_roster(&mut self, group_id: GroupId) -> Result<()> {
-        if self.is_review_outdated(group_id)? {
-            self.review_group(group_id)?;
+    /// Recomputes the group if its membership logs changed since the last recomputation.
+    pub(in crate::app) fn recompute_outdated_group_state(
+        &mut self,
+        group_id: GroupId,
+    ) -> Result<()> {
+        if self.is_group_state_outdated(group_id)? {
+            self.recompute_group_state(group_id)?;
         }
         Ok(())
     }
 
-    pub(in crate::app) fn is_review_outdated(&mut self, group_id: GroupId) -> Result<bool> {
-        let reviewed = self.get_record(group_id)?.membership_fingerprint;
+    pub(in crate::app) fn is_group_state_outdated(&mut self, group_id: GroupId) -> Result<bool> {
+        let stored_fingerprint = self.get_record(group_id)?.membership_fingerprint;
         let fingerprint = self
             .store
             .get_fingerprint(&get_membership_subscription(group_id))?;
-        Ok(reviewed != compute_review_fingerprint(fingerprint))
+        Ok(stored_fingerprint != compute_state_fingerprint(fingerprint))
     }
 
     /// Brings everything that depends on the group's roster and keys up to date.
-    pub(in crate::app) fn review_group(&mut self, group_id: GroupId) -> Result<()> {
-        if self.review_chat_deletion(group_id)? {
+    pub(in crate::app) fn recompute_group_state(&mut self, group_id: GroupId) -> Result<()> {
+        if self.reconcile_chat_deletion(group_id)? {
             return Ok(());
         }
         if self.get_record(group_id)?.state == GroupState::Member {
@@ -123,7 +126,7 @@ impl App {
             .roster
             .get_device_standing(&self.get_user_id(), &self.get_device_id());
         let previous_epoch = self.get_record(group_id)?.current_epoch;
-        let unsafe_epochs = self.review_known_removals(group_id, &ledger)?;
+        let unsafe_epochs = self.update_known_removals(group_id, &ledger)?;
 
         let (state, is_readmitted) = self.update_record(group_id, |record| {
             let previous = record.membership;
@@ -134,7 +137,7 @@ impl App {
                 record.state == GroupState::Member && record.membership > previous,
             )
         })?;
-        if self.review_later_admission(group_id)? || self.review_deferred_invitations(group_id)? {
+        if self.adopt_later_admission(group_id)? || self.handle_deferred_invitations(group_id)? {
             return Ok(());
         }
         // This device missed a removal and the addition after it. The user's others follow it.
@@ -144,23 +147,23 @@ impl App {
         }
         self.summarize_details(group_id, &ledger)?;
         self.update_mirror_contacts(group_id, &ledger)?;
-        self.review_handover(group_id)?;
+        self.advance_handover(group_id)?;
         if self.get_record(group_id)?.role == Role::Mirror {
-            self.review_hosted_group(group_id)?;
+            self.handle_hosted_group_change(group_id)?;
         }
         self.update_group_channels(group_id)?;
-        self.review_receipts(group_id, &ledger, previous_epoch)?;
-        self.review_offers(group_id, &ledger)?;
-        self.review_link_watch(group_id, &ledger)?;
+        self.renew_group_receipts(group_id, &ledger, previous_epoch)?;
+        self.withdraw_obsolete_invitations(group_id, &ledger)?;
+        self.update_invite_url_watch(group_id, &ledger)?;
         self.announce_membership_heads(group_id, &ledger)?;
-        self.review_fallback_link(group_id)?;
+        self.send_fallback_join_request(group_id)?;
         if !self.is_purge_requested(group_id)? {
             self.update_group_visibility(group_id)?;
         }
         if state == GroupState::Left {
             return self.delete_known_removals(group_id);
         }
-        self.review_direct_group(group_id)?;
+        self.update_direct_group(group_id)?;
         if state != GroupState::Excluded
             && self.cancel_join_request(group_id)?
             && self
@@ -175,12 +178,12 @@ impl App {
         self.clear_unshared_mark(group_id)?;
         self.reinstate_members(group_id, &ledger)?;
         self.exchange_secrets(group_id, &ledger)?;
-        self.review_revocations(group_id, &ledger)?;
-        self.review_pending_invitees(group_id)
+        self.reconcile_revocations(group_id, &ledger)?;
+        self.handle_pending_invitees(group_id)
     }
 
     /// Handles the users that have not joined, which only a synced member can identify.
-    pub(in crate::app) fn review_pending_invitees(&mut self, group_id: GroupId) -> Result<()> {
+    pub(in crate::app) fn handle_pending_invitees(&mut self, group_id: GroupId) -> Result<()> {
         let record = self.get_record(group_id)?;
         if record.require_role(Role::Member).is_err()
             || !record.has_synced
@@ -190,13 +193,13 @@ impl App {
         }
         let ledger = self.load_ledger(group_id)?;
         if self.claim_succession(group_id, &ledger)? {
-            return self.review_group(group_id);
+            return self.recompute_group_state(group_id);
         }
         self.repeat_pending_offers(group_id, &ledger)
     }
 
     /// Discards the receipts of a party that was removed, and renews them in the next epoch.
-    fn review_receipts(
+    fn renew_group_receipts(
         &mut self,
         group_id: GroupId,
         ledger: &Ledger,
@@ -359,7 +362,7 @@ impl App {
             },
         )?;
         self.update_record(group_id, |record| record.keys.insert(key))?;
-        self.review_group(group_id)
+        self.recompute_group_state(group_id)
     }
 }
 
@@ -397,7 +400,7 @@ impl GroupRecord {
         unsafe_epochs: &BTreeSet<EpochId>,
     ) {
         let roster = &ledger.roster;
-        self.membership_fingerprint = compute_review_fingerprint(ledger.fingerprint);
+        self.membership_fingerprint = compute_state_fingerprint(ledger.fingerprint);
         self.uncopied_revocations.retain(|(user_id, device_id)| {
             roster.get_device_standing(user_id, device_id) != Standing::Revoked
         });

@@ -118,8 +118,12 @@ impl App {
     }
 
     /// Brings the roster of a group that this device is a member of in line with the roots.
-    pub(super) fn review_revocations(&mut self, group_id: GroupId, ledger: &Ledger) -> Result<()> {
-        self.review_root_watches(group_id, ledger)?;
+    pub(super) fn reconcile_revocations(
+        &mut self,
+        group_id: GroupId,
+        ledger: &Ledger,
+    ) -> Result<()> {
+        self.update_root_watches(group_id, ledger)?;
         self.restore_root_removals(ledger)?;
         self.copy_urgent_revocations(group_id)?;
         self.append_missing_cut_offs(group_id)
@@ -141,7 +145,7 @@ impl App {
             Ok(())
         } else if record.role == Role::Mirror {
             self.copy_revocations(group_id)?;
-            self.review_group(group_id)
+            self.recompute_group_state(group_id)
         } else if uncopied.any(|(owner_id, _)| is_urgent(*owner_id)) {
             self.start_epoch(group_id)
         } else {
@@ -226,7 +230,7 @@ impl App {
     }
 
     /// Reacts to a change of the root metafeed of `user_id` among `heads`.
-    pub(in crate::app) fn review_user_root(
+    pub(in crate::app) fn handle_user_root_change(
         &mut self,
         user_id: UserId,
         heads: &[HeadChange],
@@ -241,7 +245,7 @@ impl App {
             return Ok(());
         }
         if is_own_user {
-            return self.review_own_devices();
+            return self.handle_own_devices_change();
         }
         let filter = LogFilter {
             author: Some(user_id),
@@ -273,7 +277,7 @@ impl App {
     }
 
     /// Reacts to a change of this user's root, which may have linked, suspended or revoked this device.
-    fn review_own_devices(&mut self) -> Result<()> {
+    fn handle_own_devices_change(&mut self) -> Result<()> {
         let user_id = self.get_user_id();
         let writers = self.store.list_device_certificates(&user_id)?;
         let is_confirmed = |device_id: DeviceId| {
@@ -299,7 +303,7 @@ impl App {
                 previous != (record.state, record.uncopied_revocations.len())
             })?;
             if is_changed {
-                self.review_group(group_id)?;
+                self.recompute_group_state(group_id)?;
             }
             if !self.get_record(group_id)?.is_active() {
                 self.share_revoked_departure(group_id)?;
@@ -309,7 +313,7 @@ impl App {
             self.check_revocations(group_id, user_id, &device_ids)?;
             if self.get_record(group_id)?.state == GroupState::Member {
                 self.confirm_own_device(group_id)?;
-                self.review_changed_roster(group_id)?;
+                self.recompute_outdated_group_state(group_id)?;
                 let ledger = self.load_ledger(group_id)?;
                 self.restore_root_suspensions(&ledger)?;
                 self.append_missing_cut_offs(group_id)?;
@@ -372,7 +376,7 @@ impl App {
     ) -> Result<()> {
         let ledger = self.load_ledger(group_id)?;
         if self.groups.root_watches.contains_user(user_id) {
-            self.review_root_watches(group_id, &ledger)?;
+            self.update_root_watches(group_id, &ledger)?;
         }
         let mut uncopied = Vec::new();
         for device_id in device_ids {
@@ -397,7 +401,7 @@ impl App {
         self.update_record(group_id, |record| {
             record.uncopied_revocations.extend(uncopied)
         })?;
-        self.review_group(group_id)
+        self.recompute_group_state(group_id)
     }
 
     pub(in crate::app) fn is_device_removed(

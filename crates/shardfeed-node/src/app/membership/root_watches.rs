@@ -58,7 +58,7 @@ impl App {
     }
 
     /// Watches the inviter if it used a secondary device, and ends the watches that are not needed.
-    pub(super) fn review_root_watches(&mut self, group_id: GroupId, ledger: &Ledger) -> Result<()> {
+    pub(super) fn update_root_watches(&mut self, group_id: GroupId, ledger: &Ledger) -> Result<()> {
         let record = self.get_record(group_id)?;
         let is_active = record.is_active();
         let inviter_id = record.invitation.as_ref().and_then(|invitation| {

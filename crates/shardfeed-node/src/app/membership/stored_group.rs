@@ -50,7 +50,7 @@ pub(in crate::app) struct GroupRecord {
     pub(in crate::app) unconfirmed_keys: EpochKeys,
     /// The preferred safe epoch among `keys`.
     pub(in crate::app) current_epoch: Option<EpochId>,
-    /// The fingerprint of the membership logs at the last review.
+    /// The fingerprint of the membership logs at the last recomputation.
     pub(in crate::app) membership_fingerprint: Hash,
     pub(in crate::app) member_count: usize,
     pub(in crate::app) mirror_count: usize,

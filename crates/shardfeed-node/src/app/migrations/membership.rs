@@ -22,7 +22,7 @@ impl App {
         for group_id in self.groups.registry.list_ids() {
             let mut record = self.get_record(group_id)?.clone();
             let previous_epoch = record.current_epoch;
-            if previous_epoch.is_none() || !self.is_review_outdated(group_id)? {
+            if previous_epoch.is_none() || !self.is_group_state_outdated(group_id)? {
                 continue;
             }
             record.summarize_roster(&*self.load_ledger(group_id)?, &BTreeSet::new());
@@ -33,7 +33,7 @@ impl App {
                 self.groups.registry.clear_current_epoch(group_id)?;
                 self.update_group_channels(group_id)?;
             } else {
-                self.review_group(group_id)?;
+                self.recompute_group_state(group_id)?;
             }
         }
         if !is_disk_full {
@@ -42,7 +42,8 @@ impl App {
         Ok(())
     }
 
-    /// Saves the removals of the groups that release 0.3.0 reviewed last. A relay has too many groups for that.
+    /// Saves the removals of the groups that release 0.3.0 recomputed last. A relay has too many groups
+    /// for that.
     pub(super) fn migrate_known_removals(&mut self) -> Result<()> {
         if self.config.is_relay
             || self.store.is_disk_full()
@@ -52,7 +53,7 @@ impl App {
         }
         for group_id in self.list_joined_group_ids() {
             let ledger = self.load_ledger(group_id)?;
-            self.review_known_removals(group_id, &ledger)?;
+            self.update_known_removals(group_id, &ledger)?;
         }
         Ok(self.store.put_row(KNOWN_REMOVAL_MIGRATION, &(), &())?)
     }

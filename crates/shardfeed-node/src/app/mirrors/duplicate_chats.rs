@@ -13,7 +13,7 @@ use crate::{App, Result};
 
 impl App {
     /// Adds and removes the copied mirrors of each group of the conversation `group_id`.
-    pub(in crate::app) fn review_twin_mirrors(&mut self, group_id: GroupId) -> Result<()> {
+    pub(in crate::app) fn update_twin_mirrors(&mut self, group_id: GroupId) -> Result<()> {
         let mut group_ids = self.list_merged_groups(group_id);
         group_ids.retain(|id| self.is_reader(*id));
         if group_ids.len() < 2 || !self.is_device_linked() || self.require_active_device().is_err()

@@ -311,7 +311,7 @@ impl App {
                 ..GroupRecord::new(descriptor, state, membership)
             })?;
         }
-        self.review_group(group_id)?;
+        self.recompute_group_state(group_id)?;
         if !is_large(member_count) {
             self.prioritize_pending_join(group_id)?;
         }
@@ -405,8 +405,8 @@ impl App {
         Ok(())
     }
 
-    /// Called after each review of a group in which this node is a mirror.
-    pub(in crate::app) fn review_hosted_group(&mut self, group_id: GroupId) -> Result<()> {
+    /// Called after each recomputation of a group in which this node is a mirror.
+    pub(in crate::app) fn handle_hosted_group_change(&mut self, group_id: GroupId) -> Result<()> {
         if self
             .groups
             .mirrors

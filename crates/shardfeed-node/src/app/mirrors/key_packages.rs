@@ -223,7 +223,7 @@ impl App {
                 self.store.delete_row(UNOPENED_PACKAGES, &group_id)?;
             }
             if !keys.is_empty() && self.insert_epoch_keys(group_id, keys)? {
-                self.review_group(group_id)?;
+                self.recompute_group_state(group_id)?;
             }
         }
         Ok(())

@@ -25,7 +25,7 @@ const CHECK_RECORD_PREFIX: &[u8] = b"secret holder check";
 const MAX_REQUESTER_COUNT: usize = 16;
 /// The most invitations of all requesters of one session, so that they fit a message.
 const MAX_INVITATION_COUNT: usize = 128;
-/// The most former members that one review of a group asks for a check.
+/// The most former members that one recomputation of a group asks for a check.
 const MAX_CHECK_REQUEST_COUNT: usize = 16;
 
 /// A device that lacks a secret.

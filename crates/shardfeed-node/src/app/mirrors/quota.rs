@@ -225,7 +225,7 @@ impl App {
     }
 
     /// Applies the changes of size in the current transaction.
-    pub(in crate::app) fn review_mirror_quotas(&mut self) -> Result<()> {
+    pub(in crate::app) fn update_mirror_quotas(&mut self) -> Result<()> {
         let mut sponsor_ids = BTreeSet::new();
         for (group_id, size) in self.store.take_resized_groups()? {
             let quotas = &mut self.groups.mirrors.quotas;
@@ -378,7 +378,7 @@ impl App {
             used_bytes = used_bytes.saturating_sub(byte_count);
             self.evict_kept_file(blob_id)?;
         }
-        self.review_mirror_quotas()
+        self.update_mirror_quotas()
     }
 
     fn compute_capacity(&self, sponsor_id: UserId, account: &Account) -> Result<GroupCapacity> {

@@ -428,8 +428,8 @@ impl App {
             }
         }
         self.emit_group_event(group_id);
-        self.review_changed_roster(group_id)?;
-        self.review_offered_mirrors(group_id)
+        self.recompute_outdated_group_state(group_id)?;
+        self.update_invitation_mirrors(group_id)
     }
 
     fn handle_start_id(&mut self, mirror_id: UserId, start_id: StartId) {

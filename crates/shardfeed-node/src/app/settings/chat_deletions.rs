@@ -42,7 +42,7 @@ impl App {
     pub(in crate::app) fn start_chat_deletion(&mut self, group_id: GroupId) -> Result<()> {
         let heads = self.list_held_heads(group_id, |_| true)?;
         self.share_chat_deletion(group_id, heads)?;
-        self.review_group(group_id)
+        self.recompute_group_state(group_id)
     }
 
     /// Whether this device has left on a deletion, and the user's departure is not decided.
@@ -63,8 +63,8 @@ impl App {
     }
 
     /// Leaves on a valid deletion, and joins again once none is valid. Returns whether it has
-    /// reviewed the group.
-    pub(in crate::app) fn review_chat_deletion(&mut self, group_id: GroupId) -> Result<bool> {
+    /// recomputed the group.
+    pub(in crate::app) fn reconcile_chat_deletion(&mut self, group_id: GroupId) -> Result<bool> {
         let record = self.get_record(group_id)?;
         let (is_active, membership) = (record.is_active(), record.membership);
         if !matches!(record.descriptor.kind, GroupKind::Direct(_))
@@ -122,7 +122,7 @@ impl App {
                 self.store.delete_row(PENDING_DELETIONS, &key)?;
                 self.mark_departure_pending(group_id)?;
                 self.share_group(group_id)?;
-                self.review_group(group_id)?;
+                self.recompute_group_state(group_id)?;
             }
         }
         Ok(())
@@ -188,7 +188,7 @@ impl App {
             if !self.is_departure_shared(group_id, membership)? {
                 self.mark_chat_deletion_pending(group_id, membership)?;
             }
-            self.review_group(group_id)?;
+            self.recompute_group_state(group_id)?;
         }
         Ok(())
     }

@@ -47,7 +47,7 @@ impl App {
     pub(in crate::app) fn delete_left_chat(&mut self, group_id: GroupId) -> Result<()> {
         self.update_details(group_id, |details| details.is_deleted = true)?;
         self.share_retention(group_id, Retention::Deleted)?;
-        self.review_group(group_id)
+        self.recompute_group_state(group_id)
     }
 
     /// Called before the user leaves. A chat that was deleted after a void departure is in use again.
@@ -60,7 +60,7 @@ impl App {
 
     /// Applies the user's deletion of the chat to this device's list, and returns whether the user
     /// has asked to erase the messages that it holds.
-    pub(in crate::app) fn review_chat_retention(&mut self, group_id: GroupId) -> Result<bool> {
+    pub(in crate::app) fn apply_chat_retention(&mut self, group_id: GroupId) -> Result<bool> {
         match self.get_record(group_id)?.state {
             GroupState::Left => {}
             // A new invitation can overtake the deletion of the earlier membership's chat.
@@ -195,7 +195,7 @@ mod tests {
         let (node, group_id) = create_chat(&mut network)?;
         network.call(node, |app| {
             app.share_retention(group_id, Retention::Deleted)?;
-            app.review_group(group_id)?;
+            app.recompute_group_state(group_id)?;
             app.leave_group(group_id)?;
             assert!(!app.is_purge_requested(group_id)? && !app.get_group(group_id)?.is_deleted);
             Ok(())

@@ -85,7 +85,7 @@ impl App {
     }
 
     /// Joins instead of declining if `ledger` shows that another live device has accepted.
-    pub(in crate::app) fn review_pending_decline(
+    pub(in crate::app) fn reconsider_pending_decline(
         &mut self,
         group_id: GroupId,
         ledger: &Ledger,
@@ -115,7 +115,7 @@ impl App {
         {
             let proof = Box::new(DeviceCertificate::from(&certificate));
             self.append_operation(group_id, OperationBody::ConfirmDevice(proof))?;
-            self.review_group(group_id)?;
+            self.recompute_group_state(group_id)?;
         }
         Ok(())
     }

@@ -33,7 +33,7 @@ const MAX_STEP: Duration = Duration::from_secs(60);
 
 impl App {
     /// Called before the user leaves the group on this device. The timeout of an admin or of a decline
-    /// starts in [`Self::review_departure_wait`].
+    /// starts in [`Self::update_departure_wait`].
     pub(in crate::app) fn start_departure_wait(&mut self, group_id: GroupId) -> Result<()> {
         if !self.has_other_live_device() {
             return Ok(());
@@ -49,7 +49,7 @@ impl App {
     }
 
     /// Called when a member's operations have arrived, before a pending departure is appended.
-    pub(in crate::app) fn review_departure_wait(&mut self, group_id: GroupId) -> Result<()> {
+    pub(in crate::app) fn update_departure_wait(&mut self, group_id: GroupId) -> Result<()> {
         if self.get_departure_delay(group_id)?.is_none()
             || self.read_remaining_time(group_id)?.is_some()
             || self.has_legacy_chat_deletion(group_id)?

@@ -44,6 +44,6 @@ impl App {
         if let Err(error) = (self.store).import_batch(&topic.into(), batch, Origin::BACKLOG) {
             tracing::warn!(%group_id, %error, "dropping another device's deletion");
         }
-        self.review_group(group_id)
+        self.recompute_group_state(group_id)
     }
 }

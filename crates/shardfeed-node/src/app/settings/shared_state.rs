@@ -54,7 +54,7 @@ impl App {
             record.keys.insert(key);
         }
         self.insert_record(record)?;
-        self.review_group(group_id)
+        self.recompute_group_state(group_id)
     }
 
     pub(crate) fn get_own_devices_group_id(&self) -> Option<GroupId> {
@@ -463,7 +463,7 @@ impl App {
             }
         }
         for (group_id, membership) in departures {
-            self.review_shared_departure(group_id, membership, writer_id)?;
+            self.handle_shared_departure(group_id, membership, writer_id)?;
         }
         Ok(())
     }
@@ -529,7 +529,7 @@ impl App {
             | Setting::ChatRetention(group_id, ..)
             | Setting::ChatDeletion(group_id, ..) => {
                 if self.groups.registry.contains(&group_id) {
-                    self.review_group(group_id)?;
+                    self.recompute_group_state(group_id)?;
                 }
             }
         }
@@ -560,7 +560,7 @@ impl App {
         if self.advance_membership(group)? && !self.has_joined_group() {
             self.prioritize_pending_join(group_id)?;
         }
-        self.review_later_admission(group_id).map(drop)
+        self.adopt_later_admission(group_id).map(drop)
     }
 
     /// Returns the group's register if it names a later admission than the record. A member follows
@@ -580,7 +580,7 @@ impl App {
 
     /// Moves to the later admission in the user's settings once the present one has ended, and returns
     /// whether it did. Until then the user is a member, so its other devices need not accept it.
-    pub(in crate::app) fn review_later_admission(&mut self, group_id: GroupId) -> Result<bool> {
+    pub(in crate::app) fn adopt_later_admission(&mut self, group_id: GroupId) -> Result<bool> {
         let Some(group) = self.read_later_admission(group_id)? else {
             return Ok(false);
         };
@@ -659,7 +659,7 @@ impl App {
             record.has_synced = false;
         })?;
 
-        self.review_group(group_id)?;
+        self.recompute_group_state(group_id)?;
         Ok(true)
     }
 }

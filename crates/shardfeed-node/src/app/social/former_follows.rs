@@ -29,14 +29,14 @@ impl App {
     /// Makes `user_id` a contact if that user reacted to a post of this user. It must precede the
     /// deletion of the logs that are no longer followed.
     pub(crate) fn restore_contact(&mut self, user_id: UserId) -> Result<()> {
-        self.social.threads.reset_reviews();
+        self.social.threads.invalidate_author_checks();
         if !self.store.is_blocked(&user_id)? && self.has_reacted(user_id)? {
             self.store.delete_row(BLOCKED_CONTACTS, &user_id)?;
             self.add_contact(user_id)?;
             self.social
                 .contacts
                 .charge_stored_logs(&mut self.store, user_id)?;
-            self.review_social_limits()?;
+            self.enforce_social_limits()?;
         }
         Ok(())
     }

@@ -124,7 +124,7 @@ impl App {
     }
 
     /// Sends the further hints for the missing posts of `author` that have arrived.
-    pub(super) fn review_missing_ancestors(&mut self, author: UserId) -> Result<()> {
+    pub(super) fn handle_arrived_ancestors(&mut self, author: UserId) -> Result<()> {
         let ancestors = &mut self.social.missing_ancestors;
         for mut ancestor in Vec::from_iter(ancestors.extract_if(.., |other| other.author == author))
         {

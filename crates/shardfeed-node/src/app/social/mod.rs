@@ -80,7 +80,7 @@ impl App {
     /// Replicates the profile and posts of `user_id` without a follow. Peers learn of the interest.
     pub fn fetch_user(&mut self, user_id: UserId) -> Result<()> {
         self.add_contact(user_id)?;
-        self.review_social_limits()
+        self.enforce_social_limits()
     }
 
     pub(super) fn start_social(&mut self) -> Result<()> {
@@ -97,13 +97,13 @@ impl App {
                 .track_envelope_senders(self.wall_clock_ms.rotate_left(32));
         }
         if self.social.contacts.iter().next().is_some() {
-            self.review_hinted_contacts()?;
+            self.update_hinted_contacts()?;
             self.social.deletion_queries = deletions::DeletionQueries::new(self.now);
         }
         Ok(())
     }
 
-    pub(super) fn review_social_changes(&mut self, changes: &[TopicChange]) -> Result<()> {
+    pub(super) fn handle_social_changes(&mut self, changes: &[TopicChange]) -> Result<()> {
         if self.config.is_relay {
             return Ok(());
         }
@@ -117,12 +117,12 @@ impl App {
                 }
                 Topic::User(user_id) => {
                     self.seal_follow_notice(user_id)?;
-                    self.review_known_name(user_id, &change.heads)?;
+                    self.refresh_known_name(user_id, &change.heads)?;
                     is_affected |=
                         self.social
                             .contacts
                             .charge_growth(&mut self.store, user_id, self.now)?;
-                    self.review_missing_ancestors(user_id)?;
+                    self.handle_arrived_ancestors(user_id)?;
                 }
                 Topic::Inbox(user_id) => {
                     self.read_notices(user_id, &change.heads)?;
@@ -135,13 +135,13 @@ impl App {
             }
         }
         if is_affected {
-            self.review_social_limits()?;
+            self.enforce_social_limits()?;
         }
         Ok(())
     }
 
     /// Ends the subscriptions that expired or exceed a limit, and starts those that are due.
-    pub(super) fn review_social_limits(&mut self) -> Result<()> {
+    pub(super) fn enforce_social_limits(&mut self) -> Result<()> {
         self.repeat_due_envelopes()?;
         let changes = self
             .social
@@ -220,7 +220,7 @@ impl App {
         });
     }
 
-    /// The caller must then run [`Self::review_social_limits`].
+    /// The caller must then run [`Self::enforce_social_limits`].
     fn add_contact(&mut self, user_id: UserId) -> Result<()> {
         if user_id == self.get_user_id()
             || self.config.is_relay
@@ -260,14 +260,14 @@ impl App {
             }
         }
         if is_own {
-            self.review_hinted_contacts()?;
+            self.update_hinted_contacts()?;
             self.read_follow_notices(&envelopes, &self.list_decryption_keys()?)?;
         }
         self.handle_loss_notices(losses)
     }
 
-    /// The caller must then run [`Self::review_social_limits`].
-    fn review_hinted_contacts(&mut self) -> Result<()> {
+    /// The caller must then run [`Self::enforce_social_limits`].
+    fn update_hinted_contacts(&mut self) -> Result<()> {
         let envelopes = self.store.list_envelopes(&self.get_user_id())?;
         let hints = (envelopes.iter()).filter_map(|(_, envelope)| Hint::decode(envelope));
         self.social.contacts.hinted_ids = hints.map(|hint| hint.author).collect();
@@ -275,7 +275,7 @@ impl App {
     }
 
     /// Reads the stored follow notices that were sealed to `key`, which a recovery has yielded.
-    pub(crate) fn review_follow_notices(&mut self, key: &DecryptionKey) -> Result<()> {
+    pub(crate) fn reopen_follow_notices(&mut self, key: &DecryptionKey) -> Result<()> {
         let stored = self.store.list_envelopes(&self.get_user_id())?;
         let envelopes = Vec::from_iter(stored.into_iter().map(|(_, envelope)| envelope));
         self.read_follow_notices(&envelopes, std::slice::from_ref(key))
@@ -322,7 +322,11 @@ impl App {
     }
 
     /// Adds the notifications that follow from indexing `item`, which has `content`.
-    pub(crate) fn review_reaction(&mut self, item: &ContentEntry, content: &Content) -> Result<()> {
+    pub(crate) fn handle_indexed_reaction(
+        &mut self,
+        item: &ContentEntry,
+        content: &Content,
+    ) -> Result<()> {
         for record in self.list_reaction_records(item, content)? {
             self.add_notification(record)?;
         }

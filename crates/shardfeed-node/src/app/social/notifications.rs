@@ -310,7 +310,7 @@ impl App {
     }
 
     /// Emits an event if a notification may refer to an entry that `log` has lost.
-    pub(crate) fn review_notified_log(&mut self, log: &shardfeed_store::LogRow) {
+    pub(crate) fn report_lost_notifications(&mut self, log: &shardfeed_store::LogRow) {
         let (is_own, records) = (
             log.author == self.get_user_id(),
             &self.social.notifications.records,
@@ -375,7 +375,7 @@ impl App {
             self.social.notifications.insert(&mut self.store, record)?;
         }
         self.push_action(Action::Emit(Event::Notifications));
-        self.review_social_limits().map(|()| true)
+        self.enforce_social_limits().map(|()| true)
     }
 
     /// Fails with [`Error::NotFound`] unless `reaction_id` is shown. For a like, another one of

@@ -48,8 +48,9 @@ impl OpenThreads {
         self.reviewed.insert((author, thread))
     }
 
-    /// Makes the next request of each thread review its authors, because one may have been unfollowed or unblocked.
-    pub(super) fn reset_reviews(&mut self) {
+    /// Makes the next request of each thread check its authors, because one may have been unfollowed or
+    /// unblocked.
+    pub(super) fn invalidate_author_checks(&mut self) {
         self.reviewed.clear();
     }
 
@@ -134,7 +135,7 @@ impl App {
                 }
             }
             self.update_inbox_subscription(first.author);
-            self.review_social_limits()?;
+            self.enforce_social_limits()?;
         }
         Ok(chain)
     }

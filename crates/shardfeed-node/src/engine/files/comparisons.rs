@@ -483,7 +483,7 @@ impl Engine {
         let mut query = Query::Inventory(get_keeper(target));
         let mut scope = Scope::Author(self.app.get_user_id());
         let audience = if let TargetId::Reader(tag) = id {
-            let references = self.app.review_reader_references(tag)?;
+            let references = self.app.collect_reader_references(tag)?;
             if tag == OWN_DEVICE_TAG {
                 return Ok(());
             }
@@ -584,7 +584,7 @@ impl Engine {
         if let (_, TargetId::Reader(tag)) = target {
             return Ok((self
                 .app
-                .review_reader_references(tag)?
+                .collect_reader_references(tag)?
                 .iter()
                 .map(Item::from))
             .collect());

@@ -193,9 +193,9 @@ impl Engine {
             && self.files.routes.iter_trusted_relays().next().is_some()
         {
             self.app
-                .review_own_references(Some(Topic::User(self.app.get_user_id())))?;
+                .mark_own_references_changed(Some(Topic::User(self.app.get_user_id())))?;
         }
-        for reference in self.app.take_unreviewed_references() {
+        for reference in self.app.take_changed_references() {
             let is_fetch = self.app.is_own_file_missing(&reference)?;
             let is_settled = !is_fetch
                 && !reference.keepers.is_empty()
@@ -242,7 +242,7 @@ impl Engine {
         let Replication {
             tasks, attempts, ..
         } = &self.files.replication;
-        self.app.has_unreviewed_references()
+        self.app.has_changed_references()
             || tasks.get_all().iter().any(|(key, task)| {
                 let is_accepted = matches!(
                     attempts.get(key),

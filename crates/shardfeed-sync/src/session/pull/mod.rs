@@ -1,6 +1,6 @@
 //! Decides whether and when to pull a topic that the peer advertised.
 //!
-//! Sessions share no permits, so a peer that stalls holds up only its own pulls and, for one review, the
+//! Sessions share no permits, so a peer that stalls holds up only its own pulls and, for one check, the
 //! topics that they have locked.
 
 pub(super) mod queue;
@@ -227,7 +227,7 @@ impl Session {
     }
 
     /// Accounts for a change from another origin. Returns whether a pull was pending.
-    pub(super) fn review_pull(
+    pub(super) fn handle_foreign_change(
         &mut self,
         node: &mut NodeState,
         replica: &mut dyn Replica,
@@ -235,7 +235,7 @@ impl Session {
     ) -> Result<bool> {
         match self.pulls.get_phase(shared.target) {
             None => return Ok(false),
-            Some(Phase::Active) => self.review_active_pull(node, replica, shared)?,
+            Some(Phase::Active) => self.invalidate_active_pull(node, replica, shared)?,
             Some(_) => _ = self.check_pull(node, replica, shared)?,
         }
         Ok(true)
@@ -377,7 +377,7 @@ impl Session {
             self.progressed_at = node.now;
         }
         node.locks
-            .acquire_lock(topic, self.id, node.now + node.tuning.lock_review_interval);
+            .acquire_lock(topic, self.id, node.now + node.tuning.lock_check_interval);
         self.send_first_pull(node, replica, shared, local, remote, recency)
     }
 

@@ -182,7 +182,7 @@ impl Session {
         self.send_summary(node, replica, shared)
     }
 
-    pub(super) fn review_active_pull(
+    pub(super) fn invalidate_active_pull(
         &mut self,
         node: &mut NodeState,
         replica: &mut dyn Replica,

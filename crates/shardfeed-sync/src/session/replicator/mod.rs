@@ -41,7 +41,7 @@ pub struct Replicator {
     /// Ordered by deadline.
     maintenance: VecDeque<(Instant, SessionId)>,
     advertisement_pacer: TokenBucket,
-    refusal_review_at: Option<Instant>,
+    refusal_check_at: Option<Instant>,
     warm_up: warm_up::WarmUp,
 }
 
@@ -62,7 +62,7 @@ impl Replicator {
             mesh_links: BTreeSet::new(),
             circuits: BTreeSet::new(),
             ready: BTreeSet::new(),
-            refusal_review_at: None,
+            refusal_check_at: None,
         }
     }
 
@@ -161,7 +161,7 @@ impl Replicator {
             (self.node.locks).acquire_lock(
                 topic,
                 holder,
-                now + self.node.tuning.lock_review_interval,
+                now + self.node.tuning.lock_check_interval,
             );
         } else {
             self.node.locks.release_lock(topic, holder);
@@ -250,7 +250,7 @@ impl Replicator {
             self.wake_pulls(fetch.into_held_pulls());
         }
         self.warm_up.read_fingerprints(replica);
-        self.review_due_refusals(replica);
+        self.recheck_due_refusals(replica);
         self.release_advertisements();
         self.apply_shared_changes();
         while let Some((_, id)) = self
@@ -304,7 +304,7 @@ impl Replicator {
                 .map(|_| self.advertisement_pacer.get_refill_deadline()),
             self.node.locks.poll_timeout(),
             self.node.first_fetch.as_ref().map(FirstFetch::poll_timeout),
-            self.refusal_review_at,
+            self.refusal_check_at,
             self.warm_up.is_pending().then_some(self.node.now),
         ];
         deadlines.into_iter().flatten().min()

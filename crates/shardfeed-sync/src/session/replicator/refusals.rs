@@ -9,13 +9,13 @@ use crate::session::limits::MAX_REFUSED_TOPICS;
 use crate::session::{RefusalCounts, ReplicatorEvent, SessionId};
 
 /// A refusal also ends without a change of the policy, when space is freed.
-const TOPICS_PER_REVIEW: usize = 4_096;
+const TOPICS_PER_CHECK: usize = 4_096;
 
 impl Replicator {
     /// Pulls again what the replica refused. Call it after a quota or block list was relaxed.
     pub fn retry_refused(&mut self, now: Instant, replica: &mut dyn Replica) {
         self.node.now = now;
-        self.review_refusals(replica, usize::MAX);
+        self.recheck_refusals(replica, usize::MAX);
     }
 
     /// While `is_disk_full`, this node refuses every topic, so that the router forwards it. Call
@@ -36,7 +36,7 @@ impl Replicator {
     }
 
     /// Asks the replica whether it refuses `topic`, and tells the neighbours of a change.
-    pub fn review_refusal(&mut self, now: Instant, replica: &mut dyn Replica, topic: Topic) {
+    pub fn recheck_refusal(&mut self, now: Instant, replica: &mut dyn Replica, topic: Topic) {
         self.node.now = now;
         self.refresh_refusal(replica, topic);
         self.announce_refusals();
@@ -67,18 +67,18 @@ impl Replicator {
             })
     }
 
-    pub(super) fn review_due_refusals(&mut self, replica: &mut dyn Replica) {
+    pub(super) fn recheck_due_refusals(&mut self, replica: &mut dyn Replica) {
         let now = self.node.now;
         if self
-            .refusal_review_at
-            .take_if(|review_at| *review_at <= now)
+            .refusal_check_at
+            .take_if(|check_at| *check_at <= now)
             .is_some()
         {
-            self.review_refusals(replica, TOPICS_PER_REVIEW);
+            self.recheck_refusals(replica, TOPICS_PER_CHECK);
         }
     }
 
-    fn review_refusals(&mut self, replica: &mut dyn Replica, topic_count: usize) {
+    fn recheck_refusals(&mut self, replica: &mut dyn Replica, topic_count: usize) {
         for topic in self.node.refusals.list_due_topics(topic_count) {
             let is_announced =
                 |(id, _): &(SessionId, _)| self.sessions[id].sent_refusals.contains_topic(&topic);
@@ -124,7 +124,7 @@ impl Replicator {
             }
         }
         if !self.node.refusals.is_empty() {
-            self.refusal_review_at
+            self.refusal_check_at
                 .get_or_insert(self.node.now + self.node.tuning.maintenance_interval);
         }
     }

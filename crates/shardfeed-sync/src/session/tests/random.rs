@@ -61,7 +61,7 @@ fn run_seed(seed: u64) {
             .iter()
             .for_each(|topic| network.subscribe(device, (*topic).into()));
     }
-    // Less than a review interval: honest nodes never have to wait for a timeout.
+    // Less than a check interval: honest nodes never have to wait for a timeout.
     network.run_seconds(4);
     network.assert_converged(&devices, &topics);
     network.assert_converged(&[0, relays[0], relays[1]], &topics[..2]);

@@ -85,7 +85,7 @@ fn an_honest_device_uploads_within_a_bound_whatever_number_of_others_stall_crawl
     const HONEST_TOPIC_COUNT: usize = 120;
     let tuning = SessionConfig::default();
     let bound =
-        tuning.lock_review_interval * (tuning.lenient_review_count + 1) + Duration::from_secs(5);
+        tuning.lock_check_interval * (tuning.lenient_check_count + 1) + Duration::from_secs(5);
     for (other_count, behaviour) in [3, 30, 300]
         .into_iter()
         .flat_map(|count| ["stall", "crawl", "flood"].map(|name| (count, name)))
@@ -101,7 +101,7 @@ fn an_honest_device_uploads_within_a_bound_whatever_number_of_others_stall_crawl
             network.nodes[other].sends_batches = behaviour == "flood";
             let link = network.open_link(other, EMPTY_RELAY);
             if behaviour == "crawl" {
-                network.set_delay(link, tuning.lock_review_interval / 5);
+                network.set_delay(link, tuning.lock_check_interval / 5);
                 network.nodes[other].sends_batches = true;
             }
             others.push((other, own_topics));

@@ -228,7 +228,7 @@ impl App {
         for prefixes in collect_prefixes(messages).chunks(MAX_CUT_OFFS) {
             self.append_operation(group_id, OperationBody::KeepOwnMessages(prefixes.to_vec()))?;
         }
-        self.review_group(group_id)?;
+        self.recompute_group_state(group_id)?;
         let mut undecided = self.list_own_late_messages(group_id)?.into_iter();
         match undecided.find(|message| entry_ids.contains(&message.entry_id)) {
             Some(message) => Err(Reason::OnlyAdminsPost.to_error(format!(

@@ -23,9 +23,9 @@ const POSITIONS_PER_SLICE: u64 = 64;
 #[derive(Default)]
 pub(super) struct Budget {
     phase: Phase,
-    /// The most free space at which evicted topics are not reviewed again, or `None` after a
+    /// The most free space at which evicted topics are not checked again, or `None` after a
     /// change of the limits or priorities.
-    reviewed_free_bytes: Option<u64>,
+    checked_free_bytes: Option<u64>,
     /// The size of the files of evicted topics that wait for their deletion.
     released_file_bytes: u64,
 }
@@ -43,7 +43,7 @@ enum Phase {
 impl Budget {
     /// Discards the decisions that were based on the previous limits and priorities.
     pub(super) fn invalidate_plan(&mut self) {
-        (self.phase, self.reviewed_free_bytes) = (Phase::WithinBudget, None);
+        (self.phase, self.checked_free_bytes) = (Phase::WithinBudget, None);
     }
 
     pub(super) fn is_evicting(&self) -> bool {
@@ -132,7 +132,7 @@ impl Budget {
                     update_subscription(app, topic);
                     return Ok(true);
                 }
-                self.reviewed_free_bytes = Some(free_bytes);
+                self.checked_free_bytes = Some(free_bytes);
                 self.phase = match used_bytes > budget_bytes {
                     true => Phase::Exhausted(used_bytes),
                     false => Phase::WithinBudget,
@@ -153,15 +153,15 @@ impl Budget {
         Ok(false)
     }
 
-    /// Accepts the evicted topics that fit, once `step_bytes` more are free than at the last review.
+    /// Accepts the evicted topics that fit, once `step_bytes` more are free than at the last check.
     fn restore_topics(&mut self, app: &mut App, free_bytes: u64, step_bytes: u64) -> Result<()> {
-        let reviewed_bytes = self.reviewed_free_bytes.replace(free_bytes);
+        let checked_bytes = self.checked_free_bytes.replace(free_bytes);
         if app.store.get_eviction_horizon().is_none() {
             return Ok(());
         }
-        let displaceable_users = match reviewed_bytes {
-            Some(reviewed_bytes) if free_bytes <= reviewed_bytes + step_bytes => {
-                self.reviewed_free_bytes = Some(free_bytes.min(reviewed_bytes));
+        let displaceable_users = match checked_bytes {
+            Some(checked_bytes) if free_bytes <= checked_bytes + step_bytes => {
+                self.checked_free_bytes = Some(free_bytes.min(checked_bytes));
                 return Ok(());
             }
             Some(_) => Vec::new(),
@@ -201,7 +201,7 @@ impl App {
         last_user_id: Option<UserId>,
         count: usize,
     ) -> Result<Vec<(UserId, u64)>> {
-        let free_bytes = self.feed.budget.reviewed_free_bytes.unwrap_or(0);
+        let free_bytes = self.feed.budget.checked_free_bytes.unwrap_or(0);
         if free_bytes <= self.store.get_policy().store_bytes_max / 100 {
             return Ok(Vec::new());
         }
@@ -224,7 +224,7 @@ impl App {
     pub(crate) fn reduce_evicted_size(&mut self, user_id: UserId, byte_count: u64) -> Result<()> {
         let topic = Topic::User(user_id);
         let budget = &mut self.feed.budget;
-        budget.reviewed_free_bytes = budget.reviewed_free_bytes.and(Some(0));
+        budget.checked_free_bytes = budget.checked_free_bytes.and(Some(0));
         Ok(self
             .store
             .update_evicted_topic(EvictedTopic { topic, byte_count })?)

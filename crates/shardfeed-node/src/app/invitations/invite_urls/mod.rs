@@ -27,7 +27,7 @@ impl App {
         self.groups.sent_requests = SentRequests::load(&mut self.store)?;
         self.groups.link_watches = LinkWatches::load(&self.store)?;
         if has_migrated {
-            self.review_migrated_requests()?;
+            self.close_migrated_requests()?;
         }
         for issuer in self.groups.sent_requests.list_issuers() {
             self.update_root_interest(issuer);

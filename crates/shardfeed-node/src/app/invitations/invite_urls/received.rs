@@ -76,7 +76,7 @@ impl App {
         if !memberships.is_empty() {
             let role = Role::Member;
             self.append_operation(group_id, OperationBody::Add { memberships, role })?;
-            self.review_group(group_id)?;
+            self.recompute_group_state(group_id)?;
         }
         for &user_id in &user_ids {
             self.invite_member(group_id, user_id)?;
@@ -133,7 +133,7 @@ impl App {
 
     /// Refuses the unanswered requests whose link has stopped working, and reads those again for which
     /// the group had no slot.
-    pub(super) fn review_join_requests(
+    pub(super) fn revalidate_join_requests(
         &mut self,
         group_id: GroupId,
         ledger: &Ledger,
@@ -199,7 +199,7 @@ impl App {
         self.emit_group_event(group_id);
         self.save_known_name(user_id, request.name)?;
         match ledger.roster.get_user_standing(&user_id) {
-            Standing::Active(..) => self.review_pending_invitees(group_id),
+            Standing::Active(..) => self.handle_pending_invitees(group_id),
             _ => Ok(()),
         }
     }

@@ -190,7 +190,7 @@ impl App {
     }
 
     /// Sends a request through the link that accepted an invitation, if that invitation was withdrawn.
-    pub(in crate::app) fn review_fallback_link(&mut self, group_id: GroupId) -> Result<()> {
+    pub(in crate::app) fn send_fallback_join_request(&mut self, group_id: GroupId) -> Result<()> {
         let state = self.get_record(group_id)?.state;
         if matches!(state, GroupState::Invited | GroupState::Joining) {
             return Ok(());

@@ -75,12 +75,12 @@ fn open_request(issuer: UserId, keys: &[DecryptionKey], sealed: &[u8]) -> Option
 
 impl App {
     /// Follows the group's published links, and reads again the requests that may now be valid.
-    pub(in crate::app) fn review_link_watch(
+    pub(in crate::app) fn update_invite_url_watch(
         &mut self,
         group_id: GroupId,
         ledger: &Ledger,
     ) -> Result<()> {
-        self.review_join_requests(group_id, ledger)?;
+        self.revalidate_join_requests(group_id, ledger)?;
         let (record, moderation) = (self.get_record(group_id)?, ledger.roster.get_moderation());
         let mut links = moderation.get_published_links().clone();
         links.retain(|(_, epoch_id)| record.keys.get(epoch_id).is_some_and(|key| key.can_read()));
@@ -124,7 +124,7 @@ impl App {
     }
 
     /// Applies [`Self::close_superseded_requests`] to each inbox in which this device looks for requests.
-    pub(super) fn review_migrated_requests(&mut self) -> Result<()> {
+    pub(super) fn close_migrated_requests(&mut self) -> Result<()> {
         let mut issuers = self.groups.link_watches.list_issuers();
         issuers.insert(self.get_user_id());
         for issuer in issuers {

@@ -120,7 +120,7 @@ impl App {
     }
 
     /// Calls [`Self::keep_preceding_settings`] for every group.
-    pub(crate) fn review_preceding_heads(&mut self) -> Result<()> {
+    pub(crate) fn keep_all_preceding_settings(&mut self) -> Result<()> {
         (self.list_reviewable_group_ids().into_iter())
             .try_for_each(|group_id| self.keep_preceding_settings(group_id))
     }
