@@ -95,7 +95,7 @@ impl Author {
         let mut head = self.logs[target % self.logs.len()].2.head();
         head.sequence ^= u64::from(argument % 4);
         let operation = match kind % 5 {
-            0 => Some(device.build_link_operation()),
+            0 => Some(device.build_enroll_operation()),
             1 => Some(RootOperation::RetireDevice(device.device_id())),
             2 => Some(RootOperation::RevokeDevice(
                 device.device_id(),

@@ -42,7 +42,7 @@ pub enum Priority {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum LinkKind {
     /// Neither end uses the other as a relay, whatever it claims to be. Both ends see this kind.
-    Lan,
+    Direct,
     /// This node is a device, and the peer is a relay that its user chose.
     Uplink,
     /// This node is a relay, and the peer is a device for which the link is an [`Uplink`](Self::Uplink).
@@ -57,7 +57,7 @@ impl LinkKind {
     /// Returns the kind of a link between two nodes that accept each other's role.
     pub fn from_roles(is_local_relay: bool, is_peer_relay: bool, is_pinned: bool) -> Self {
         match (is_local_relay, is_peer_relay) {
-            (false, false) => Self::Lan,
+            (false, false) => Self::Direct,
             (false, true) => Self::Uplink,
             (true, false) => Self::Downlink,
             (true, true) if is_pinned => Self::Backhaul,

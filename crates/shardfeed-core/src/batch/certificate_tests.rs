@@ -16,7 +16,7 @@ fn create_root(seed: u64) -> (RootState, [DeviceKeys; 4]) {
     let devices = [(); 4].map(|()| DeviceKeys::generate(rng));
     let (mut root, _) = RootState::create_user(&UserKeys::generate(rng), &devices[0]);
     for device in &devices[1..] {
-        root.append_entry(&devices[0], device.build_link_operation())
+        root.append_entry(&devices[0], device.build_enroll_operation())
             .unwrap();
     }
     (root, devices)

@@ -99,7 +99,7 @@ fn records_that_omit_repeated_fields_round_trip() {
         DeviceKeys::generate(rng),
     );
     let (mut root, _) = RootState::create_user(&user, &device);
-    root.append_entry(&device, other.build_link_operation())
+    root.append_entry(&device, other.build_enroll_operation())
         .unwrap();
     let [first, second] =
         [&device, &other].map(|keys| root.certify_device(keys.device_id()).unwrap());

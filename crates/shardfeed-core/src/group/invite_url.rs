@@ -1,4 +1,4 @@
-//! Group links, with which anyone can ask a member for an invitation.
+//! Invite URLs, with which anyone can ask a member for an invitation.
 
 use serde::{Deserialize, Serialize};
 
@@ -15,8 +15,8 @@ const REFUSAL_TAG: u8 = 0x41;
 /// A request is padded like an invitation, so that a relay sees no name's length.
 const PADDING_BLOCK_BYTES: usize = 1024;
 
-/// Proves that its holder has seen a link.
-pub type LinkToken = [u8; 16];
+/// Proves that its holder has seen an invite URL.
+pub type InviteToken = [u8; 16];
 
 /// Names a group and a member who may invite. It holds no secret of the group.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,8 +26,8 @@ pub struct GroupLink {
     /// The member whose inbox gets the requests.
     pub issuer: UserId,
     /// The result of [`Self::derive_token`].
-    pub token: LinkToken,
-    /// The group's name when the link was made. It is not signed.
+    pub token: InviteToken,
+    /// The group's name when the invite URL was made. It is not signed.
     pub name: String,
     /// Lets every admin open the requests. The code has it after the other fields, if at all.
     #[serde(skip)]
@@ -35,12 +35,12 @@ pub struct GroupLink {
 }
 
 impl GroupLink {
-    /// Derives the token of the links that `issuer` makes after `reset_count` resets.
+    /// Derives the token of the invite URLs that `issuer` makes after `reset_count` resets.
     pub fn derive_token(
         descriptor: &GroupDescriptor,
         issuer: &UserId,
         reset_count: u32,
-    ) -> LinkToken {
+    ) -> InviteToken {
         let parameters = encode_value(&(issuer, reset_count));
         let mac = descriptor
             .derive_control_key()
@@ -48,14 +48,14 @@ impl GroupLink {
         std::array::from_fn(|index| mac.0[index])
     }
 
-    /// Encodes the link in lower-case letters and digits.
+    /// Encodes the invite URL in lower-case letters and digits.
     pub fn encode_code(&self) -> String {
         let mut bytes = encode_value(self);
         bytes.extend(self.request_key.iter().flat_map(encode_value));
         encode_code(CODE_PREFIX, bytes)
     }
 
-    /// Parses a link's code, ignoring letter case, white space and hyphens.
+    /// Parses an invite URL's code, ignoring letter case, white space and hyphens.
     pub fn parse_code(text: &str) -> Result<Self, InviteCodeError> {
         let bytes = decode_code(CODE_PREFIX, text)?;
         let link = match decode_value::<(Self, _)>(&bytes) {
@@ -70,13 +70,13 @@ impl GroupLink {
     }
 }
 
-/// What the holder of a link asks of its issuer.
+/// What the holder of an invite URL asks of its issuer.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JoinRequest {
-    /// The link's group.
+    /// The invite URL's group.
     pub group_id: GroupId,
-    /// The link's token.
-    pub token: LinkToken,
+    /// The invite URL's token.
+    pub token: InviteToken,
     /// Distinguishes a new request from a copy of a dismissed one.
     pub nonce: u64,
     /// The name in the requester's profile.
@@ -103,8 +103,8 @@ pub struct JoinRefusal {
     pub group_id: GroupId,
     /// The request's nonce.
     pub nonce: u64,
-    /// Whether the link no longer works. Otherwise the request was declined.
-    pub is_link_invalid: bool,
+    /// Whether the invite URL no longer works. Otherwise the request was declined.
+    pub is_invite_url_invalid: bool,
 }
 
 impl JoinRefusal {
@@ -145,7 +145,7 @@ impl JoinRequest {
     }
 
     /// Encrypts the request, its `proof` and the requester's next `admission` to `device_keys`, the
-    /// devices of `issuer` and the link's request key.
+    /// devices of `issuer` and the invite URL's request key.
     pub fn seal(
         &self,
         proof: &AuthorityProof,

@@ -32,8 +32,8 @@ pub struct Moderation {
     restriction_clock: Option<u64>,
     demotion_clocks: BTreeMap<Membership, u64>,
     posters: BTreeSet<Membership>,
-    link_reset_count: u32,
-    published_links: BTreeSet<(UserId, Hash)>,
+    invite_url_reset_count: u32,
+    published_invite_urls: BTreeSet<(UserId, Hash)>,
     closed_request_ids: BTreeSet<Hash>,
 }
 
@@ -91,10 +91,10 @@ impl Moderation {
                         .max(Some(clock))
                         .filter(|_| is_restricted);
                 }
-                AdminAction::ResetLinks => self.link_reset_count += 1,
-                AdminAction::PublishLink(epoch_id) => {
+                AdminAction::ResetInviteUrls => self.invite_url_reset_count += 1,
+                AdminAction::PublishInviteUrl(epoch_id) => {
                     _ = self
-                        .published_links
+                        .published_invite_urls
                         .insert((author.membership.user_id, epoch_id))
                 }
                 AdminAction::CloseRequests(ref ids) => self.closed_request_ids.extend(ids),
@@ -144,13 +144,13 @@ impl Moderation {
     }
 
     /// Returns how often admins have invalidated the group's links.
-    pub fn count_link_resets(&self) -> u32 {
-        self.link_reset_count
+    pub fn count_invite_url_resets(&self) -> u32 {
+        self.invite_url_reset_count
     }
 
     /// Returns the issuer and the epoch of each link whose requests every admin can open.
-    pub fn get_published_links(&self) -> &BTreeSet<(UserId, Hash)> {
-        &self.published_links
+    pub fn get_published_invite_urls(&self) -> &BTreeSet<(UserId, Hash)> {
+        &self.published_invite_urls
     }
 
     /// Whether an admin has answered the request to join with `request_id`.

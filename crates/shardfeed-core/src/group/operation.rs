@@ -91,10 +91,10 @@ pub enum AdminAction {
     Rename(Vec<u8>),
     /// Sets whether only admins may write messages.
     RestrictPosting(bool),
-    /// Invalidates the group links that members have issued.
-    ResetLinks,
-    /// States that the author issued a group link with the request key of this epoch.
-    PublishLink(Hash),
+    /// Invalidates the invite URLs that members have issued.
+    ResetInviteUrls,
+    /// States that the author issued an invite URL with the request key of this epoch.
+    PublishInviteUrl(Hash),
     /// States that the requests to join with these ids were granted or declined.
     CloseRequests(Vec<Hash>),
     /// Sets whether a member may write although only admins may.

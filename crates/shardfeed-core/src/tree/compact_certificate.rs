@@ -138,7 +138,7 @@ impl DeviceCertificate {
 /// Lists the primary's id and, for a link, the new device's id, key and leaf hash.
 fn list_entry_values(entry: &RootEntry) -> Vec<Value> {
     let mut values = vec![entry.delegation.primary.0];
-    if let RootOperation::LinkDevice(device_id, encryption_key) = entry.operation {
+    if let RootOperation::EnrollDevice(device_id, encryption_key) = entry.operation {
         let record = DeviceRecord {
             device_id,
             encryption_key,

@@ -228,7 +228,7 @@ impl DeviceKeys {
     }
 
     /// Builds the root operation that links this device.
-    pub fn build_link_operation(&self) -> RootOperation {
-        RootOperation::LinkDevice(self.device_id(), self.derive_encryption_key())
+    pub fn build_enroll_operation(&self) -> RootOperation {
+        RootOperation::EnrollDevice(self.device_id(), self.derive_encryption_key())
     }
 }

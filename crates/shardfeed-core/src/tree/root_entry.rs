@@ -64,7 +64,7 @@ impl Record for Delegation {
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum RootOperation {
     /// Adds a live device, and with it every shard that the device signs.
-    LinkDevice(DeviceId, EncryptionKey),
+    EnrollDevice(DeviceId, EncryptionKey),
     /// Marks a live device as [`DeviceStatus::Retired`].
     RetireDevice(DeviceId),
     /// Marks a device as [`DeviceStatus::Revoked`]; see [`Cutoff::from_heads`].
@@ -89,7 +89,7 @@ pub enum RootOperation {
     /// Like `SettleFork` for one device that the table lacks, and names the primary that linked it.
     AdoptDevice {
         /// The primary whose revocation suspends the device.
-        linker_id: DeviceId,
+        enroller_id: DeviceId,
         /// The device's record on the other branch.
         record: DeviceRecord,
     },
@@ -121,7 +121,7 @@ impl RootOperation {
 impl Record for RootOperation {
     fn encode(&self, output: &mut Vec<u8>) {
         match self {
-            Self::LinkDevice(device_id, encryption_key) => {
+            Self::EnrollDevice(device_id, encryption_key) => {
                 output.push(0);
                 output.extend(device_id.0);
                 output.extend(encryption_key.0);
@@ -159,9 +159,12 @@ impl Record for RootOperation {
                 output.push(7);
                 output.extend(device_id.0);
             }
-            Self::AdoptDevice { linker_id, record } => {
+            Self::AdoptDevice {
+                enroller_id,
+                record,
+            } => {
                 output.push(8);
-                output.extend(linker_id.0);
+                output.extend(enroller_id.0);
                 record.encode(output);
             }
         }
@@ -169,7 +172,7 @@ impl Record for RootOperation {
 
     fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
         Ok(match reader.read_u8()? {
-            0 => Self::LinkDevice(
+            0 => Self::EnrollDevice(
                 DeviceId(reader.read_array()?),
                 EncryptionKey(reader.read_array()?),
             ),
@@ -196,7 +199,7 @@ impl Record for RootOperation {
             ),
             7 => Self::ConfirmDevice(DeviceId(reader.read_array()?)),
             8 => Self::AdoptDevice {
-                linker_id: DeviceId(reader.read_array()?),
+                enroller_id: DeviceId(reader.read_array()?),
                 record: DeviceRecord::decode(reader)?,
             },
             _ => return Err(DecodeError::Invalid("root operation")),
@@ -238,7 +241,7 @@ impl RootEntry {
 
     fn derive_initial_record(&self) -> Option<DeviceRecord> {
         match self.operation {
-            RootOperation::LinkDevice(device_id, encryption_key)
+            RootOperation::EnrollDevice(device_id, encryption_key)
                 if self.sequence == 1 && device_id == self.delegation.primary =>
             {
                 Some(DeviceRecord {
@@ -270,7 +273,7 @@ impl RootEntry {
             (
                 Hash::default(),
                 Hash::default(),
-                RootOperation::LinkDevice(delegation.primary, encryption_key),
+                RootOperation::EnrollDevice(delegation.primary, encryption_key),
             )
         } else {
             (

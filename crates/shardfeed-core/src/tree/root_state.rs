@@ -34,7 +34,7 @@ impl RootState {
         let mut state = Self::new(user.user_id());
         let delegation = user.sign_delegation(0, primary.device_id());
         let entry = state
-            .append_delegated(primary, delegation, primary.build_link_operation())
+            .append_delegated(primary, delegation, primary.build_enroll_operation())
             .expect("linking the primary device is a valid first entry");
         (state, entry)
     }
@@ -123,7 +123,7 @@ impl RootState {
                 RootOperation::ConfirmDevice(record.device_id)
             }
             Some(_) => RootOperation::ChangePrimary,
-            None => device.build_link_operation(),
+            None => device.build_enroll_operation(),
         };
         self.append_delegated(device, delegation, operation)
     }
@@ -141,7 +141,7 @@ impl RootState {
         Self::new(user.user_id()).append_delegated(
             device,
             delegation,
-            device.build_link_operation(),
+            device.build_enroll_operation(),
         )
     }
 
@@ -216,7 +216,7 @@ impl RootState {
         operation: &RootOperation,
     ) -> Result<Vec<DeviceRecord>, TreeError> {
         Ok(match operation {
-            &RootOperation::LinkDevice(device_id, encryption_key) => {
+            &RootOperation::EnrollDevice(device_id, encryption_key) => {
                 if self.get_device(&device_id).is_some() {
                     return Err(TreeError::DuplicateDevice(device_id));
                 }

@@ -26,7 +26,7 @@ fn build_vectors() -> BTreeMap<&'static str, Vec<u8>> {
             .append_run(vec![build_payload(body)])
             .unwrap()
     });
-    let link_entry = author.append_operation(secondary.build_link_operation());
+    let link_entry = author.append_operation(secondary.build_enroll_operation());
     author.append_operation(RootOperation::RevokeDevice(
         secondary.device_id(),
         Cutoff::from_heads([run.head()]),

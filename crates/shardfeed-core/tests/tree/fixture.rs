@@ -42,7 +42,7 @@ impl Author {
 
     pub(crate) fn link_device(&mut self, seed: u64) -> DeviceKeys {
         let device = create_device(seed);
-        self.append_operation(device.build_link_operation());
+        self.append_operation(device.build_enroll_operation());
         device
     }
 

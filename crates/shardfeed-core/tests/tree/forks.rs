@@ -94,7 +94,7 @@ fn superseded_primary_cannot_fork_the_root() {
     let [left, right] = [100, 101].map(|seed| {
         author
             .clone()
-            .append_operation(create_device(seed).build_link_operation())
+            .append_operation(create_device(seed).build_enroll_operation())
     });
     let recovered = author
         .root

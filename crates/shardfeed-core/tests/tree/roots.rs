@@ -81,7 +81,7 @@ fn invalid_operations_leave_the_root_unchanged() {
     let head = author.append_operation(RootOperation::RevokeDevice(revoked_id, Vec::new()));
     for (operation, expected) in [
         (
-            revoked.build_link_operation(),
+            revoked.build_enroll_operation(),
             TreeError::DuplicateDevice(revoked_id),
         ),
         (
@@ -123,7 +123,7 @@ fn invalid_operations_leave_the_root_unchanged() {
 fn signed_entry_with_incorrect_commitments_is_not_applied() {
     let mut author = Author::new(1);
     let mut replica = author.root.clone();
-    let entry = author.append_operation(create_device(100).build_link_operation());
+    let entry = author.append_operation(create_device(100).build_enroll_operation());
     for (mut altered, expected) in [
         (
             RootEntry {

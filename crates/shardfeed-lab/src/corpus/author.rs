@@ -211,7 +211,7 @@ impl Author {
             .map(|device| self.derive_device_keys(member, device));
         let mut root = vec![first_entry];
         for device in devices[1..].iter().cloned().chain(unused_devices) {
-            root.push(state.append_entry(&devices[0], device.build_link_operation())?);
+            root.push(state.append_entry(&devices[0], device.build_enroll_operation())?);
         }
         let certificates = devices.iter().map(|device| {
             VerifiedCertificate::new(

@@ -89,11 +89,11 @@ impl Simulation<'_> {
         for node in self.list_live_nodes() {
             // A restore lost the device's claim of the primary role, but not its revocation of its linker.
             let state = &self.model.nodes[&node];
-            let has_revoked_linker = self.model.device_removals.iter().any(|removal| {
+            let has_revoked_enroller = self.model.device_removals.iter().any(|removal| {
                 removal.actor.device_id == state.get_device_id()
-                    && Some(removal.target) == state.linker
+                    && Some(removal.target) == state.enroller
             });
-            if has_revoked_linker
+            if has_revoked_enroller
                 && state.has_lost_data
                 && !(self.network).call(state.index, |app| Ok(app.is_device_linked()))?
             {

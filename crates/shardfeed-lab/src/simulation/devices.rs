@@ -36,7 +36,7 @@ impl Model {
         for node in self.nodes.values_mut() {
             let device_id = node.get_device_id();
             // A revocation subjects the linked devices to a review. A retirement ends only pending links.
-            if node.linker == Some(target)
+            if node.enroller == Some(target)
                 && device_id != actor.device_id
                 && (state == DeviceState::Revoked || !listed.contains_key(&device_id))
             {
@@ -55,7 +55,7 @@ impl Model {
         let has_rival = self.nodes.values().any(|node| {
             node.user == actor.user
                 && ![actor.device_id, target].contains(&node.get_device_id())
-                && (node.view.is_primary || (node.linker.is_none() && !node.view.is_linked))
+                && (node.view.is_primary || (node.enroller.is_none() && !node.view.is_linked))
         });
         self.device_removals.push(DeviceRemoval {
             may_be_repeated: has_rival,
@@ -320,8 +320,8 @@ impl Simulation<'_> {
         for retiree in model.nodes.values() {
             let device_id = retiree.get_device_id();
             let is_untrusted = retiree
-                .linker
-                .is_some_and(|linker| model.is_device_revoked(linker))
+                .enroller
+                .is_some_and(|enroller| model.is_device_revoked(enroller))
                 && !model.confirmed_devices.contains(&device_id)
                 && !model.former_primaries.contains(&device_id)
                 && (model.list_device_removals(device_id))

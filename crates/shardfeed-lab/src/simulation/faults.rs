@@ -446,7 +446,7 @@ impl Simulation<'_> {
         let unused_user = (0..=NodeId::MAX).rfind(|user| !self.model.users.contains_key(user));
         let state = self.model.get_node_mut(node);
         state.device_ids.push(device_id);
-        (state.linker, state.is_doubtful) = (None, false);
+        (state.enroller, state.is_doubtful) = (None, false);
         if phrase.is_none() {
             state.user = unused_user.expect("a script has few users");
             self.model.reinstalled_relays.insert(node);

@@ -61,7 +61,7 @@ pub(super) struct NodeModel {
     /// One element, and another after each wipe.
     pub(super) device_ids: Vec<DeviceId>,
     /// The device whose link code started this one.
-    pub(super) linker: Option<DeviceId>,
+    pub(super) enroller: Option<DeviceId>,
     /// Whether the link may never be made or may be void, so that nothing is expected of the node.
     pub(super) is_doubtful: bool,
     pub(super) is_impaired: bool,
@@ -315,12 +315,12 @@ impl Model {
             ..NodeView::default()
         };
         let device_id = state.get_device_id();
-        self.doubt_links(|linker| linker == device_id);
+        self.doubt_links(|enroller| enroller == device_id);
         // The node's own link is lost if its linker was restored too.
         let is_listed =
             (self.nodes.values()).any(|other| other.view.devices.contains_key(&device_id));
         let state = self.get_node_mut(node);
-        state.is_doubtful |= state.linker.is_some() && was_linked && !is_listed;
+        state.is_doubtful |= state.enroller.is_some() && was_linked && !is_listed;
         for entry in &mut self.entries {
             entry.informed_nodes.remove(&node);
             entry.readers_at_deletion.remove(&node);
@@ -335,7 +335,7 @@ impl Model {
     /// Expects nothing more of the devices whose link is made or not made by a selected device.
     pub(super) fn doubt_links(&mut self, is_selected: impl Fn(DeviceId) -> bool) {
         for node in self.nodes.values_mut() {
-            node.is_doubtful |= !node.view.is_linked && node.linker.is_some_and(&is_selected);
+            node.is_doubtful |= !node.view.is_linked && node.enroller.is_some_and(&is_selected);
         }
     }
 }

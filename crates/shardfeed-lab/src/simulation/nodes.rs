@@ -70,22 +70,22 @@ impl Simulation<'_> {
         let Some(code) = self.try_call(primary, |app| app.create_link_code())? else {
             return Ok(());
         };
-        let linker = self.model.get_actor(primary);
-        self.model.former_primaries.insert(linker.device_id);
+        let enroller = self.model.get_actor(primary);
+        self.model.former_primaries.insert(enroller.device_id);
         let config = AppConfig {
             identity: IdentitySource::Link(code),
             ..AppConfig::default()
         };
-        self.start_new_node(node, linker.user, config)?;
+        self.start_new_node(node, enroller.user, config)?;
         let mut devices = self.model.nodes.iter();
         let is_doubtful = !self.model.is_live(primary)
             || devices.any(|(&other, state)| {
                 let is_rival =
-                    state.view.is_primary || (state.linker.is_none() && !state.view.is_linked);
-                state.user == linker.user && ![node, primary].contains(&other) && is_rival
+                    state.view.is_primary || (state.enroller.is_none() && !state.view.is_linked);
+                state.user == enroller.user && ![node, primary].contains(&other) && is_rival
             });
         let state = self.model.get_node_mut(node);
-        (state.linker, state.is_doubtful) = (Some(linker.device_id), is_doubtful);
+        (state.enroller, state.is_doubtful) = (Some(enroller.device_id), is_doubtful);
         Ok(())
     }
 
@@ -108,7 +108,7 @@ impl Simulation<'_> {
         let devices = self.model.nodes.values().filter(|node| node.user == user);
         let device_ids: Vec<_> = devices.flat_map(|node| node.device_ids.clone()).collect();
         self.model
-            .doubt_links(|linker| device_ids.contains(&linker));
+            .doubt_links(|enroller| device_ids.contains(&enroller));
     }
 
     fn start_new_node(&mut self, node: NodeId, user: UserIndex, config: AppConfig) -> Result<()> {
@@ -125,7 +125,7 @@ impl Simulation<'_> {
             user,
             is_relay,
             device_ids: vec![self.network.call(index, |app| Ok(app.get_device_id()))?],
-            linker: None,
+            enroller: None,
             is_doubtful: false,
             is_impaired: false,
             has_lost_data: false,

@@ -38,7 +38,7 @@ pub(crate) struct Groups {
     /// The invitations that this device issued and that their invitees have not answered.
     pub(super) offers: BTreeMap<(UserId, GroupId), invitations::Offer>,
     pub(super) mirrors: mirrors::Mirrors,
-    pub(super) link_watches: invitations::LinkWatches,
+    pub(super) invite_url_watches: invitations::InviteUrlWatches,
     pub(super) sent_requests: invitations::SentRequests,
     pub(super) root_watches: membership::RootWatches,
     /// When a member starts an epoch, a former member checks its removal or a group restarts.
@@ -86,7 +86,7 @@ impl App {
     pub(crate) fn handle_groups_link_up(&mut self, kind: LinkKind) {
         match kind {
             LinkKind::Uplink => self.groups.has_reached_relay = true,
-            LinkKind::Lan => self.schedule_exclusion_checks(),
+            LinkKind::Direct => self.schedule_exclusion_checks(),
             _ => {}
         }
     }

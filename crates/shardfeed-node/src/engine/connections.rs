@@ -285,7 +285,7 @@ impl Engine {
             .flatten();
         // A device without a relay depends on whoever forwards for it, so to its router a relay is any neighbour.
         let forwarder = PeerInfo {
-            is_relay: peer.is_relay && (peer.kind != LinkKind::Lan || self.has_chosen_relay),
+            is_relay: peer.is_relay && (peer.kind != LinkKind::Direct || self.has_chosen_relay),
             ..peer.clone()
         };
         self.router
@@ -332,8 +332,8 @@ impl Engine {
         let is_stalled = self.links.get_link(other_link).is_none_or(Link::is_stalled);
         let keeps_new_link = if is_stalled {
             true
-        } else if (other.kind == LinkKind::Lan) != (peer.kind == LinkKind::Lan) {
-            other.kind == LinkKind::Lan
+        } else if (other.kind == LinkKind::Direct) != (peer.kind == LinkKind::Direct) {
+            other.kind == LinkKind::Direct
         } else if other.role == peer.role {
             // A node dials again when it has lost the earlier link.
             true

@@ -272,7 +272,7 @@ impl Engine {
             let is_unchosen_relay = self
                 .connections
                 .get_peer(*link)
-                .is_some_and(|info| info.kind == LinkKind::Lan && info.is_relay);
+                .is_some_and(|info| info.kind == LinkKind::Direct && info.is_relay);
             accepts_lan || !is_unchosen_relay
         })
     }
@@ -376,7 +376,7 @@ impl Engine {
                 if self
                     .connections
                     .get_peer(link)
-                    .is_some_and(|info| info.kind == LinkKind::Lan && info.is_relay)
+                    .is_some_and(|info| info.kind == LinkKind::Direct && info.is_relay)
                 {
                     self.close_link(link, &"the user's relays changed");
                 }

@@ -219,7 +219,7 @@ impl Engine {
     pub(super) fn send_relay_info(&mut self, link: LinkId) {
         if self.app.config.is_relay
             && let Some(peer) = self.connections.get_peer(link)
-            && (peer.kind != LinkKind::Lan || peer.role == Role::Initiator)
+            && (peer.kind != LinkKind::Direct || peer.role == Role::Initiator)
             && let hints = self.app.list_start_hints(peer.kind.is_peer_relay())
             && let Some(state) = self.links.get_link_mut(link)
             && let Err(error) = state.send_message(

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use shardfeed_core::DeviceId;
 use shardfeed_core::tree::{DeviceStatus, RootEntry, RootOperation};
 
-/// The `linker_id` of an adoption which states that the linker of a listed device is unknown.
+/// The `enroller_id` of an adoption which states that the linker of a listed device is unknown.
 pub const UNKNOWN_LINKER_ID: DeviceId = DeviceId([0; 32]);
 
 #[derive(Default)]
@@ -14,7 +14,7 @@ pub(super) struct LinkHistory {
     pub(super) links: BTreeMap<DeviceId, (DeviceId, DeviceId)>,
     /// Maps each device whose linker is unknown to the sequence of the entry that says so.
     unknown_sequences: BTreeMap<DeviceId, u64>,
-    /// Maps each device to the sequence of its `LinkDevice` entry.
+    /// Maps each device to the sequence of its `EnrollDevice` entry.
     link_sequences: BTreeMap<DeviceId, u64>,
     /// Maps each revoked device to the sequence of its revocation, or to 0 if it joined the chain revoked.
     revocation_sequences: BTreeMap<DeviceId, u64>,
@@ -29,7 +29,7 @@ impl LinkHistory {
         self.links.insert(signer_id, (signer_id, signer_id));
         self.unknown_sequences.remove(&signer_id);
         match &entry.operation {
-            RootOperation::LinkDevice(device_id, _) => {
+            RootOperation::EnrollDevice(device_id, _) => {
                 self.links.insert(*device_id, (signer_id, signer_id));
                 self.link_sequences.insert(*device_id, sequence);
             }
@@ -39,22 +39,25 @@ impl LinkHistory {
             RootOperation::RevokeDevice(device_id, _) => {
                 self.revocation_sequences.insert(*device_id, sequence);
             }
-            RootOperation::AdoptDevice { linker_id, record } => {
-                self.primary_ids.insert(*linker_id);
+            RootOperation::AdoptDevice {
+                enroller_id,
+                record,
+            } => {
+                self.primary_ids.insert(*enroller_id);
                 let device_id = record.device_id;
                 let link = self
                     .links
                     .entry(device_id)
-                    .or_insert((*linker_id, signer_id));
+                    .or_insert((*enroller_id, signer_id));
                 // Only the primary that vouches for the device amends its linker, so that the
                 // revocation of that primary covers a false amendment.
                 if record.status != DeviceStatus::Live || link.1 != signer_id {
                     return;
                 }
-                if *linker_id == UNKNOWN_LINKER_ID {
+                if *enroller_id == UNKNOWN_LINKER_ID {
                     self.unknown_sequences.entry(device_id).or_insert(sequence);
                 } else if self.unknown_sequences.remove(&device_id).is_some() {
-                    link.0 = *linker_id;
+                    link.0 = *enroller_id;
                 }
             }
             RootOperation::SettleFork { records, .. } => {

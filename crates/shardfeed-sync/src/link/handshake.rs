@@ -134,7 +134,7 @@ impl Handshake {
                     kind: if is_relay == is_peer_relay || is_chosen {
                         LinkKind::from_roles(is_relay, is_peer_relay, false)
                     } else {
-                        LinkKind::Lan
+                        LinkKind::Direct
                     },
                     locality: decode_locality(self.flags | peer_flags),
                     is_relay: is_peer_relay,

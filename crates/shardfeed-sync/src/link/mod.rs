@@ -358,7 +358,7 @@ impl Link {
         }
         self.peer_release = Some(release);
         self.window = SendWindow::new(peer.round_trip_time, &self.config);
-        if peer.kind == crate::LinkKind::Lan {
+        if peer.kind == crate::LinkKind::Direct {
             self.window.allow_reduction();
         }
         self.liveness = Liveness::new(now, peer.round_trip_time, &self.config);

@@ -60,7 +60,7 @@ impl Neighbour {
     pub(super) fn new(now: Instant, peer: &PeerInfo, saved: SavedTables) -> Self {
         Self {
             kind: peer.kind,
-            is_unchosen_relay: peer.is_relay && peer.kind == LinkKind::Lan,
+            is_unchosen_relay: peer.is_relay && peer.kind == LinkKind::Direct,
             binding: compute_hash("link binding", &[&peer.handshake_hash.0]),
             responsiveness: Responsiveness::new(peer.round_trip_time),
             round_trip_time: peer.round_trip_time,

@@ -134,12 +134,14 @@ impl Session {
     pub(super) fn is_offerer(&self, node: &NodeState) -> bool {
         match (self.kind, &self.peer) {
             (SessionKind::Uplink, _) => true,
-            (SessionKind::Lan | SessionKind::Mesh, Some(peer))
+            (SessionKind::Direct | SessionKind::Mesh, Some(peer))
                 if peer.key == node.config.local_key =>
             {
                 peer.role == crate::Role::Initiator
             }
-            (SessionKind::Lan | SessionKind::Mesh, Some(peer)) => node.config.local_key < peer.key,
+            (SessionKind::Direct | SessionKind::Mesh, Some(peer)) => {
+                node.config.local_key < peer.key
+            }
             _ => false,
         }
     }
@@ -233,7 +235,7 @@ impl Session {
     /// Takes the cache, updated and with the private candidates added.
     fn take_candidates(&mut self, node: &NodeState) -> PublicTagCache {
         let mut cache = std::mem::take(&mut self.public_tags);
-        if self.kind == SessionKind::Lan {
+        if self.kind == SessionKind::Direct {
             cache.update_tags(node, self.table.salt);
         }
         self.add_private_candidates(node, &mut cache.candidates);

@@ -107,7 +107,7 @@ impl Session {
             return;
         };
         let was_postponed = std::mem::take(&mut service.is_postponed);
-        let may_postpone = self.kind == SessionKind::Lan && !was_postponed;
+        let may_postpone = self.kind == SessionKind::Direct && !was_postponed;
         if is_equal {
             *service = SharedService::new(service.id);
         } else if may_postpone && local.busy_until > Some(node.now) {

@@ -212,7 +212,7 @@ impl App {
         self.identity.counted_time += elapsed_time;
         self.expire_keyring_key(elapsed_time)?;
         if !self.identity.record.issued_codes.is_empty() {
-            self.expire_link_codes(elapsed_time);
+            self.expire_enrollment_codes(elapsed_time);
             self.save_identity()?;
         }
         if self.has_expiring_secret() {
@@ -236,7 +236,7 @@ impl App {
     }
 
     /// Completes the changes that the user made before this device was linked.
-    fn handle_device_linked(&mut self) -> Result<()> {
+    fn handle_device_enrolled(&mut self) -> Result<()> {
         self.repeat_settings_for_new_recipients()?;
         self.merge_replaced_profiles()
     }
@@ -257,7 +257,7 @@ impl App {
                 self.witness_settings()?;
                 self.import_keyring_changes(change)?;
                 if !was_linked && !self.is_rolled_back() {
-                    self.handle_device_linked()?;
+                    self.handle_device_enrolled()?;
                 }
             }
         }

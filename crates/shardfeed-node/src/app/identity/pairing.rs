@@ -19,7 +19,7 @@ use crate::{App, Error, Event, Result};
 
 shardfeed_store::define_tables! {
     /// The id of the last code that the primary refused as used.
-    const USED_LINK_CODE: Table<(), Hash> = ("volatile/used link code", Derived, User);
+    const USED_ENROLLMENT_CODE: Table<(), Hash> = ("volatile/used link code", Derived, User);
 }
 
 /// The running time of the primary device after which a link code expires.
@@ -44,13 +44,13 @@ pub(super) struct IssuedCode {
 
 #[derive(Serialize, Deserialize)]
 enum PairingMessage {
-    Request(LinkRequest),
+    Request(EnrollmentRequest),
     Grant(Account, Box<AuthorityProof>),
     CodeUsed,
 }
 
 #[derive(Serialize, Deserialize)]
-struct LinkRequest {
+struct EnrollmentRequest {
     device_id: DeviceId,
     encryption_key: EncryptionKey,
     signature: Signature,
@@ -99,7 +99,7 @@ impl App {
         let Credential::LinkCode(code) = &self.identity.record.credential else {
             return Ok(false);
         };
-        Ok(self.store.get_row(USED_LINK_CODE, &())? == Some(code.compute_id()))
+        Ok(self.store.get_row(USED_ENROLLMENT_CODE, &())? == Some(code.compute_id()))
     }
 
     pub(super) fn start_pairing(&mut self) {
@@ -121,7 +121,7 @@ impl App {
         }
     }
 
-    pub(super) fn expire_link_codes(&mut self, elapsed_time: Duration) {
+    pub(super) fn expire_enrollment_codes(&mut self, elapsed_time: Duration) {
         let expired = self.identity.record.issued_codes.extract_if(.., |issued| {
             issued.remaining_time = issued.remaining_time.saturating_sub(elapsed_time);
             issued.remaining_time.is_zero()
@@ -143,7 +143,7 @@ impl App {
                     .pairing_circuits
                     .insert(circuit, handshake_hash);
                 if self.identity.record.get_account().is_none() {
-                    self.send_link_request(circuit, &handshake_hash);
+                    self.send_enrollment_request(circuit, &handshake_hash);
                 }
             }
             CircuitInput::Message(bytes) => {
@@ -155,7 +155,7 @@ impl App {
                 match decode_value(&bytes).map_err(reject_message)? {
                     PairingMessage::Request(request) => {
                         let answer =
-                            self.answer_link_request(code_id, &request, &handshake_hash)?;
+                            self.answer_enrollment_request(code_id, &request, &handshake_hash)?;
                         self.push_action(Action::SendCircuit {
                             circuit,
                             message: encode_value(&answer),
@@ -168,7 +168,7 @@ impl App {
                         let code = self.get_pending_code()?;
                         self.close_pairing_channel(&code);
                         self.store
-                            .put_row(USED_LINK_CODE, &(), &code.compute_id())?;
+                            .put_row(USED_ENROLLMENT_CODE, &(), &code.compute_id())?;
                         self.push_action(Action::Emit(Event::Devices));
                         tracing::error!(
                             "another device has used this link code; restart with a new code"
@@ -209,10 +209,10 @@ impl App {
         }
     }
 
-    fn send_link_request(&mut self, circuit: CircuitId, handshake_hash: &Hash) {
+    fn send_enrollment_request(&mut self, circuit: CircuitId, handshake_hash: &Hash) {
         let device = &self.identity.device;
         let encryption_key = device.derive_encryption_key();
-        let request = LinkRequest {
+        let request = EnrollmentRequest {
             device_id: device.device_id(),
             encryption_key,
             signature: device
@@ -225,13 +225,13 @@ impl App {
         });
     }
 
-    fn answer_link_request(
+    fn answer_enrollment_request(
         &mut self,
         code_id: Hash,
-        request: &LinkRequest,
+        request: &EnrollmentRequest,
         handshake_hash: &Hash,
     ) -> Result<PairingMessage> {
-        let &LinkRequest {
+        let &EnrollmentRequest {
             device_id,
             encryption_key,
             signature,
@@ -251,7 +251,7 @@ impl App {
             if linked.is_some_and(|device| device.status.is_live()) {
                 self.require_primary()?;
             } else {
-                self.append_root_entry(RootOperation::LinkDevice(device_id, encryption_key))?;
+                self.append_root_entry(RootOperation::EnrollDevice(device_id, encryption_key))?;
             }
             self.identity.record.issued_codes[index].linked_device_id = Some(device_id);
             self.save_identity()?;

@@ -142,13 +142,13 @@ impl App {
         self.save_decryption_key()?;
         self.save_identity()?;
         self.import_keyring()?;
-        // Otherwise `handle_device_linked` repeats them. Some may be from before the phrase was entered.
+        // Otherwise `handle_device_enrolled` repeats them. Some may be from before the phrase was entered.
         if !self.has_other_live_device() {
             self.append_stored_settings_to_keyring()?;
         }
         self.recompute_keyring_access()?;
         tracing::info!("recovery is complete; this device is the primary");
-        self.handle_device_linked()
+        self.handle_device_enrolled()
     }
 
     /// Whether the root already lists this device, and delegates to another one.

@@ -221,7 +221,7 @@ impl App {
         {
             return Ok(());
         }
-        let links = self.store.list_losing_links(&self.get_user_id())?;
+        let links = self.store.list_losing_enrollments(&self.get_user_id())?;
         let previous_head = self.identity.root.head().cloned();
         for certificate in self.list_branch_certificates()? {
             let (entry, root) = (certificate.root_entry(), &self.identity.root);

@@ -167,7 +167,11 @@ impl App {
     pub(super) fn update_invitee_subscriptions(&mut self, user_id: UserId) {
         let has_offer = !self.list_offers(user_id).is_empty();
         self.update_root_interest(user_id);
-        let is_watched = self.groups.link_watches.list_issuers().contains(&user_id);
+        let is_watched = self
+            .groups
+            .invite_url_watches
+            .list_issuers()
+            .contains(&user_id);
         self.set_inbox_interest(user_id, has_offer || is_watched);
     }
 

@@ -152,7 +152,13 @@ impl App {
         heads: &[HeadChange],
     ) -> Result<()> {
         let is_own = user_id == self.get_user_id();
-        if is_own || self.groups.link_watches.list_issuers().contains(&user_id) {
+        if is_own
+            || self
+                .groups
+                .invite_url_watches
+                .list_issuers()
+                .contains(&user_id)
+        {
             // A later envelope has a greater priority, and replaces the preview of an earlier one.
             let mut heads = Vec::from_iter(heads);
             heads.sort_by_key(|change| change.head.sequence);

@@ -6,7 +6,7 @@ pub(crate) mod joining;
 mod repetitions;
 mod unconfirmed_admissions;
 
-pub(super) use self::invite_urls::{LinkWatches, SentRequests};
+pub(super) use self::invite_urls::{InviteUrlWatches, SentRequests};
 pub use self::invite_urls::{RefusalReason, Requester};
 pub(super) use self::inviting::Offer;
 #[cfg(test)]

@@ -170,9 +170,12 @@ impl App {
             self.append_operation(group_id, OperationBody::Administer(action))?;
         }
         // Discarding a reset must not make the links before it work again.
-        let count_resets = |roster: &Roster| roster.get_moderation().count_link_resets();
+        let count_resets = |roster: &Roster| roster.get_moderation().count_invite_url_resets();
         if count_resets(&self.load_ledger(group_id)?.roster) < count_resets(&ledger.roster) {
-            self.append_operation(group_id, OperationBody::Administer(AdminAction::ResetLinks))?;
+            self.append_operation(
+                group_id,
+                OperationBody::Administer(AdminAction::ResetInviteUrls),
+            )?;
         }
         self.start_urgent_epoch(group_id)?;
         self.share_own_removals(group_id)

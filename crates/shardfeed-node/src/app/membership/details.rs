@@ -17,7 +17,7 @@ pub(in crate::app) struct GroupDetails {
     /// The name in the last renaming, or in the invitation until the roster has arrived.
     pub(in crate::app) name: Option<String>,
     pub(in crate::app) only_admins_post: bool,
-    pub(in crate::app) link_reset_count: u32,
+    pub(in crate::app) invite_url_reset_count: u32,
     /// The mirrors on the roster, or in the invitation until the roster has arrived.
     pub(in crate::app) mirror_ids: Vec<UserId>,
     /// The name that the inviter gave for itself.
@@ -71,7 +71,7 @@ impl App {
         self.update_details(group_id, |details| {
             details.name = name;
             details.mirror_ids = mirrors.map(|(membership, _)| membership.user_id).collect();
-            details.link_reset_count = roster.get_moderation().count_link_resets();
+            details.invite_url_reset_count = roster.get_moderation().count_invite_url_resets();
             details.only_admins_post = roster.get_moderation().is_posting_restricted();
             details.hidden_entries = hidden_entries;
         })?;

@@ -125,7 +125,7 @@ impl App {
                 && !device.is_local
                 && device
                     .linked_by
-                    .is_some_and(|linker_id| linker_id != own_id)
+                    .is_some_and(|enroller_id| enroller_id != own_id)
         });
         let is_lost = self.is_group_lost(group_id)?;
         let needs_sync = (is_lost || !self.is_successor_primary()) && !self.has_synced_keyring();

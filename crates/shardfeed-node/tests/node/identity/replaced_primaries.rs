@@ -237,7 +237,7 @@ fn device_with_an_unknown_linker_is_suspended_with_its_real_linker() {
 fn losing_branch_resolves_an_unknown_linker() {
     let mut fixture = Fixture::new(7);
     let [first, recovered, laptop, tablet] = recover_from_certificates(&mut fixture);
-    let [linker_id, laptop_id] = [PRIMARY, laptop].map(|node| fixture.get_device_id(node));
+    let [enroller_id, laptop_id] = [PRIMARY, laptop].map(|node| fixture.get_device_id(node));
     // Peers send a losing branch only while they take it for the best chain, so the test copies it.
     let (source, mut store) = (fixture.copy_store(first), fixture.copy_store(recovered));
     let (topic, root_id) = (
@@ -261,6 +261,6 @@ fn losing_branch_resolves_an_unknown_linker() {
         .unwrap();
     assert_eq!(
         (device.state, device.linked_by),
-        (DeviceState::Live, Some(linker_id))
+        (DeviceState::Live, Some(enroller_id))
     );
 }

@@ -79,7 +79,7 @@ impl Author {
 
     pub(super) fn link_device(&mut self, seed: u64) -> Self {
         let mut linked = self.create_device(seed);
-        self.append_root(linked.device.build_link_operation());
+        self.append_root(linked.device.build_enroll_operation());
         let subscription = self.topic().into();
         sync_stores(&mut linked.store, &mut self.store, &subscription);
         linked

@@ -22,7 +22,7 @@ fn measure_records(store: &Store, topic: Topic) -> usize {
 fn link_devices(author: &mut Author, device_count: u64) -> Vec<DeviceId> {
     let link_device = |index| {
         let device = create_device_keys(100 + index);
-        author.append_root(device.build_link_operation());
+        author.append_root(device.build_enroll_operation());
         device.device_id()
     };
     (0..device_count).map(link_device).collect()

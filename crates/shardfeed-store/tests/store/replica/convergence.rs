@@ -59,7 +59,7 @@ fn write_random_record(nodes: &mut [(Author, Subscription)], rng: &mut SeededRng
         .saturating_sub(rng.random_range(0..3))];
     match rng.random_range(0..20) {
         0 | 1 => {
-            author.try_append_root(create_device_keys(rng.random()).build_link_operation());
+            author.try_append_root(create_device_keys(rng.random()).build_enroll_operation());
         }
         2 => _ = author.try_append_root(author.build_revocation(other_device_id)),
         3 => _ = author.become_primary(),

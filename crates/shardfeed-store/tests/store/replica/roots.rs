@@ -7,7 +7,7 @@ use super::*;
 use crate::fixtures::create_store;
 
 fn link_devices(author: &mut Author, seeds: std::ops::Range<u64>) {
-    seeds.for_each(|seed| author.append_root(create_device_keys(seed).build_link_operation()));
+    seeds.for_each(|seed| author.append_root(create_device_keys(seed).build_enroll_operation()));
 }
 
 fn get_root_fork(store: &Store, author: &Author) -> Option<u64> {

@@ -240,7 +240,7 @@ fn a_message_never_overtakes_an_earlier_and_more_urgent_one() {
 
 #[test]
 fn a_device_uses_only_a_relay_that_its_user_chose() {
-    use crate::LinkKind::{Downlink, Lan, Uplink};
+    use crate::LinkKind::{Direct, Downlink, Uplink};
     let relay_key = match &Pair::establish(RelayChoice::Any, Role::Responder)[0] {
         peer if peer.is_relay => peer.key,
         peer => panic!("expected a relay, got {peer:?}"),
@@ -252,8 +252,12 @@ fn a_device_uses_only_a_relay_that_its_user_chose() {
             Role::Responder,
             [Uplink, Downlink],
         ),
-        (RelayChoice::Keys(Vec::new()), Role::Responder, [Lan, Lan]),
-        (RelayChoice::Any, Role::Initiator, [Lan, Lan]),
+        (
+            RelayChoice::Keys(Vec::new()),
+            Role::Responder,
+            [Direct, Direct],
+        ),
+        (RelayChoice::Any, Role::Initiator, [Direct, Direct]),
     ] {
         assert_eq!(
             Pair::establish(choice, relay_role).map(|peer| peer.kind),

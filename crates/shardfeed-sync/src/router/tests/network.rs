@@ -100,7 +100,7 @@ impl Network {
             let is_pinned = |node| !self.unpinned_relays.contains(&node);
             let kind =
                 if is_local_relay != config.is_relay && !(is_pinned(local) && is_pinned(remote)) {
-                    LinkKind::Lan
+                    LinkKind::Direct
                 } else {
                     LinkKind::from_roles(is_local_relay, config.is_relay, is_pinned(remote))
                 };

@@ -57,7 +57,7 @@ impl From<LinkKind> for EdgeKind {
         match kind {
             LinkKind::Uplink | LinkKind::Backhaul => Self::PinnedRelay,
             LinkKind::Mesh => Self::Relay,
-            LinkKind::Lan | LinkKind::Downlink => Self::Phone,
+            LinkKind::Direct | LinkKind::Downlink => Self::Phone,
         }
     }
 }

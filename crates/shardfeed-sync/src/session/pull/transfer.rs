@@ -492,7 +492,7 @@ impl Session {
         }
         let counters = &mut node.counters;
         match self.kind {
-            SessionKind::Lan | SessionKind::Downlink => {
+            SessionKind::Direct | SessionKind::Downlink => {
                 counters.lan_batch_bytes += batch.len() as u64
             }
             SessionKind::Uplink | SessionKind::Mesh => {

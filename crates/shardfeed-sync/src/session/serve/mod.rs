@@ -324,7 +324,7 @@ impl Session {
 
     /// Whether a neighbouring device lacks all requested logs of a user whom it follows, or of a group.
     fn is_first_fetch(&self, export: &Export) -> bool {
-        matches!(self.kind, SessionKind::Downlink | SessionKind::Lan)
+        matches!(self.kind, SessionKind::Downlink | SessionKind::Direct)
             && has_timeline_entries(&export.subscription)
             && (export.pending.iter()).all(|request| request.remote_sequence.is_none())
     }

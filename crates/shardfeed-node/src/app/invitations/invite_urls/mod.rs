@@ -1,6 +1,6 @@
-//! Group links, with which anyone can ask to join.
+//! Invite URLs, with which anyone can ask to join.
 //!
-//! A request goes to the inbox of the link's issuer. If that is an admin, every admin replicates the
+//! A request goes to the inbox of the invite URL's issuer. If that is an admin, every admin replicates the
 //! inbox and can open the request, so no single person has to be online.
 
 pub(crate) mod received;
@@ -15,7 +15,7 @@ use shardfeed_core::group::{AdminAction, GroupLink, Role};
 pub use self::received::Requester;
 pub use self::sent::RefusalReason;
 pub(in crate::app) use self::sent::SentRequests;
-pub(in crate::app) use self::watches::LinkWatches;
+pub(in crate::app) use self::watches::InviteUrlWatches;
 use crate::{App, Reason, Result};
 
 /// The most requests that a device has sent and not had granted, and that it keeps per group.
@@ -25,14 +25,14 @@ impl App {
     pub(in crate::app) fn start_join_requests(&mut self) -> Result<()> {
         let has_migrated = stored::migrate_requests(&mut self.store)?;
         self.groups.sent_requests = SentRequests::load(&mut self.store)?;
-        self.groups.link_watches = LinkWatches::load(&self.store)?;
+        self.groups.invite_url_watches = InviteUrlWatches::load(&self.store)?;
         if has_migrated {
             self.close_migrated_requests()?;
         }
         for issuer in self.groups.sent_requests.list_issuers() {
             self.update_root_interest(issuer);
         }
-        for issuer in self.groups.link_watches.list_issuers() {
+        for issuer in self.groups.invite_url_watches.list_issuers() {
             self.update_invitee_subscriptions(issuer);
         }
         if self.store.is_disk_nearly_full() {
@@ -50,13 +50,13 @@ impl App {
         self.resume_exhausted_offers()
     }
 
-    /// Returns the code of a link with which anyone can ask to join. It works until an admin resets
-    /// the group's links or this user may no longer invite.
+    /// Returns the code of an invite URL with which anyone can ask to join. It works until an admin resets
+    /// the group's invite URLs or this user may no longer invite.
     pub fn create_group_link(&mut self, group_id: GroupId) -> Result<String> {
         self.require_invitation_right(group_id)?;
         let (issuer, reset_count) = (
             self.get_user_id(),
-            self.get_details(group_id)?.link_reset_count,
+            self.get_details(group_id)?.invite_url_reset_count,
         );
         let link = GroupLink {
             group_id,
@@ -72,10 +72,10 @@ impl App {
         Ok(link.encode_code())
     }
 
-    /// Makes every link that any member has made for the group useless.
+    /// Makes every invite URL that any member has made for the group useless.
     pub fn reset_group_links(&mut self, group_id: GroupId) -> Result<()> {
         self.require_group_admin(group_id)?;
-        self.administer_group(group_id, AdminAction::ResetLinks)
+        self.administer_group(group_id, AdminAction::ResetInviteUrls)
     }
 
     fn require_invitation_right(&self, group_id: GroupId) -> Result<()> {
@@ -98,9 +98,9 @@ impl App {
             return Ok(None);
         };
         let (epoch_id, ledger) = (key.compute_epoch_id(), self.load_ledger(group_id)?);
-        let links = ledger.roster.get_moderation().get_published_links();
+        let links = ledger.roster.get_moderation().get_published_invite_urls();
         if !links.contains(&(self.get_user_id(), epoch_id)) {
-            self.administer_group(group_id, AdminAction::PublishLink(epoch_id))?;
+            self.administer_group(group_id, AdminAction::PublishInviteUrl(epoch_id))?;
         }
         Ok(key.derive_request_key().map(|key| key.encryption_key()))
     }

@@ -33,7 +33,7 @@ fn collect_user_ids(requests: &[ReceivedRequest]) -> BTreeSet<UserId> {
 }
 
 impl App {
-    /// Lists the users who asked to join through the link of any admin or of this user, ordered by
+    /// Lists the users who asked to join through the invite URL of any admin or of this user, ordered by
     /// `user_id`. Inviting one grants the request.
     pub fn list_join_requests(&mut self, group_id: GroupId) -> Result<Vec<Requester>> {
         collect_user_ids(&self.list_open_join_requests(group_id)?)
@@ -131,7 +131,7 @@ impl App {
         Ok(collect_user_ids(&self.list_unanswered_requests(group_id)?))
     }
 
-    /// Refuses the unanswered requests whose link has stopped working, and reads those again for which
+    /// Refuses the unanswered requests whose invite URL has stopped working, and reads those again for which
     /// the group had no slot.
     pub(super) fn revalidate_join_requests(
         &mut self,
@@ -139,7 +139,7 @@ impl App {
         ledger: &Ledger,
     ) -> Result<()> {
         for request in self.list_unanswered_requests(group_id)? {
-            if !self.is_link_valid(group_id, &request, ledger)? {
+            if !self.is_invite_url_valid(group_id, &request, ledger)? {
                 self.refuse_request(group_id, request, true)?;
             }
         }
@@ -147,7 +147,7 @@ impl App {
             && self.list_unanswered_requests(group_id)?.len() < MAX_JOIN_REQUESTS
         {
             self.store.delete_row(REQUEST_OVERFLOWS, &group_id)?;
-            let mut issuers = self.groups.link_watches.list_issuers();
+            let mut issuers = self.groups.invite_url_watches.list_issuers();
             issuers.insert(self.get_user_id());
             for issuer in issuers {
                 self.open_stored_requests(issuer)?;
@@ -156,7 +156,7 @@ impl App {
         Ok(())
     }
 
-    /// Keeps a request through a working link of `issuer`, and refuses one through a former link.
+    /// Keeps a request through a working invite URL of `issuer`, and refuses one through a former invite URL.
     pub(super) fn receive_join_request(
         &mut self,
         issuer: UserId,
@@ -169,7 +169,7 @@ impl App {
             request,
         } = opened;
         let group_id = request.group_id;
-        let Some(reset_count) = self.find_link_reset_count(issuer, &request)? else {
+        let Some(reset_count) = self.find_invite_url_reset_count(issuer, &request)? else {
             return Ok(());
         };
         let ledger = self.load_ledger(group_id)?;
@@ -192,7 +192,7 @@ impl App {
         {
             return Ok(());
         }
-        if !self.is_link_valid(group_id, &received, &ledger)? {
+        if !self.is_invite_url_valid(group_id, &received, &ledger)? {
             return self.refuse_request(group_id, received, true);
         }
         received.save(&mut self.store, group_id)?;
@@ -217,7 +217,7 @@ impl App {
         } in requests.into_iter().rev()
         {
             let (group_id, nonce) = (request.group_id, request.nonce);
-            let Some(reset_count) = self.find_link_reset_count(issuer, &request)? else {
+            let Some(reset_count) = self.find_invite_url_reset_count(issuer, &request)? else {
                 continue;
             };
             let (key, ledger) = ((group_id, user_id), self.load_ledger(group_id)?);
@@ -244,8 +244,13 @@ impl App {
         Ok(())
     }
 
-    /// Returns the number of resets before the link of `request`, or `None` if this device does not know the link.
-    fn find_link_reset_count(&self, issuer: UserId, request: &JoinRequest) -> Result<Option<u32>> {
+    /// Returns the number of resets before the invite URL of `request`, or `None` if this device does
+    /// not know the invite URL.
+    fn find_invite_url_reset_count(
+        &self,
+        issuer: UserId,
+        request: &JoinRequest,
+    ) -> Result<Option<u32>> {
         let record = self.get_record(request.group_id).ok();
         let Some(record) =
             record.filter(|record| record.state == GroupState::Member || record.has_ended())
@@ -253,13 +258,13 @@ impl App {
             return Ok(None);
         };
         Ok(
-            (0..=self.get_details(request.group_id)?.link_reset_count).rfind(|count| {
+            (0..=self.get_details(request.group_id)?.invite_url_reset_count).rfind(|count| {
                 GroupLink::derive_token(&record.descriptor, &issuer, *count) == request.token
             }),
         )
     }
 
-    fn is_link_valid(
+    fn is_invite_url_valid(
         &self,
         group_id: GroupId,
         request: &ReceivedRequest,
@@ -267,7 +272,7 @@ impl App {
     ) -> Result<bool> {
         let (record, roster) = (self.get_record(group_id)?, &ledger.roster);
         Ok(request.link.is_none_or(|(issuer, reset_count)| {
-            reset_count >= roster.get_moderation().count_link_resets()
+            reset_count >= roster.get_moderation().count_invite_url_resets()
                 && !(record.has_ended() && issuer == record.membership.user_id)
                 && matches!(roster.get_user_standing(&issuer), Standing::Active(_, role)
                     if record.descriptor.allows_addition(role, &UserId::default().into(), Role::Member))
@@ -383,7 +388,7 @@ impl App {
         &mut self,
         group_id: GroupId,
         mut request: ReceivedRequest,
-        is_link_invalid: bool,
+        is_invite_url_invalid: bool,
     ) -> Result<()> {
         request.is_answered = true;
         request.save(&mut self.store, group_id)?;
@@ -395,7 +400,7 @@ impl App {
         let refusal = JoinRefusal {
             group_id,
             nonce: request.nonce,
-            is_link_invalid,
+            is_invite_url_invalid,
         };
         let envelope = refusal.seal(&request.user_id, reply_key, &mut self.rng);
         self.send_notice(request.user_id, envelope)

@@ -15,7 +15,7 @@ use crate::app::membership::{GroupState, GroupView, WaitingFor};
 use crate::{App, Error, Event, Result};
 
 shardfeed_store::define_tables! {
-    /// Maps a group to a [`SentRequest`] and the request key of its link.
+    /// Maps a group to a [`SentRequest`] and the request key of its invite URL.
     const SENT_REQUESTS: Table<GroupId, (SentRequest, Option<EncryptionKey>)> =
         ("sent join requests/v2", Copied, User);
     /// Maps a group to the envelope of its [`SentRequest`]. Up to release 0.4.0 it was not kept.
@@ -23,8 +23,8 @@ shardfeed_store::define_tables! {
     /// Release 0.2.0 kept no nonce, so its requests are sent again.
     const LEGACY_SENT_REQUESTS: Table<GroupId, (GroupLink, bool, u64)> =
         ("sent join requests/v1", Copied, User);
-    /// Maps a group to the link, with its request key, whose use accepted a held invitation.
-    const FALLBACK_LINKS: Table<GroupId, (GroupLink, Option<EncryptionKey>)> =
+    /// Maps a group to the invite URL, with its request key, whose use accepted a held invitation.
+    const FALLBACK_INVITE_URLS: Table<GroupId, (GroupLink, Option<EncryptionKey>)> =
         ("fallback group links/v1", Copied, User);
 }
 
@@ -34,7 +34,7 @@ shardfeed_store::define_tables! {
 pub enum RefusalReason {
     /// Someone who may invite declined it.
     Declined,
-    /// The group's links were reset, or the link's issuer may no longer invite.
+    /// The group's invite URLs were reset, or the invite URL's issuer may no longer invite.
     LinkInvalid,
 }
 
@@ -141,7 +141,7 @@ impl SentRequests {
         Some(self.0.get(&group_id)?.created_ms)
     }
 
-    /// Describes a group of which this device has only the link.
+    /// Describes a group of which this device has only the invite URL.
     pub(in crate::app) fn get_view(&self, group_id: GroupId) -> Option<GroupView> {
         let SentRequest { link, refusal, .. } = self.0.get(&group_id)?;
         Some(GroupView {
@@ -171,7 +171,8 @@ impl App {
         {
             if self.get_record(group_id)?.state != GroupState::Member {
                 let value = (link.clone(), link.request_key);
-                self.store.put_row(FALLBACK_LINKS, &group_id, &value)?;
+                self.store
+                    .put_row(FALLBACK_INVITE_URLS, &group_id, &value)?;
             }
             return self.join_group(group_id).map(|()| group_id);
         }
@@ -189,18 +190,18 @@ impl App {
         self.seal_join_requests().map(|()| group_id)
     }
 
-    /// Sends a request through the link that accepted an invitation, if that invitation was withdrawn.
+    /// Sends a request through the invite URL that accepted an invitation, if that invitation was withdrawn.
     pub(in crate::app) fn send_fallback_join_request(&mut self, group_id: GroupId) -> Result<()> {
         let state = self.get_record(group_id)?.state;
         if matches!(state, GroupState::Invited | GroupState::Joining) {
             return Ok(());
         }
-        let value = self.store.get_row(FALLBACK_LINKS, &group_id)?;
+        let value = self.store.get_row(FALLBACK_INVITE_URLS, &group_id)?;
         let Some((mut link, request_key)) = value else {
             return Ok(());
         };
         link.request_key = request_key;
-        self.store.delete_row(FALLBACK_LINKS, &group_id)?;
+        self.store.delete_row(FALLBACK_INVITE_URLS, &group_id)?;
         if state == GroupState::Excluded
             && self.is_device_linked()
             && self.validate_invitee(link.issuer).is_ok()
@@ -281,7 +282,7 @@ impl App {
         let JoinRefusal {
             group_id,
             nonce,
-            is_link_invalid,
+            is_invite_url_invalid,
         } = refusal;
         let request = self.groups.sent_requests.0.get(&group_id);
         let Some(mut request) = request
@@ -290,7 +291,7 @@ impl App {
         else {
             return Ok(());
         };
-        request.refusal = Some(if is_link_invalid {
+        request.refusal = Some(if is_invite_url_invalid {
             RefusalReason::LinkInvalid
         } else {
             RefusalReason::Declined

@@ -12,7 +12,7 @@ shardfeed_store::define_tables! {
     /// Maps a group, a requester and a nonce to a [`ReceivedRequest`].
     const RECEIVED_REQUESTS: Table<Vec<u8>, ReceivedRequest> =
         ("received join requests/v3", Copied, User);
-    /// Release 0.3.0 kept one request per requester, without its link.
+    /// Release 0.3.0 kept one request per requester, without its invite URL.
     const V2_REQUESTS: Table<Vec<u8>, (LegacyFields, Option<EncryptionKey>)> =
         ("received join requests/v2", Copied, User);
     /// Release 0.2.0 kept no `reply_key` either.
@@ -33,7 +33,7 @@ pub(super) struct ReceivedRequest {
     /// Whether this device granted or refused it.
     pub(super) is_answered: bool,
     pub(super) reply_key: Option<EncryptionKey>,
-    /// The issuer of its link, and the number of resets before that link.
+    /// The issuer of its invite URL, and the number of resets before that invite URL.
     pub(super) link: Option<(UserId, u32)>,
 }
 

@@ -12,24 +12,24 @@ use crate::app::membership::Ledger;
 use crate::{App, Result};
 
 shardfeed_store::define_tables! {
-    const LINK_WATCHES: Table<GroupId, (GroupId, Watch)> = ("group link watches/v1", Copied, User);
+    const INVITE_URL_WATCHES: Table<GroupId, (GroupId, Watch)> = ("group link watches/v1", Copied, User);
 }
 
 /// What decides which requests to one group this device can open and accept.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Watch {
-    /// The issuer and the epoch of each link whose key this device holds.
+    /// The issuer and the epoch of each invite URL whose key this device holds.
     links: BTreeSet<(UserId, EpochId)>,
     reset_count: u32,
 }
 
-/// The published links of the groups that this user administers.
+/// The published invite URLs of the groups that this user administers.
 #[derive(Default)]
-pub(in crate::app) struct LinkWatches(BTreeMap<GroupId, Watch>);
+pub(in crate::app) struct InviteUrlWatches(BTreeMap<GroupId, Watch>);
 
-impl LinkWatches {
+impl InviteUrlWatches {
     pub(super) fn load(store: &Store) -> Result<Self> {
-        let values = store.list_rows(LINK_WATCHES)?;
+        let values = store.list_rows(INVITE_URL_WATCHES)?;
         Ok(Self(values.into_iter().map(|(_, value)| value).collect()))
     }
 
@@ -57,11 +57,11 @@ impl LinkWatches {
         }
         match watch {
             Some(watch) => {
-                store.put_row(LINK_WATCHES, &group_id, &(group_id, watch.clone()))?;
+                store.put_row(INVITE_URL_WATCHES, &group_id, &(group_id, watch.clone()))?;
                 self.0.insert(group_id, watch);
             }
             None => {
-                store.delete_row(LINK_WATCHES, &group_id)?;
+                store.delete_row(INVITE_URL_WATCHES, &group_id)?;
                 self.0.remove(&group_id);
             }
         }
@@ -74,7 +74,7 @@ fn open_request(issuer: UserId, keys: &[DecryptionKey], sealed: &[u8]) -> Option
 }
 
 impl App {
-    /// Follows the group's published links, and reads again the requests that may now be valid.
+    /// Follows the group's published invite URLs, and reads again the requests that may now be valid.
     pub(in crate::app) fn update_invite_url_watch(
         &mut self,
         group_id: GroupId,
@@ -82,22 +82,22 @@ impl App {
     ) -> Result<()> {
         self.revalidate_join_requests(group_id, ledger)?;
         let (record, moderation) = (self.get_record(group_id)?, ledger.roster.get_moderation());
-        let mut links = moderation.get_published_links().clone();
+        let mut links = moderation.get_published_invite_urls().clone();
         links.retain(|(_, epoch_id)| record.keys.get(epoch_id).is_some_and(|key| key.can_read()));
         let watch =
             (!links.is_empty() && record.require_role(Role::Admin).is_ok()).then(|| Watch {
                 links,
-                reset_count: moderation.count_link_resets(),
+                reset_count: moderation.count_invite_url_resets(),
             });
-        let mut issuers = self.groups.link_watches.list_issuers();
+        let mut issuers = self.groups.invite_url_watches.list_issuers();
         if !self
             .groups
-            .link_watches
+            .invite_url_watches
             .set_watch(&mut self.store, group_id, watch)?
         {
             return Ok(());
         }
-        issuers.extend(self.groups.link_watches.list_issuers());
+        issuers.extend(self.groups.invite_url_watches.list_issuers());
         for issuer in issuers {
             self.update_invitee_subscriptions(issuer);
             self.open_stored_requests(issuer)?;
@@ -125,7 +125,7 @@ impl App {
 
     /// Applies [`Self::close_superseded_requests`] to each inbox in which this device looks for requests.
     pub(super) fn close_migrated_requests(&mut self) -> Result<()> {
-        let mut issuers = self.groups.link_watches.list_issuers();
+        let mut issuers = self.groups.invite_url_watches.list_issuers();
         issuers.insert(self.get_user_id());
         for issuer in issuers {
             let keys = self.list_request_keys(issuer)?;
@@ -137,7 +137,7 @@ impl App {
     }
 
     fn list_request_keys(&self, issuer: UserId) -> Result<Vec<DecryptionKey>> {
-        let epochs = self.groups.link_watches.iter_epochs(issuer);
+        let epochs = self.groups.invite_url_watches.iter_epochs(issuer);
         let mut keys = Vec::from_iter(epochs.filter_map(|(group_id, epoch_id)| {
             self.get_record(group_id)
                 .ok()?
