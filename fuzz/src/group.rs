@@ -4,9 +4,9 @@ use std::sync::LazyLock;
 
 use shardfeed_core::codec::{decode_value, encode_value};
 use shardfeed_core::group::{
-    Attestation, Author, Claim, CutOff, Envelope, EpochKey, GroupDescriptor, GroupKind, Invitation,
-    Operation, OperationBody, OperationGraph, OperationSource, RemovalNotice, Role, Roster,
-    VerifiedOperation,
+    Attestation, Author, CutOff, Envelope, EpochKey, GroupDescriptor, GroupKind, Invitation,
+    Operation, OperationBody, OperationGraph, OperationSource, RemovalProof, Role, Roster,
+    Statement, VerifiedOperation,
 };
 use shardfeed_core::log::{EntryKind, PayloadHeader};
 use shardfeed_core::tree::{AuthorityProof, DeviceKeys, RootState, UserKeys};
@@ -48,15 +48,15 @@ fn create_operation_id(user_index: u8, sequence: u8) -> Hash {
     id
 }
 
-fn sign_claim(user_index: usize, claim: Claim) -> Attestation {
+fn sign_statement(user_index: usize, statement: Statement) -> Attestation {
     let (user, device) = &USERS[user_index];
     let certificate = RootState::create_user(user, device)
         .0
         .certify_device(device.device_id())
         .unwrap();
-    let challenge = claim.compute_challenge(&DESCRIPTOR.compute_group_id(), 0);
+    let challenge = statement.compute_challenge(&DESCRIPTOR.compute_group_id(), 0);
     Attestation {
-        claim,
+        statement,
         signer_admission: 0,
         proof: AuthorityProof::new(certificate, device, &challenge),
     }
@@ -94,12 +94,13 @@ fn summarize_roster<'a>(operations: impl Iterator<Item = &'a VerifiedOperation>)
         .iter()
         .map(|(user, _)| roster.get_next_membership(&user.user_id()))
         .collect();
-    let has_notice = RemovalNotice::build(&roster, &graph, get_author(2).membership).is_some();
+    let has_removal_proof =
+        RemovalProof::build(&roster, &graph, get_author(2).membership).is_some();
     encode_value(&(
         Vec::from_iter(roster.iter_members()),
         roster.get_frontier(),
         next_memberships,
-        has_notice,
+        has_removal_proof,
     ))
 }
 
@@ -107,8 +108,8 @@ pub(crate) fn create_operation_seeds() -> Seeds {
     let epoch_id = EpochKey::generate(&mut create_rng(3)).compute_epoch_id();
     let encryption_key = USERS[3].1.derive_encryption_key();
     let [founder, admin, member, invitee] = [0, 1, 2, 3].map(|index| get_author(index).membership);
-    let attest_claim = |signer_index, claim, target_index| OperationBody::Attest {
-        attestation: Box::new(sign_claim(signer_index, claim)),
+    let attest_statement = |signer_index, statement, target_index| OperationBody::Attest {
+        attestation: Box::new(sign_statement(signer_index, statement)),
         cut_offs: vec![CutOff {
             log_id: LogId(create_operation_id(target_index, 0).0),
             sequence: 1,
@@ -130,8 +131,11 @@ pub(crate) fn create_operation_seeds() -> Seeds {
                 role: Role::Member,
             },
         ),
-        (0, attest_claim(0, Claim::Appointed(admin), 1)),
-        (2, attest_claim(2, Claim::Invited(invitee, Role::Member), 3)),
+        (0, attest_statement(0, Statement::Appointed(admin), 1)),
+        (
+            2,
+            attest_statement(2, Statement::Invited(invitee, Role::Member), 3),
+        ),
         (
             3,
             OperationBody::RequestSecrets {
@@ -147,9 +151,9 @@ pub(crate) fn create_operation_seeds() -> Seeds {
                 sealed_secrets: vec![1],
             },
         ),
-        (1, attest_claim(1, Claim::Removed(member), 2)),
-        (0, attest_claim(0, Claim::Removed(admin), 1)),
-        (1, attest_claim(1, Claim::Removed(founder), 0)),
+        (1, attest_statement(1, Statement::Removed(member), 2)),
+        (0, attest_statement(0, Statement::Removed(admin), 1)),
+        (1, attest_statement(1, Statement::Removed(founder), 0)),
     ];
     let (mut script, mut log_lengths, mut previous_id) =
         (Vec::new(), [0; USER_COUNT as usize], None);
@@ -184,7 +188,7 @@ pub(crate) fn open_envelope(input: &[u8]) -> Option<()> {
 
 pub(crate) fn create_envelope_seeds() -> Seeds {
     let ((user, device), rng) = (&USERS[1], &mut create_rng(4));
-    let attestation = sign_claim(0, Claim::Invited(user.user_id().into(), Role::Member));
+    let attestation = sign_statement(0, Statement::Invited(user.user_id().into(), Role::Member));
     let envelope = Envelope {
         invitation: Invitation {
             descriptor: DESCRIPTOR.clone(),

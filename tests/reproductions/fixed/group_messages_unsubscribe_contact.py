@@ -5,7 +5,7 @@ Expected: DEL6. Each reply and like reaches Ann within 60 s. Bob's public logs h
 Got: the third reply and the like never arrive, while Ann's device is synced. Only a hint of a later day would fetch them.
 Cause: crates/shardfeed-node/src/app/social/contacts.rs, charge_growth. It measures get_author_usage, which includes the author's
 group logs, so they use up the allowance of 2 MiB. They also count toward the 3 and 16 MiB an hour and the 128 MiB of stored
-contacts. hints.rs, send_hint_notices, measures only the public topic, so Bob's further hints equal the first and have no effect.
+contacts. hints.rs, send_hint_messages, measures only the public topic, so Bob's further hints equal the first and have no effect.
 """
 
 import sys

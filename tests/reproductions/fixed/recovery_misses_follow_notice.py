@@ -4,7 +4,7 @@ by phrase on a new phone. With --control the neighbour follows after the recover
 Expected: DEL6 (follows reach a user who does not follow back). The new phone lists the follow, as it lists the invitation that
 the neighbour sent at the same time.
 Got: the invitation is listed, the follow never is, although its envelope is in the inbox and the new phone holds its key.
-Cause: crates/shardfeed-node/src/app/social/mod.rs, read_notices opens follow notices only with this device's own decryption key.
+Cause: crates/shardfeed-node/src/app/social/mod.rs, read_inbox_messages opens follow notices only with this device's own decryption key.
 Invitations and join requests use list_decryption_keys and are opened again by reopen_own_envelopes once the keyring yields the
 lost phone's key; follow notices are not. The sender has its receipt and never seals the notice again.
 """

@@ -4,7 +4,7 @@ deletes that profile. With --control the user does not follow the reader.
 Expected: API10 and STO5. The replaced profile is deleted, so the reader never shows the real name again.
 Got: the reader shows the pseudonym, and after the deletion the real name, in /profiles, beside every post and in
 /notifications. It also returns if the reader unfollows the user instead.
-Cause: crates/shardfeed-node/src/app/social/mod.rs, read_notices saves the name of the follow notice with save_known_name.
+Cause: crates/shardfeed-node/src/app/social/mod.rs, read_inbox_messages saves the name of the follow notice with save_known_name.
 feed/profile.rs, get_profile falls back to it, and neither a newer public profile nor its deletion updates that value.
 """
 

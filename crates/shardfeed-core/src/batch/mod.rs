@@ -33,9 +33,9 @@ pub const MAX_BATCH_BYTES: usize = 240 * 1024;
 /// The largest sealed envelope.
 pub const MAX_ENVELOPE_BYTES: usize = 8 * 1024;
 /// The first bytes of the envelopes that report lost entries and lost files.
-pub const LOSS_NOTICE_TAGS: [u8; 2] = [0xc0, 0xc1];
+pub const LOSS_MESSAGE_TAGS: [u8; 2] = [0xc0, 0xc1];
 /// The number of those that an inbox keeps.
-pub const MAX_LOSS_NOTICES: usize = 64;
+pub const MAX_LOSS_MESSAGES: usize = 64;
 /// The lengths that a log id prefix can have.
 const PREFIX_LENGTHS: [usize; 4] = [2, 3, 4, 8];
 /// A compact run of one entry carries its sequence modulo this value.

@@ -1,4 +1,4 @@
-//! Claims about membership that can be verified without the membership logs.
+//! Statements about membership that can be verified without the membership logs.
 
 use serde::{Deserialize, Serialize};
 
@@ -10,7 +10,7 @@ use crate::{GroupId, Hash};
 
 /// A statement about one membership.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Claim {
+pub enum Statement {
     /// The signer invited the member in this role.
     Invited(Membership, Role),
     /// The signer made the member an admin.
@@ -23,8 +23,8 @@ pub enum Claim {
     Listed(Membership),
 }
 
-impl Claim {
-    /// Returns the membership and the role that an invitation with this claim offers.
+impl Statement {
+    /// Returns the membership and the role that an invitation with this statement offers.
     pub fn get_invitee(&self) -> Option<(Membership, Role)> {
         match *self {
             Self::Invited(membership, role) => Some((membership, role)),
@@ -42,14 +42,14 @@ impl Claim {
     }
 }
 
-/// A claim with its signer's chain of authority.
+/// A statement with its signer's chain of authority.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Attestation {
     /// The statement.
-    pub claim: Claim,
+    pub statement: Statement,
     /// The admission under which the signer acts.
     pub signer_admission: u32,
-    /// Signs [`Claim::compute_challenge`].
+    /// Signs [`Statement::compute_challenge`].
     pub proof: AuthorityProof,
 }
 
@@ -77,11 +77,11 @@ impl Attestation {
     }
 
     /// Verifies the signature and returns the signer. The roster decides whether the signer had
-    /// the right to make the claim.
+    /// the right to make the statement.
     pub fn verify_signer(&self, group_id: &GroupId) -> Result<Author, TreeError> {
         let authority = self.proof.verify(
             &self
-                .claim
+                .statement
                 .compute_challenge(group_id, self.signer_admission),
         )?;
         Ok(Author {

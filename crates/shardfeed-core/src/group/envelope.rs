@@ -110,7 +110,7 @@ mod tests {
     use rand::SeedableRng;
 
     use super::*;
-    use crate::group::{Attestation, Claim, GroupDescriptor, GroupKind, InviteCodeError, Role};
+    use crate::group::{Attestation, GroupDescriptor, GroupKind, InviteCodeError, Role, Statement};
     use crate::tree::{AuthorityProof, DeviceKeys, RootState, UserKeys};
 
     const INVITEE: UserId = UserId([7; 32]);
@@ -124,17 +124,17 @@ mod tests {
             .unwrap();
         let descriptor =
             GroupDescriptor::generate(user.user_id(), GroupKind::AdminsInvite, name.into(), rng);
-        let claim = Claim::Invited(INVITEE.into(), Role::Member);
+        let statement = Statement::Invited(INVITEE.into(), Role::Member);
         let proof = AuthorityProof::new(
             certificate,
             &device,
-            &claim.compute_challenge(&descriptor.compute_group_id(), 0),
+            &statement.compute_challenge(&descriptor.compute_group_id(), 0),
         );
         Invitation {
             removed_parties: Default::default(),
             descriptor,
             attestation: Attestation {
-                claim,
+                statement,
                 signer_admission: 0,
                 proof,
             },
@@ -198,7 +198,7 @@ mod tests {
         );
         let (mut renamed, mut redirected) = (invitation.clone(), invitation);
         renamed.descriptor.name = "b".into();
-        redirected.attestation.claim = Claim::Invited(UserId([8; 32]).into(), Role::Member);
+        redirected.attestation.statement = Statement::Invited(UserId([8; 32]).into(), Role::Member);
         assert_eq!(
             [renamed.verify_invitee(), redirected.verify_invitee()],
             [None; 2]

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::confirmation::{Confirmations, Resumption};
 use super::operation::LEGACY_OPERATION_VERSION;
 use super::{
-    AdminAction, Attestation, Author, Certifier, Claim, CutOff, EpochId, Membership, Operation,
-    OperationBody, OperationError, Role,
+    AdminAction, Attestation, Author, Certifier, CutOff, EpochId, Membership, Operation,
+    OperationBody, OperationError, Role, Statement,
 };
 use crate::codec::DecodeError;
 use crate::crypto::EncryptionKey;
@@ -192,9 +192,9 @@ pub struct VerifiedOperation {
     pub predecessors: Vec<Hash>,
     /// What it does.
     pub change: Change,
-    /// The signed claim behind an admission, an appointment, a demotion or a removal.
+    /// The signed statement behind an admission, an appointment, a demotion or a removal.
     pub attestation: Option<Box<Attestation>>,
-    /// The signer of the notice, if the author records its own exclusion.
+    /// The signer of the removal proof, if the author records its own exclusion.
     pub excluder: Option<Author>,
     /// The users that had not joined when the author resigned as an admin.
     pub pending_invitees: Vec<Membership>,
@@ -211,7 +211,7 @@ impl VerifiedOperation {
     ) -> Result<Self, OperationError> {
         let Operation { predecessors, body } = Operation::decode(bytes)?;
         let version = bytes[0];
-        let (mut signed_claim, mut excluder) = (None, None);
+        let (mut signed_statement, mut excluder) = (None, None);
         let pending_invitees = match &body {
             OperationBody::Resign {
                 pending_invitees, ..
@@ -230,16 +230,16 @@ impl VerifiedOperation {
                 ..
             } => {
                 let signer = attestation.verify_signer(group_id)?;
-                match signed_claim.insert(attestation).claim {
-                    Claim::Invited(membership, role) => Change::Admit {
+                match signed_statement.insert(attestation).statement {
+                    Statement::Invited(membership, role) => Change::Admit {
                         inviter: signer,
                         membership,
                         role,
                     },
-                    Claim::Listed(_) => {
+                    Statement::Listed(_) => {
                         return Err(DecodeError::Invalid("claim of an operation").into());
                     }
-                    Claim::Removed(membership)
+                    Statement::Removed(membership)
                         if version != LEGACY_OPERATION_VERSION
                             && membership == source.author.membership
                             && membership.user_id != signer.membership.user_id =>
@@ -251,11 +251,11 @@ impl VerifiedOperation {
                         }
                     }
                     _ if signer != source.author => return Err(OperationError::WrongAuthor),
-                    Claim::Appointed(membership) => Change::Appoint(membership),
-                    Claim::Demoted(membership) => {
+                    Statement::Appointed(membership) => Change::Appoint(membership),
+                    Statement::Demoted(membership) => {
                         Change::Administer(AdminAction::Demote(membership))
                     }
-                    Claim::Removed(membership) => Change::Remove {
+                    Statement::Removed(membership) => Change::Remove {
                         membership,
                         cut_offs,
                     },
@@ -306,7 +306,7 @@ impl VerifiedOperation {
             source,
             predecessors,
             change,
-            attestation: signed_claim,
+            attestation: signed_statement,
             excluder,
             pending_invitees,
             version,

@@ -38,7 +38,7 @@ pub enum InviteCodeError {
 pub struct Invitation {
     /// The group.
     pub descriptor: GroupDescriptor,
-    /// A signed [`Claim::Invited`](super::Claim::Invited). It convinces a member that has not yet
+    /// A signed [`Statement::Invited`](super::Statement::Invited). It convinces a member that has not yet
     /// received the inviter's operation.
     pub attestation: Attestation,
     /// It follows the invitation in a code or an envelope. Those of release 0.1.0 have none.
@@ -63,7 +63,7 @@ pub struct InvitationPreview {
 impl Invitation {
     /// Returns the invited membership and its role, if the invitation is well formed and signed.
     pub fn verify_invitee(&self) -> Option<(Membership, Role)> {
-        let (membership, role) = self.attestation.claim.get_invitee()?;
+        let (membership, role) = self.attestation.statement.get_invitee()?;
         // Anyone can describe a conversation between two other users.
         if let GroupKind::Direct(partner) = self.descriptor.kind
             && let user_ids = [self.descriptor.founder, partner]

@@ -26,7 +26,7 @@ mod suspension;
 #[cfg(test)]
 mod tests;
 
-pub use attestation::{Attestation, Claim};
+pub use attestation::{Attestation, Statement};
 pub use confirmation::{Certifier, Resumption};
 pub use descriptor::{GroupDescriptor, GroupKind, MAX_GROUP_NAME_BYTES};
 pub use envelope::{Envelope, MAX_ENVELOPE_RECIPIENTS, open_envelope, seal_envelope};
@@ -39,7 +39,7 @@ pub use operation::{
     AdminAction, Author, CutOff, HiddenContent, MAX_PREDECESSORS, Membership, Operation,
     OperationBody, OperationError, Role, encode_founding_operations,
 };
-pub use removal_proof::RemovalNotice;
+pub use removal_proof::RemovalProof;
 pub use removed_parties::{BlindedRemovals, BlindedVoidAdditions, RemovedParties};
 pub use roster::{Roster, Standing, Visibility};
 pub use suspension::LateChange;

@@ -115,9 +115,9 @@ pub enum OperationBody {
         /// Their role.
         role: Role,
     },
-    /// Records a claim: an invitation, an appointment or a removal.
+    /// Records a statement: an invitation, an appointment or a removal.
     Attest {
-        /// The signed claim, which can also be shown without the log around it.
+        /// The signed statement, which can also be shown without the log around it.
         attestation: Box<Attestation>,
         /// For a removal, what is kept of the member's logs. Other logs are cut at zero.
         cut_offs: Vec<CutOff>,
@@ -166,7 +166,7 @@ pub enum OperationBody {
     ResumeDevice(Box<DeviceCertificate>),
     /// Like `Attest`, for an admin's departure or its demotion of itself.
     Resign {
-        /// The signed claim.
+        /// The signed statement.
         attestation: Box<Attestation>,
         /// For a departure, what is kept of the author's logs.
         cut_offs: Vec<CutOff>,
@@ -195,7 +195,7 @@ pub enum OperationError {
     /// An embedded proof does not verify.
     #[error("invalid proof in operation: {0}")]
     InvalidProof(#[from] TreeError),
-    /// The author of the log may not record this claim.
+    /// The author of the log may not record this statement.
     #[error("the author of the operation is not the signer of its claim")]
     WrongAuthor,
     /// The certificate shows a device that was not removed.

@@ -5,18 +5,18 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Attestation, Author, Change, Claim, CutOff, Membership, OperationGraph, Role, Roster,
+    Attestation, Author, Change, CutOff, Membership, OperationGraph, Role, Roster, Statement,
     VerifiedOperation,
 };
 use crate::GroupId;
 
-/// The most appointments, departures and demotions that a notice carries, each.
+/// The most appointments, departures and demotions that a removal proof carries, each.
 const MAX_APPOINTMENT_CHAIN: usize = 64;
-const MAX_NOTICE_CUT_OFFS: usize = 64;
+const MAX_PROOF_CUT_OFFS: usize = 64;
 
 /// A signed removal, with the appointments that made its signer an admin.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct RemovalNotice {
+pub struct RemovalProof {
     /// Starts with the appointment of the removal's signer and leads toward the founder.
     appointments: Vec<Attestation>,
     /// The departures through which the last of those appointers may have succeeded as an admin.
@@ -29,13 +29,17 @@ pub struct RemovalNotice {
     cut_offs: Vec<CutOff>,
 }
 
-/// Returns the attestation of the first valid operation with `claim`.
-fn find_claim(roster: &Roster, graph: &OperationGraph, claim: Claim) -> Option<Attestation> {
+/// Returns the attestation of the first valid operation with `statement`.
+fn find_statement(
+    roster: &Roster,
+    graph: &OperationGraph,
+    statement: Statement,
+) -> Option<Attestation> {
     let mut attestations = roster
         .iter_valid_operations(graph)
         .filter_map(|operation| operation.attestation.as_deref());
     attestations
-        .find(|attestation| attestation.claim == claim)
+        .find(|attestation| attestation.statement == statement)
         .cloned()
 }
 
@@ -45,13 +49,13 @@ fn find_appointment(
     graph: &OperationGraph,
     admin: Membership,
 ) -> Option<Attestation> {
-    let claim = Claim::Appointed(admin);
-    find_claim(roster, graph, claim).or_else(|| {
+    let statement = Statement::Appointed(admin);
+    find_statement(roster, graph, statement).or_else(|| {
         let mut attestations = graph
             .iter()
             .filter_map(|operation| operation.attestation.as_deref());
         attestations
-            .find(|attestation| attestation.claim == claim && !roster.was_admin(&admin))
+            .find(|attestation| attestation.statement == statement && !roster.was_admin(&admin))
             .cloned()
     })
 }
@@ -70,10 +74,10 @@ fn may_lack_senior_admin(graph: &OperationGraph, admin: Membership) -> bool {
     })
 }
 
-impl RemovalNotice {
-    /// Builds the notice for `membership`, if a valid operation removed it.
+impl RemovalProof {
+    /// Builds the removal proof for `membership`, if a valid operation removed it.
     pub fn build(roster: &Roster, graph: &OperationGraph, membership: Membership) -> Option<Self> {
-        let removal = find_claim(roster, graph, Claim::Removed(membership))?;
+        let removal = find_statement(roster, graph, Statement::Removed(membership))?;
         Some(Self::from_removal(roster, graph, membership, removal))
     }
 
@@ -86,7 +90,7 @@ impl RemovalNotice {
     ) -> Option<Self> {
         let removal = roster.iter_valid_operations(graph).find_map(|operation| {
             let attestation = operation.attestation.as_deref()?;
-            (attestation.claim == Claim::Removed(membership) && is_eligible(operation))
+            (attestation.statement == Statement::Removed(membership) && is_eligible(operation))
                 .then_some(attestation)
         })?;
         Some(Self::from_removal(
@@ -97,7 +101,7 @@ impl RemovalNotice {
         ))
     }
 
-    /// Builds the notice around `removal`, which ends `membership`.
+    /// Builds the removal proof around `removal`, which ends `membership`.
     pub fn from_removal(
         roster: &Roster,
         graph: &OperationGraph,
@@ -132,8 +136,8 @@ impl RemovalNotice {
             .iter_valid_operations(graph)
             .rev()
             .filter_map(|operation| operation.attestation.as_deref());
-        let demotions = attestations.filter(|attestation| match attestation.claim {
-            Claim::Demoted(admin) => admin == membership || is_successor,
+        let demotions = attestations.filter(|attestation| match attestation.statement {
+            Statement::Demoted(admin) => admin == membership || is_successor,
             _ => false,
         });
         Self {
@@ -156,12 +160,13 @@ impl RemovalNotice {
             let cut_offs = cut_offs
                 .iter()
                 .filter(|cut_off| log_ids.contains(&cut_off.log_id));
-            self.cut_offs = cut_offs.take(MAX_NOTICE_CUT_OFFS).copied().collect();
+            self.cut_offs = cut_offs.take(MAX_PROOF_CUT_OFFS).copied().collect();
         }
         self
     }
 
-    /// Adds the cut-offs of message logs in a valid exclusion of `membership`, unless the notice is a departure.
+    /// Adds the cut-offs of message logs in a valid exclusion of `membership`, unless the removal proof
+    /// is a departure.
     pub fn with_exclusion_cut_offs(
         mut self,
         roster: &Roster,
@@ -181,14 +186,14 @@ impl RemovalNotice {
         if let Some(cut_offs) = cut_offs.filter(|_| self.removal.get_signer() != membership) {
             let log_ids = graph.collect_log_ids();
             let cut_offs = (cut_offs.iter()).filter(|cut_off| !log_ids.contains(&cut_off.log_id));
-            self.cut_offs = cut_offs.take(MAX_NOTICE_CUT_OFFS).copied().collect();
+            self.cut_offs = cut_offs.take(MAX_PROOF_CUT_OFFS).copied().collect();
         }
         self
     }
 
     /// Iterates over what [`Self::with_departure_cut_offs`] or [`Self::with_exclusion_cut_offs`] added.
     pub fn iter_cut_offs(&self) -> impl Iterator<Item = CutOff> {
-        self.cut_offs.iter().take(MAX_NOTICE_CUT_OFFS).copied()
+        self.cut_offs.iter().take(MAX_PROOF_CUT_OFFS).copied()
     }
 
     /// Whether the appointments may end before they reach an admin that the recipient knows.
@@ -201,7 +206,7 @@ impl RemovalNotice {
         &self.removal
     }
 
-    /// Collects the admins of `roster` whose demotion the notice proves. A demotion in `graph` is
+    /// Collects the admins of `roster` whose demotion the removal proof proves. A demotion in `graph` is
     /// skipped, because `roster` reflects it and any later appointment.
     fn collect_demoted(
         &self,
@@ -210,7 +215,7 @@ impl RemovalNotice {
         graph: &OperationGraph,
     ) -> BTreeSet<Membership> {
         let demoted = self.demotions.iter().filter_map(|demotion| {
-            let Claim::Demoted(admin) = demotion.claim else {
+            let Statement::Demoted(admin) = demotion.statement else {
                 return None;
             };
             let signer = demotion.verify_signer(group_id).ok()?;
@@ -224,7 +229,7 @@ impl RemovalNotice {
         demoted.collect()
     }
 
-    /// Lists the members of `roster` that the notice does not show to have left.
+    /// Lists the members of `roster` that the removal proof does not show to have left.
     fn list_remaining_members(
         &self,
         group_id: &GroupId,
@@ -235,7 +240,7 @@ impl RemovalNotice {
             .iter()
             .filter_map(|departure| {
                 let signer = departure.verify_signer(group_id).ok()?.membership;
-                (departure.claim == Claim::Removed(signer)).then_some(signer)
+                (departure.statement == Statement::Removed(signer)).then_some(signer)
             })
             .collect();
         let members = roster
@@ -246,14 +251,15 @@ impl RemovalNotice {
 
     /// Whether a device of `membership`, with or without authority, signed its removal.
     pub fn is_departure(&self, group_id: &GroupId, membership: Membership) -> bool {
-        self.removal.claim == Claim::Removed(membership)
+        self.removal.statement == Statement::Removed(membership)
             && self
                 .removal
                 .verify_signer(group_id)
                 .is_ok_and(|signer| signer.membership == membership)
     }
 
-    /// Whether the notice is a departure of `membership` that `graph` lacks, by a device that `roster` does not bar.
+    /// Whether the removal proof is a departure of `membership` that `graph` lacks, by a device that
+    /// `roster` does not bar.
     pub fn is_unrecorded_departure(
         &self,
         group_id: &GroupId,
@@ -266,17 +272,17 @@ impl RemovalNotice {
             && !self.is_recorded(graph)
     }
 
-    /// Whether the notice claims the removal of `membership`. It checks no signature.
+    /// Whether the removal proof claims the removal of `membership`. It checks no signature.
     pub fn names_membership(&self, membership: Membership) -> bool {
-        self.removal.claim == Claim::Removed(membership)
+        self.removal.statement == Statement::Removed(membership)
     }
 
-    /// Whether `graph` holds the operation that this notice was built from.
+    /// Whether `graph` holds the operation that this removal proof was built from.
     pub fn is_recorded(&self, graph: &OperationGraph) -> bool {
         contains_attestation(graph, &self.removal)
     }
 
-    /// Returns who removed `membership`, if the notice is convincing given the recipient's own,
+    /// Returns who removed `membership`, if the removal proof is convincing given the recipient's own,
     /// possibly stale, `roster`.
     pub fn verify_remover(
         &self,
@@ -285,7 +291,7 @@ impl RemovalNotice {
         graph: &OperationGraph,
         membership: Membership,
     ) -> Option<Author> {
-        if self.removal.claim != Claim::Removed(membership)
+        if self.removal.statement != Statement::Removed(membership)
             || [&self.appointments, &self.departures, &self.demotions]
                 .iter()
                 .any(|list| list.len() > MAX_APPOINTMENT_CHAIN)
@@ -324,7 +330,7 @@ impl RemovalNotice {
             })
         };
         for appointment in self.appointments.iter().rev() {
-            if let Claim::Appointed(admin) = appointment.claim
+            if let Statement::Appointed(admin) = appointment.statement
                 && verify_signer(appointment).is_some_and(|signer| {
                     is_admin(&signer, &appointed)
                         || lacks_joined_admin

@@ -180,9 +180,9 @@ impl Endpoint {
         }
         while let Some(event) = self.replicator.poll_event() {
             // Without a router, no neighbour holds a claim.
-            if let ReplicatorEvent::ClaimRequested { session, topic, .. } = &event {
+            if let ReplicatorEvent::FetchLeaseRequested { session, topic, .. } = &event {
                 self.replicator
-                    .handle_claim_answer(now, *session, topic, true);
+                    .handle_fetch_lease_answer(now, *session, topic, true);
             }
             if let ReplicatorEvent::SessionFailed { error, .. } = event {
                 return Err(error.into());

@@ -50,7 +50,8 @@ impl Model {
     }
 
     fn push_device_removal(&mut self, actor: Actor, target: DeviceId, state: DeviceState) {
-        let find_claim = |device_id| self.primary_claims.iter().rposition(|id| *id == device_id);
+        let find_statement =
+            |device_id| self.primary_claims.iter().rposition(|id| *id == device_id);
         // A device that recovered earlier may still be the primary in its own view.
         let has_rival = self.nodes.values().any(|node| {
             node.user == actor.user
@@ -59,7 +60,7 @@ impl Model {
         });
         self.device_removals.push(DeviceRemoval {
             may_be_repeated: has_rival,
-            is_overruled: find_claim(target) > find_claim(actor.device_id),
+            is_overruled: find_statement(target) > find_statement(actor.device_id),
             actor,
             target,
             state,

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
-use shardfeed_core::group::{Claim, Operation, OperationBody};
+use shardfeed_core::group::{Operation, OperationBody, Statement};
 use shardfeed_core::log::PayloadHeader;
 use shardfeed_core::{DeviceId, GroupId, Topic, UserId};
 use shardfeed_store::{LogKind, Store};
@@ -93,7 +93,7 @@ pub(super) fn find_removed_admission(
     let mut admission = None;
     for body in list_stored_operations(store, group_id, |device_id| device_id == actor.device_id)? {
         if let OperationBody::Attest { attestation, .. } = body
-            && let Claim::Removed(removed) = attestation.claim
+            && let Statement::Removed(removed) = attestation.statement
             && removed.user_id == user_id
         {
             admission = admission.max(Some(removed.admission));

@@ -27,7 +27,7 @@ pub(crate) enum Action {
     },
     Unsubscribe(Topic),
     /// Unsubscribes from a private topic until its next key, and keeps its checkpoints and unconfirmed writes.
-    SuspendSubscription(Topic),
+    PauseSubscription(Topic),
     /// Requests again the data that the storage policy refused.
     RetryRefused,
     /// Asks the neighbours for a receipt, and then a remote subscriber.

@@ -36,7 +36,7 @@ pub(crate) struct Groups {
     pub(super) own_devices_group_id: Option<GroupId>,
     pub(super) control_sessions: BTreeMap<CircuitId, control::ControlSession>,
     /// The invitations that this device issued and that their invitees have not answered.
-    pub(super) offers: BTreeMap<(UserId, GroupId), invitations::Offer>,
+    pub(super) pending_invitations: BTreeMap<(UserId, GroupId), invitations::PendingInvitation>,
     pub(super) mirrors: mirrors::Mirrors,
     pub(super) invite_url_watches: invitations::InviteUrlWatches,
     pub(super) sent_requests: invitations::SentRequests,
@@ -75,7 +75,7 @@ impl App {
         self.start_mirrors()?;
         self.start_root_watches()?;
         self.start_join_requests()?;
-        self.start_offers()?;
+        self.start_pending_invitations()?;
         self.resume_departure_waits()?;
         self.import_skipped_chat_deletions()?;
         self.finish_postponed_departures()?;

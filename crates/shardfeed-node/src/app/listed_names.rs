@@ -1,6 +1,6 @@
 //! The names that lists of members have shown, so that a change of one raises a `group` event.
 //!
-//! A name comes from a public profile, from any group or from a notice, and none of those names the
+//! A name comes from a public profile, from any group or from an inbox message, and none of those names the
 //! groups that show it.
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -166,7 +166,7 @@ impl ExportState {
         let mut topics: Vec<_> = changed_topics
             .filter(|topic| options.includes_topic(topic))
             .collect();
-        // Settings, notices and the own root and keyring come first, because they add subscriptions.
+        // Settings, inbox messages and the own root and keyring come first, because they add subscriptions.
         let own_devices = app.get_own_devices_group_id().map(Topic::Group);
         let own_user = Topic::User(app.get_user_id());
         topics.sort_by_key(|topic| {
@@ -210,8 +210,8 @@ impl ExportState {
         };
         engine.call(|app| {
             if let Some(seal) = &seal {
-                for offer in &seal.offers {
-                    let item = Item::CurrentKey(seal.group_id, offer.clone());
+                for pending_invitation in &seal.pending_invitations {
+                    let item = Item::CurrentKey(seal.group_id, pending_invitation.clone());
                     self.writer.write_sealed_item(&seal.control_key, &item);
                 }
                 self.writer.end_sequence(&seal.control_key);

@@ -124,7 +124,7 @@ impl ImportState {
     }
 
     /// Stores the items that one commit covers. The commit applies what they mean for later items:
-    /// a notice or a setting adds subscriptions.
+    /// an inbox message or a setting adds subscriptions.
     fn run_step(&mut self, engine: &mut Engine) -> Result<()> {
         let (row_count, user_id) =
             engine.call(|app| Ok((app.store.get_read_row_count(), app.get_user_id())))?;

@@ -74,7 +74,7 @@ pub(super) struct Channels {
     /// The groups whose channel the last actions have moved to another epoch.
     rekeyed_topics: BTreeSet<Topic>,
     /// The topics that have no channel until this node has the key of a safe epoch.
-    suspended_topics: BTreeSet<Topic>,
+    paused_topics: BTreeSet<Topic>,
     /// The public topics that no session has synced since the subscription, or since this node added an envelope.
     pub(super) unsynced_topics: BTreeSet<Topic>,
 }
@@ -174,14 +174,14 @@ impl Engine {
                 Action::Subscribe { subscription, key } => self.subscribe(subscription, key),
                 Action::Unsubscribe(topic) => {
                     self.unsubscribe(topic, false);
-                    if self.channels.suspended_topics.remove(&topic) {
+                    if self.channels.paused_topics.remove(&topic) {
                         let result = self.app.store.save_topic_state(&topic, None);
                         log_failure("delete checkpoints", result);
                     }
                 }
-                Action::SuspendSubscription(topic) => {
+                Action::PauseSubscription(topic) => {
                     self.unsubscribe(topic, true);
-                    self.channels.suspended_topics.insert(topic);
+                    self.channels.paused_topics.insert(topic);
                 }
                 Action::SetService {
                     service,
@@ -372,9 +372,9 @@ impl Engine {
         }) {
             return;
         }
-        let was_suspended = self.channels.suspended_topics.remove(&topic);
+        let was_paused = self.channels.paused_topics.remove(&topic);
         if let Topic::Group(group_id) = topic
-            && (previous.is_some() || was_suspended)
+            && (previous.is_some() || was_paused)
             && let Some(&control) = self.channels.services.get(&Service::GroupControl(group_id))
         {
             self.channels.rekeyed_topics.insert(topic);

@@ -10,7 +10,7 @@ use shardfeed_sync::session::SessionId;
 use shardfeed_sync::{LinkId, LinkKind, PeerInfo, Role};
 
 use super::failure::{LinkFailure, PeerErrorCode};
-use super::forwarder::LinkNotice;
+use super::forwarder::ForwarderEvent;
 use super::peer::DialState;
 use super::relay_info::RelayInfo;
 use super::{Address, Engine, Forwarder, Output, PeerSource, UpgradeSide, log_failure};
@@ -252,7 +252,7 @@ impl Forwarder<'_> {
         };
         match Link::new(self.now, &config, &mut self.connections.rng) {
             Ok(state) => self.links.insert_link(link, state),
-            Err(error) => self.push_notice(link, LinkNotice::Failed(error.into())),
+            Err(error) => self.push_forwarder_event(link, ForwarderEvent::Failed(error.into())),
         }
     }
 }

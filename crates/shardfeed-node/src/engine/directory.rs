@@ -1,4 +1,4 @@
-//! Carries notices and searches for people between a device and its relays.
+//! Carries inbox messages and searches for people between a device and its relays.
 
 use std::time::Duration;
 
@@ -49,8 +49,9 @@ impl Engine {
         Ok(Some(search_id))
     }
 
-    /// Hands the next waiting notices, and the queries for deletions and entries that are due, to a relay.
-    pub(super) fn send_notices(&mut self) {
+    /// Hands the next waiting inbox messages, and the queries for deletions and entries that are due,
+    /// to a relay.
+    pub(super) fn send_inbox_messages(&mut self) {
         if self.app.is_deletion_query_due()
             && let Some(&link) = self.list_uplinks().last()
         {
@@ -63,15 +64,16 @@ impl Engine {
                 result => log_failure("query entries", result.map(drop)),
             }
         }
-        if !self.app.has_notice_batch() {
+        if !self.app.has_inbox_message_batch() {
             return;
         }
         match self.list_uplinks().last() {
             Some(&link) => {
-                let notices = DirectoryMessage::Notices(self.app.take_notice_batch());
-                self.send_directory_message(link, &notices);
+                let inbox_messages =
+                    DirectoryMessage::InboxMessages(self.app.take_inbox_message_batch());
+                self.send_directory_message(link, &inbox_messages);
             }
-            None => self.app.abandon_notice_batches(),
+            None => self.app.abandon_inbox_message_batches(),
         }
     }
 
@@ -107,9 +109,9 @@ impl Engine {
             return;
         }
         match decode_value(bytes) {
-            // A failed commit would close every link. Senders repeat notices until they get a receipt.
+            // A failed commit would close every link. Senders repeat inbox messages until they get a receipt.
             Ok(
-                DirectoryMessage::Notices(_)
+                DirectoryMessage::InboxMessages(_)
                 | DirectoryMessage::Receipts(_)
                 | DirectoryMessage::Deletions(_)
                 | DirectoryMessage::KeyringPrefixes(_),
@@ -132,8 +134,8 @@ impl Engine {
                     self.send_directory_message(link, &DirectoryMessage::Query(query));
                 }
             }
-            Ok(DirectoryMessage::Notices(notices)) if self.app.config.is_relay => {
-                match self.app.store_notices(&notices) {
+            Ok(DirectoryMessage::InboxMessages(inbox_messages)) if self.app.config.is_relay => {
+                match self.app.store_inbox_messages(&inbox_messages) {
                     Ok(receipts) => {
                         self.send_directory_message(link, &DirectoryMessage::Receipts(receipts))
                     }

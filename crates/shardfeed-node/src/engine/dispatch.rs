@@ -103,7 +103,7 @@ impl Engine {
                     self.reset_refused_receipts(link, topic);
                 }
             }
-            ReplicatorEvent::ClaimRequested {
+            ReplicatorEvent::FetchLeaseRequested {
                 session,
                 topic,
                 byte_count,
@@ -113,14 +113,14 @@ impl Engine {
                 }),
                 None => self
                     .replicator
-                    .handle_claim_answer(now, session, &topic, true),
+                    .handle_fetch_lease_answer(now, session, &topic, true),
             },
-            ReplicatorEvent::ClaimExpedited { topic } => {
+            ReplicatorEvent::FetchLeaseExpedited { topic } => {
                 if let Some(channel) = self.channels.subscribed.get(&topic) {
                     self.router.expedite_claim(*channel);
                 }
             }
-            ReplicatorEvent::ClaimReleased { session, topic } => {
+            ReplicatorEvent::FetchLeaseReleased { session, topic } => {
                 if let Some(channel) = self.channels.subscribed.get(&topic) {
                     self.router.release_claim(now, *channel, session.into());
                 }

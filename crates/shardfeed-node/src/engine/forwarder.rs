@@ -23,7 +23,7 @@ use super::{MessageFilter, TrafficCounters};
 pub(super) type QueuedInput = (Input, Option<BacklogGuard>);
 
 /// Something that happened on a link and needs the whole engine.
-pub(super) enum LinkNotice {
+pub(super) enum ForwarderEvent {
     Established(PeerInfo),
     /// It arrived before the router learned of the link.
     RouterMessage(Vec<u8>),
@@ -43,7 +43,7 @@ pub(super) enum LinkNotice {
 /// The work that a [`Forwarder`] leaves to the engine.
 #[derive(Default)]
 pub(super) struct DeferredWork {
-    pub(super) notices: VecDeque<(LinkId, LinkNotice)>,
+    pub(super) forwarder_events: VecDeque<(LinkId, ForwarderEvent)>,
     /// Links that got a turn while their sessions were not available.
     pub(super) session_turns: BTreeSet<LinkId>,
     pub(super) admissions: AdmissionQueue,
@@ -101,7 +101,7 @@ impl Forwarder<'_> {
 
     /// Stops the link of a peer that broke the protocol or a limit.
     pub fn reject_link(&mut self, link: LinkId, reason: &dyn Display) {
-        self.push_notice(link, LinkNotice::Rejected(LinkFailure::new(reason)));
+        self.push_forwarder_event(link, ForwarderEvent::Rejected(LinkFailure::new(reason)));
     }
 
     /// Advances the clock and runs the router's timers.
@@ -130,11 +130,14 @@ impl Forwarder<'_> {
                     permit,
                 } => {
                     let messages = self.handle_bytes(link, &bytes, received_at);
-                    self.push_notice(link, LinkNotice::SessionMessages(messages, permit));
+                    self.push_forwarder_event(
+                        link,
+                        ForwarderEvent::SessionMessages(messages, permit),
+                    );
                 }
                 Input::Disconnected(error) => {
                     self.admit_link(link);
-                    self.push_notice(link, LinkNotice::Disconnected(error.into()))
+                    self.push_forwarder_event(link, ForwarderEvent::Disconnected(error.into()))
                 }
             }
             *self.input_bytes_until_check > 0
@@ -185,13 +188,13 @@ impl Forwarder<'_> {
         self.traffic.bytes_received += bytes.len() as u64;
         *self.input_bytes_until_check = self.input_bytes_until_check.saturating_sub(bytes.len());
         if let Err(error) = state.handle_bytes(received_at, bytes) {
-            self.push_notice(link, LinkNotice::Rejected(error.into()));
+            self.push_forwarder_event(link, ForwarderEvent::Rejected(error.into()));
         }
         while let Some(event) = self.links.get_link_mut(link).and_then(Link::poll_event) {
             let (protocol, message) = match event {
                 LinkEvent::Message(protocol, message) => (protocol, message),
                 LinkEvent::Established(peer) => {
-                    self.push_notice(link, LinkNotice::Established(peer));
+                    self.push_forwarder_event(link, ForwarderEvent::Established(peer));
                     continue;
                 }
             };
@@ -207,10 +210,14 @@ impl Forwarder<'_> {
                     }
                 }
                 Protocol::Router if is_established => self.handle_router_message(link, &message),
-                Protocol::Router => self.push_notice(link, LinkNotice::RouterMessage(message)),
-                Protocol::RelayInfo => self.push_notice(link, LinkNotice::RelayInfo(message)),
+                Protocol::Router => {
+                    self.push_forwarder_event(link, ForwarderEvent::RouterMessage(message))
+                }
+                Protocol::RelayInfo => {
+                    self.push_forwarder_event(link, ForwarderEvent::RelayInfo(message))
+                }
                 Protocol::Directory => {
-                    self.push_notice(link, LinkNotice::DirectoryMessage(message))
+                    self.push_forwarder_event(link, ForwarderEvent::DirectoryMessage(message))
                 }
                 Protocol::File => {
                     if self
@@ -220,7 +227,7 @@ impl Forwarder<'_> {
                     {
                         self.traffic.access_file_bytes_received += message.len() as u64;
                     }
-                    self.push_notice(link, LinkNotice::FileMessage(message))
+                    self.push_forwarder_event(link, ForwarderEvent::FileMessage(message))
                 }
             }
         }
@@ -234,11 +241,16 @@ impl Forwarder<'_> {
         }
     }
 
-    /// A notice of failure also stops the link at once.
-    pub(super) fn push_notice(&mut self, link: LinkId, notice: LinkNotice) {
-        if matches!(notice, LinkNotice::Failed(_) | LinkNotice::Rejected(_)) {
+    /// A failure event also stops the link at once.
+    pub(super) fn push_forwarder_event(&mut self, link: LinkId, forwarder_event: ForwarderEvent) {
+        if matches!(
+            forwarder_event,
+            ForwarderEvent::Failed(_) | ForwarderEvent::Rejected(_)
+        ) {
             self.links.remove_link(link);
         }
-        self.deferred.notices.push_back((link, notice));
+        self.deferred
+            .forwarder_events
+            .push_back((link, forwarder_event));
     }
 }

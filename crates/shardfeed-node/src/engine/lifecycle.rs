@@ -13,51 +13,51 @@ pub const MAX_FLUSH_TIMEOUT: Duration = Duration::from_secs(60);
 pub(crate) const FLUSH_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(super) enum Suspension {
+pub(super) enum Lifecycle {
     #[default]
     Running,
     /// The links close when nothing is unsent, or at this deadline.
     Flushing(Instant),
-    Suspended,
+    Paused,
 }
 
-impl Suspension {
+impl Lifecycle {
     pub(super) fn poll_timeout(self, now: Instant) -> Option<Instant> {
         match self {
             Self::Flushing(deadline) => Some(deadline.min(now + FLUSH_POLL_INTERVAL)),
-            Self::Running | Self::Suspended => None,
+            Self::Running | Self::Paused => None,
         }
     }
 }
 
 impl Engine {
-    /// Closes all links once peers have stored this device's entries, files, invitations, notices and
+    /// Closes all links once peers have stored this device's entries, files, invitations, inbox messages and
     /// departures and nothing is queued, or after `flush_timeout`. The node then neither dials nor accepts
     /// until [`resume`](Self::resume).
     pub fn suspend(&mut self, flush_timeout: Duration) {
         let deadline = self.app.now + flush_timeout.min(MAX_FLUSH_TIMEOUT);
-        match &mut self.suspension {
-            Suspension::Running => {
-                self.suspension = Suspension::Flushing(deadline);
+        match &mut self.lifecycle {
+            Lifecycle::Running => {
+                self.lifecycle = Lifecycle::Flushing(deadline);
                 self.receipts.expedite_attempts(self.app.now);
             }
-            Suspension::Flushing(earlier) => *earlier = deadline.min(*earlier),
-            Suspension::Suspended => {}
+            Lifecycle::Flushing(earlier) => *earlier = deadline.min(*earlier),
+            Lifecycle::Paused => {}
         }
     }
 
-    /// Ends or cancels a suspension, and dials all peers at once.
+    /// Ends or cancels a pause, and dials all peers at once.
     pub fn resume(&mut self) {
-        self.suspension = Suspension::Running;
+        self.lifecycle = Lifecycle::Running;
         self.handle_network_change();
     }
 
     /// Whether [`suspend`](Self::suspend) has yet to close the links.
     pub fn is_flushing(&self) -> bool {
-        matches!(self.suspension, Suspension::Flushing(_))
+        matches!(self.lifecycle, Lifecycle::Flushing(_))
     }
 
-    /// Saves the groups' checkpoints with the next step, for a host that can be stopped without notice.
+    /// Saves the groups' checkpoints with the next step, for a host that can be stopped without warning.
     pub fn save_checkpoints(&mut self) {
         self.run_subscribers(|subscribers, context| subscribers.save_checkpoints(context, true));
     }
@@ -71,14 +71,14 @@ impl Engine {
         self.save_checkpoints();
     }
 
-    pub(super) fn advance_suspension(&mut self) {
-        let must_close = match self.suspension {
-            Suspension::Running => false,
-            Suspension::Flushing(deadline) => deadline <= self.app.now || self.is_flushed(),
-            Suspension::Suspended => !self.connections.by_link.is_empty(),
+    pub(super) fn advance_lifecycle(&mut self) {
+        let must_close = match self.lifecycle {
+            Lifecycle::Running => false,
+            Lifecycle::Flushing(deadline) => deadline <= self.app.now || self.is_flushed(),
+            Lifecycle::Paused => !self.connections.by_link.is_empty(),
         };
         if must_close {
-            self.suspension = Suspension::Suspended;
+            self.lifecycle = Lifecycle::Paused;
             self.close_all_links("the node is suspended");
         }
     }
@@ -86,7 +86,7 @@ impl Engine {
     /// Whether a change that is no entry or file has yet to reach a peer. An uncommitted write may cause one.
     fn has_pending_deliveries(&mut self) -> bool {
         self.needs_commit()
-            || self.app.has_unconfirmed_notices()
+            || self.app.has_unconfirmed_inbox_messages()
             || (self.channels.unsynced_topics.iter())
                 .any(|topic| self.app.is_needed_for_envelope(topic))
             || self.app.has_undelivered_departure().unwrap_or(true)

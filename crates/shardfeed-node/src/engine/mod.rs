@@ -67,8 +67,8 @@ pub use self::forwarder::Forwarder;
 pub use self::input::{Input, InputPermit, StepConfig, Stopwatch};
 use self::input::{InputClass, InputQueue};
 pub(crate) use self::lifecycle::FLUSH_POLL_INTERVAL;
+use self::lifecycle::Lifecycle;
 pub use self::lifecycle::MAX_FLUSH_TIMEOUT;
-use self::lifecycle::Suspension;
 pub use self::memory::{DEVICE_MEMORY_BUDGET_BYTES, MAX_LINK_MEMORY_BYTES};
 pub use self::mirror_overview::{MirrorHealth, MirrorOverview, MirrorView, RelayView};
 use self::peer::Peer;
@@ -156,7 +156,7 @@ pub struct Engine {
     /// Whether a peer that the user added is a relay, or may be one.
     has_chosen_relay: bool,
     refused_hosts: versions::RefusedHosts,
-    suspension: Suspension,
+    lifecycle: Lifecycle,
     dial_config: DialConfig,
     session_config: SessionConfig,
     relay_info_config: RelayInfoConfig,
@@ -217,7 +217,7 @@ impl Engine {
             sibling_retention: None,
             has_chosen_relay: false,
             refused_hosts: Default::default(),
-            suspension: Suspension::default(),
+            lifecycle: Lifecycle::default(),
             dial_config: config.dial,
             session_config: config.session,
             relay_info_config: config.relay_info,
@@ -309,7 +309,7 @@ impl Engine {
         let has_input = !(self.link_inputs.is_empty()
             && self.session_inputs.is_empty()
             && self.deferred.admissions.count_links() == 0
-            && self.deferred.notices.is_empty());
+            && self.deferred.forwarder_events.is_empty());
         [
             has_input.then_some(self.app.now),
             self.reload_at,
@@ -327,7 +327,7 @@ impl Engine {
             self.router.poll_timeout(),
             self.poll_file_timeout(),
             self.poll_dial_timeout(),
-            self.suspension.poll_timeout(self.app.now),
+            self.lifecycle.poll_timeout(self.app.now),
         ]
         .into_iter()
         .flatten()
@@ -371,7 +371,7 @@ impl Engine {
         self.start_due_deferred_joins();
         self.expire_rekey_urgency();
         self.open_receipt_circuits();
-        self.advance_suspension();
+        self.advance_lifecycle();
         self.run_dial_timers();
         log_failure("resolve pseudonyms", self.resolve_pseudonyms());
         log_failure("save the forwarding usage", self.save_forwarding_usage());

@@ -10,7 +10,7 @@ use super::connections::DialRequirements;
 use super::peer::{DialState, Peer, PeerRecord};
 use super::relay_info::RelayInfo;
 use super::{
-    Address, AddressKind, Engine, Output, PeerAddress, PeerSource, Suspension, log_failure,
+    Address, AddressKind, Engine, Lifecycle, Output, PeerAddress, PeerSource, log_failure,
 };
 use crate::{Error, Event, Result};
 
@@ -388,7 +388,7 @@ impl Engine {
     fn get_dial_deadline(&self, peer: &Peer) -> Option<Instant> {
         let config = &self.dial_config;
         match peer.state {
-            _ if self.suspension == Suspension::Suspended => None,
+            _ if self.lifecycle == Lifecycle::Paused => None,
             DialState::Waiting(deadline) | DialState::Moved(deadline) => Some(deadline),
             DialState::Dialling(link, started_at) => {
                 match (peer.is_failing, self.connections.is_stream_open(link)) {

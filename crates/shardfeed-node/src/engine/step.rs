@@ -5,7 +5,7 @@ use shardfeed_sync::LinkId;
 use shardfeed_sync::link::Link;
 use shardfeed_sync::session::SessionId;
 
-use super::forwarder::LinkNotice;
+use super::forwarder::ForwarderEvent;
 use super::input::{InputBudget, StepConfig, Stopwatch};
 use super::memory::NEW_LINK_INPUT_BYTES;
 use super::storer::SessionInput;
@@ -55,7 +55,7 @@ impl Engine {
         let mut budget = self.steps.create_budget();
         while self.session_inputs.is_empty() || !self.can_commit_early() {
             self.get_forwarder().forward_input(&mut budget);
-            self.handle_link_notices();
+            self.handle_forwarder_events();
             if self.link_inputs.is_empty() || budget.is_exhausted() {
                 break;
             }
@@ -74,7 +74,7 @@ impl Engine {
     /// The rest of [`run_step`](Self::run_step).
     pub fn finish_step(&mut self) -> Result<(), StoreError> {
         self.handle_storer_outcome();
-        self.handle_link_notices();
+        self.handle_forwarder_events();
         log_failure("reload the application state", self.reload_if_stale());
         self.run_timers();
         self.dispatch_events();
@@ -115,28 +115,28 @@ impl Engine {
     }
 
     /// Handles what the [`Forwarder`] could not, and checks the memory limits if due.
-    pub(super) fn handle_link_notices(&mut self) {
-        while let Some((link, notice)) = self.deferred.notices.pop_front() {
+    pub(super) fn handle_forwarder_events(&mut self) {
+        while let Some((link, forwarder_event)) = self.deferred.forwarder_events.pop_front() {
             let is_backhaul = self.links.is_backhaul(link);
-            match notice {
-                LinkNotice::Disconnected(failure) if self.session_inputs.contains(link) => {
+            match forwarder_event {
+                ForwarderEvent::Disconnected(failure) if self.session_inputs.contains(link) => {
                     // Storing the queued messages can take seconds, in which repairs would wait for the link.
                     self.remove_router_link(link);
                     let input = SessionInput::Disconnected(failure);
                     self.session_inputs.push_item(link, is_backhaul, 0, input);
                 }
-                LinkNotice::Disconnected(failure) | LinkNotice::Failed(failure) => {
+                ForwarderEvent::Disconnected(failure) | ForwarderEvent::Failed(failure) => {
                     self.fail_link(link, failure)
                 }
-                LinkNotice::Rejected(failure) => self.reject_link_with(link, failure),
+                ForwarderEvent::Rejected(failure) => self.reject_link_with(link, failure),
                 _ if self.links.get_link(link).is_none() => {}
-                LinkNotice::Established(peer) => {
+                ForwarderEvent::Established(peer) => {
                     self.handle_established(link, peer);
                     self.enforce_memory_limits(NEW_LINK_INPUT_BYTES);
                 }
                 // A read without messages may hold part of a long one. Behind other reads it keeps
                 // its permit too, so that the driver's limits bound the queue.
-                LinkNotice::SessionMessages(messages, permit) => {
+                ForwarderEvent::SessionMessages(messages, permit) => {
                     if !messages.is_empty() || self.session_inputs.contains(link) {
                         let byte_count = messages.count_bytes();
                         let input = SessionInput::Messages {
@@ -148,15 +148,15 @@ impl Engine {
                             .push_item(link, is_backhaul, byte_count, input);
                     }
                 }
-                LinkNotice::RouterMessage(message) => {
+                ForwarderEvent::RouterMessage(message) => {
                     self.get_forwarder().handle_router_message(link, &message)
                 }
-                LinkNotice::DirectoryMessage(message) => {
+                ForwarderEvent::DirectoryMessage(message) => {
                     self.handle_directory_message(link, &message)
                 }
-                LinkNotice::RelayInfo(message) => self.handle_relay_info(link, &message),
-                LinkNotice::Stalled(is_stalled) => self.handle_stall_change(link, is_stalled),
-                LinkNotice::FileMessage(message) => {
+                ForwarderEvent::RelayInfo(message) => self.handle_relay_info(link, &message),
+                ForwarderEvent::Stalled(is_stalled) => self.handle_stall_change(link, is_stalled),
+                ForwarderEvent::FileMessage(message) => {
                     if let Err(error) = self.files.handle_message(self.app.now, link, &message) {
                         self.reject_link(link, &error);
                     }

@@ -5,7 +5,7 @@ use shardfeed_sync::link::{EgressEvent, Link, Producer, Protocol};
 use shardfeed_sync::session::SessionId;
 use shardfeed_sync::{CircuitId, LinkId, Priority};
 
-use super::forwarder::LinkNotice;
+use super::forwarder::ForwarderEvent;
 use super::{Engine, Forwarder, Output, Storer};
 
 /// Above this, a producer's urgent messages also wait for its turn.
@@ -24,7 +24,7 @@ impl Engine {
     }
 
     pub(super) fn transmit_messages(&mut self) {
-        self.send_notices();
+        self.send_inbox_messages();
         let (mut forwarder, mut storer) = self.split();
         while let Some(link) = forwarder.deferred.session_turns.pop_first() {
             forwarder.queue_bulk_messages(link, Source::Session(&mut storer));
@@ -44,8 +44,8 @@ impl Engine {
             let (mut forwarder, mut storer) = self.split();
             if let Some((link, bytes)) = forwarder.poll_bytes(Some(&mut storer)) {
                 self.outputs.push_back(Output::Transmit(link, bytes));
-            } else if !self.deferred.notices.is_empty() {
-                self.handle_link_notices();
+            } else if !self.deferred.forwarder_events.is_empty() {
+                self.handle_forwarder_events();
             } else if let Some(session) = self.replicator.poll_ready() {
                 self.queue_session_messages(session);
             } else {
@@ -129,10 +129,10 @@ impl Forwarder<'_> {
                 },
                 EgressEvent::Stalled(link, is_stalled) => {
                     self.router.set_link_stalled(self.now, link, is_stalled);
-                    self.push_notice(link, LinkNotice::Stalled(is_stalled));
+                    self.push_forwarder_event(link, ForwarderEvent::Stalled(is_stalled));
                 }
                 EgressEvent::Failed(link, error) => {
-                    self.push_notice(link, LinkNotice::Failed(error.into()))
+                    self.push_forwarder_event(link, ForwarderEvent::Failed(error.into()))
                 }
             }
         }

@@ -16,7 +16,9 @@ impl Network {
         let seal = self.call(exporter, |app| {
             app.create_bundle_seal(&Topic::Group(group_id))
         })?;
-        let sealed_keys = seal.map(|seal| seal.offers).unwrap_or_default();
+        let sealed_keys = seal
+            .map(|seal| seal.pending_invitations)
+            .unwrap_or_default();
         self.call(reader, |app| {
             Ok(sealed_keys
                 .iter()

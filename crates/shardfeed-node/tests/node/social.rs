@@ -152,7 +152,7 @@ fn reactions_reach_an_author_who_is_never_online_with_the_sender() {
 }
 
 #[test]
-fn notices_survive_a_restart_and_a_neighbour_that_sends_one_too() {
+fn inbox_messages_survive_a_restart_and_a_neighbour_that_sends_one_too() {
     let mut village = Village::new();
     let (author, post_id, senders) = village.create_post(["Lan", "Bo"]);
     village.network.connect(senders[0], senders[1]);

@@ -1,14 +1,14 @@
 //! Inboxes: bounded sets of sealed envelopes.
 //!
-//! An envelope is a head whose id is the hash of its bytes and whose sequence is its priority. A
-//! full inbox keeps the greatest (priority, id) pairs, so all holders evict the same envelopes.
-//! Invitations, loss notices and other notices are bounded separately, so that many likes evict neither.
+//! An envelope is a head whose id is the hash of its bytes and whose sequence is its priority. A full
+//! inbox keeps the greatest (priority, id) pairs, so all holders evict the same envelopes. Invitations,
+//! loss messages and other inbox messages are bounded separately, so that many likes evict neither.
 
 mod early_invitations;
 
 use shardfeed_core::batch::{
-    Envelope, INITIAL_PRIORITY_CEILING, InboxCeiling, LOSS_NOTICE_TAGS, MAX_ENVELOPE_BYTES,
-    MAX_LOSS_NOTICES,
+    Envelope, INITIAL_PRIORITY_CEILING, InboxCeiling, LOSS_MESSAGE_TAGS, MAX_ENVELOPE_BYTES,
+    MAX_LOSS_MESSAGES,
 };
 use shardfeed_core::crypto::compute_hash;
 use shardfeed_core::replica::{Head, Origin};
@@ -18,30 +18,30 @@ use super::markers::{Marker, MarkerOwner};
 use super::{Insertion, build_empty_head};
 use crate::{LogKind, LogRow, NewLog, RecordOwner, Scope, Store, StoreError};
 
-/// The number of invitations, and that of notices, that an inbox keeps.
+/// The number of invitations, and that of inbox messages, that an inbox keeps.
 pub const MAX_INBOX_ENVELOPES: usize = 256;
 /// A larger envelope counts as an invitation, so that a full inbox stays below 4 MiB.
-const MAX_NOTICE_BYTES: usize = 4 << 10;
-const MAX_LOSS_NOTICE_BYTES: usize = 1 << 10;
-/// The hash in the head of a loss notice.
-const LOSS_NOTICE_HASH: Hash = Hash([1; 32]);
+const MAX_INBOX_MESSAGE_BYTES: usize = 4 << 10;
+const MAX_LOSS_MESSAGE_BYTES: usize = 1 << 10;
+/// The hash in the head of a loss message.
+const LOSS_MESSAGE_HASH: Hash = Hash([1; 32]);
 
 /// The envelopes of one class evict only each other.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum EnvelopeClass {
     Invitation,
-    Notice,
-    LossNotice,
+    InboxMessage,
+    LossMessage,
 }
 
 impl EnvelopeClass {
-    const ALL: [Self; 3] = [Self::Invitation, Self::Notice, Self::LossNotice];
+    const ALL: [Self; 3] = [Self::Invitation, Self::InboxMessage, Self::LossMessage];
 
     fn from_head(head: &Head) -> Self {
-        if head.hash == LOSS_NOTICE_HASH {
-            Self::LossNotice
+        if head.hash == LOSS_MESSAGE_HASH {
+            Self::LossMessage
         } else if head.hash == Hash::default() {
-            Self::Notice
+            Self::InboxMessage
         } else {
             Self::Invitation
         }
@@ -49,7 +49,7 @@ impl EnvelopeClass {
 
     fn get_capacity(self) -> usize {
         match self {
-            Self::LossNotice => MAX_LOSS_NOTICES,
+            Self::LossMessage => MAX_LOSS_MESSAGES,
             _ => MAX_INBOX_ENVELOPES,
         }
     }
@@ -70,19 +70,20 @@ fn compute_envelope_id(recipient: &UserId, sealed: &[u8]) -> LogId {
     LogId(compute_hash("shardfeed v1 envelope id", &[&recipient.0, sealed]).0)
 }
 
-/// A notice starts with a byte of at least 0x80 and has at most [`MAX_NOTICE_BYTES`]. Its head has the zero hash.
+/// An inbox message starts with a byte of at least 0x80 and has at most [`MAX_INBOX_MESSAGE_BYTES`].
+/// Its head has the zero hash.
 fn build_envelope_head(recipient: &UserId, envelope: &Envelope) -> Head {
     let head = build_empty_head(compute_envelope_id(recipient, &envelope.sealed));
-    let is_notice = envelope.sealed.first().is_some_and(|byte| *byte >= 0x80)
-        && envelope.sealed.len() <= MAX_NOTICE_BYTES;
-    let is_loss_notice = (envelope.sealed.first())
-        .is_some_and(|byte| LOSS_NOTICE_TAGS.contains(byte))
-        && envelope.sealed.len() <= MAX_LOSS_NOTICE_BYTES;
+    let is_inbox_message = envelope.sealed.first().is_some_and(|byte| *byte >= 0x80)
+        && envelope.sealed.len() <= MAX_INBOX_MESSAGE_BYTES;
+    let is_loss_message = (envelope.sealed.first())
+        .is_some_and(|byte| LOSS_MESSAGE_TAGS.contains(byte))
+        && envelope.sealed.len() <= MAX_LOSS_MESSAGE_BYTES;
     Head {
         sequence: envelope.priority,
-        hash: if is_loss_notice {
-            LOSS_NOTICE_HASH
-        } else if is_notice {
+        hash: if is_loss_message {
+            LOSS_MESSAGE_HASH
+        } else if is_inbox_message {
             Hash::default()
         } else {
             head.hash

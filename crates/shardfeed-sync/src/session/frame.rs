@@ -12,7 +12,7 @@ use shardfeed_core::{Topic, UserId};
 
 use super::fragment::BatchPrefix;
 use super::recency::RecencyLimit;
-use super::table::{Answer, Offer, SlotId};
+use super::table::{Answer, SlotId, SlotProposal};
 use crate::ByteCause;
 use crate::MAX_MESSAGE_BYTES;
 use crate::reconcile::{Summary, read_integer, write_integer};
@@ -97,7 +97,7 @@ pub(super) enum Frame<'a> {
         service_digest: Digest,
         buckets: Vec<Digest>,
     },
-    /// The sender has completely handled this many offers, advertisements and pushes.
+    /// The sender has completely handled this many slot proposals, advertisements and pushes.
     Ack {
         count: u64,
     },
@@ -108,7 +108,7 @@ pub(super) enum Frame<'a> {
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub(super) enum TopicFrame<'a> {
-    Offer(Offer),
+    SlotProposal(SlotProposal),
     Answer(Answer),
     Close,
     /// With `is_ahead`, the receiver must pull even if its weight is greater.
@@ -243,13 +243,13 @@ impl<'a> TopicFrame<'a> {
     pub(super) fn needs_ack(&self) -> bool {
         matches!(
             self,
-            Self::Offer(_) | Self::Close | Self::Advertise { .. } | Self::Push { .. }
+            Self::SlotProposal(_) | Self::Close | Self::Advertise { .. } | Self::Push { .. }
         )
     }
 
     fn get_kind(&self) -> u8 {
         match self {
-            Self::Offer(_) => 1,
+            Self::SlotProposal(_) => 1,
             Self::Answer(_) => 2,
             Self::Close => 3,
             Self::Advertise {
@@ -272,7 +272,7 @@ impl<'a> TopicFrame<'a> {
             Self::Close | Self::Retry => {}
             Self::Decline => output.push(0),
             Self::Refusal(reason) => write_bytes(output, &encode_value(reason)),
-            Self::Offer(offer) => offer.encode(output),
+            Self::SlotProposal(proposal) => proposal.encode(output),
             Self::Answer(answer) => answer.encode(output),
             Self::Advertise { state, .. } => state.encode(output),
             Self::Push { state, batch } => {
@@ -312,7 +312,7 @@ impl<'a> TopicFrame<'a> {
 
     fn decode_body(kind: u64, reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
         Ok(match kind {
-            1 => Self::Offer(Offer::decode(reader)?),
+            1 => Self::SlotProposal(SlotProposal::decode(reader)?),
             2 => Self::Answer(Answer::decode(reader)?),
             3 => Self::Close,
             4 | 5 => Self::Advertise {

@@ -330,7 +330,7 @@ mod tests {
     #[test]
     fn a_lock_applies_while_its_first_batch_arrives_or_any_holder_delivers() {
         let (config, topic) = (SessionConfig::default(), Topic::User(UserId([1; 32])));
-        let [claim, first, second, waiter] =
+        let [fetch_lease, first, second, waiter] =
             [0, 1, 2, 3].map(|id| SessionId::Circuit(CircuitId(id)));
         let at_seconds = |seconds| Instant::ZERO + std::time::Duration::from_secs(seconds);
         let mut locks = TopicLocks::default();
@@ -338,9 +338,9 @@ mod tests {
             locks.handle_timeout(at_seconds(seconds), &config, false);
             locks.wait_if_locked(&topic, waiter)
         };
-        locks.acquire_lock(topic, claim, at_seconds(5));
+        locks.acquire_lock(topic, fetch_lease, at_seconds(5));
         assert!(is_locked_at(&mut locks, 4));
-        locks.release_lock(topic, claim);
+        locks.release_lock(topic, fetch_lease);
         locks.acquire_lock(topic, first, at_seconds(9));
         assert!(is_locked_at(&mut locks, 8));
         locks.record_fragment(&topic, first, 20_000);

@@ -7,7 +7,7 @@
 //! A link session first agrees on a table of shared topics, or resumes a saved one, and then
 //! audits all fingerprints. A circuit session covers one topic and finishes when both sides are
 //! equal. The [`Replicator`] owns all sessions, so that each topic is pulled from one peer at a
-//! time. Before a device pulls through a relay, it asks its caller for a LAN claim.
+//! time. Before a device pulls through a relay, it asks its caller for a fetch lease.
 //!
 //! `docs/protocol/session.md` describes the frames and the rules.
 

@@ -16,7 +16,7 @@ use super::frame::{Target, TopicFrame};
 use super::node::{NodeState, ServiceId};
 use super::service::SharedService;
 use super::state::{Session, SessionKind, SharedTopic};
-use super::table::{Answer, Offer, Slot, SlotId, Tag};
+use super::table::{Answer, Slot, SlotId, SlotProposal, Tag};
 use super::{ReplicatorEvent, Result, SessionError, SessionId};
 
 /// The number of private tags on a link is a multiple of this.
@@ -131,7 +131,7 @@ impl Binding {
 
 impl Session {
     /// Whether this end appends slots. It does not depend on who dialled, so a table can resume.
-    pub(super) fn is_offerer(&self, node: &NodeState) -> bool {
+    pub(super) fn is_proposer(&self, node: &NodeState) -> bool {
         match (self.kind, &self.peer) {
             (SessionKind::Uplink, _) => true,
             (SessionKind::Direct | SessionKind::Mesh, Some(peer))
@@ -157,21 +157,23 @@ impl Session {
                 "table frame without a slot of a link",
             ));
         };
-        // Consecutive offers and answers share one refresh of the table.
+        // Consecutive proposals and answers share one refresh of the table.
         if !self.is_table_stale || frame == TopicFrame::Close {
             self.request_budget.charge_request(
                 node.now,
                 self.table.list_slots().len() / SLOTS_PER_HEAD_READ,
             );
         }
-        match (frame, self.is_offerer(node)) {
-            (TopicFrame::Offer(Offer::Named(_)), false) if self.kind != SessionKind::Downlink => {
+        match (frame, self.is_proposer(node)) {
+            (TopicFrame::SlotProposal(SlotProposal::Named(_)), false)
+                if self.kind != SessionKind::Downlink =>
+            {
                 return Err(SessionError::ProtocolViolation(
                     "named offer that is not from a device to a relay",
                 ));
             }
-            (TopicFrame::Offer(offer), false) => {
-                if self.table.append_offer(offer)? != id {
+            (TopicFrame::SlotProposal(proposal), false) => {
+                if self.table.append_proposal(proposal)? != id {
                     return Err(SessionError::ProtocolViolation(
                         "offer with an unexpected slot id",
                     ));
@@ -190,22 +192,22 @@ impl Session {
         Ok(())
     }
 
-    /// Binds, answers, offers and closes slots after a change at either end.
+    /// Binds, answers, proposes and closes slots after a change at either end.
     pub(super) fn refresh_table(&mut self, node: &mut NodeState) -> Result {
         if !self.is_table_stale || self.opening.is_awaiting_hello() {
             return Ok(());
         }
         let mut cache = self.take_candidates(node);
         let candidates = &cache.candidates;
-        let is_offerer = self.is_offerer(node);
-        if is_offerer {
-            self.update_offers(node, candidates)?;
+        let is_proposer = self.is_proposer(node);
+        if is_proposer {
+            self.update_proposals(node, candidates)?;
         } else {
-            self.answer_offers(candidates)?;
+            self.answer_proposals(candidates)?;
         }
         // The end that completes a slot advertises first.
         for id in self.bind_slots(node, candidates)? {
-            if is_offerer == self.table.get_answer(id).is_none() {
+            if is_proposer == self.table.get_answer(id).is_none() {
                 self.advertise_slot(node, id);
             }
         }
@@ -250,7 +252,7 @@ impl Session {
         };
         if self.kind == SessionKind::Downlink {
             let unbound = self.table.list_slots().iter().filter(|slot| !slot.is_bound);
-            let tags = unbound.filter_map(|slot| slot.offer.get_tag());
+            let tags = unbound.filter_map(|slot| slot.proposal.get_tag());
             let known = tags.filter_map(|tag| node.relay_tags.get_key_value(tag));
             return candidates.extend(
                 known.map(|(tag, (key, binding))| (*tag, create_candidate(key, binding.clone()))),
@@ -279,16 +281,16 @@ impl Session {
         }
     }
 
-    fn update_offers(&mut self, node: &mut NodeState, candidates: &Candidates) -> Result {
+    fn update_proposals(&mut self, node: &mut NodeState, candidates: &Candidates) -> Result {
         let mut missing: BTreeSet<_> = candidates
             .iter()
-            .map(|(tag, candidate)| Offer::new_tagged(*tag, candidate.get_selection()))
+            .map(|(tag, candidate)| SlotProposal::new_tagged(*tag, candidate.get_selection()))
             .collect();
         if self.kind == SessionKind::Uplink {
             missing.extend(
                 node.topics
                     .range(..FIRST_PRIVATE_TOPIC)
-                    .map(|(_, local)| Offer::Named(local.subscription.clone())),
+                    .map(|(_, local)| SlotProposal::Named(local.subscription.clone())),
             );
         }
         let private_count = candidates
@@ -302,13 +304,13 @@ impl Session {
             .table
             .list_slots()
             .iter()
-            .filter(|slot| !missing.remove(&slot.offer))
+            .filter(|slot| !missing.remove(&slot.proposal))
             .cloned()
             .collect();
         for slot in obsolete {
             let can_pad = matches!(
-                slot.offer,
-                Offer::Tagged {
+                slot.proposal,
+                SlotProposal::Tagged {
                     is_complete: true,
                     ..
                 }
@@ -322,22 +324,22 @@ impl Session {
         for _ in 0..padding_count {
             let mut tag = Tag::default();
             node.rng.fill_bytes(&mut tag);
-            missing.insert(Offer::Tagged {
+            missing.insert(SlotProposal::Tagged {
                 tag,
                 is_complete: true,
             });
         }
         // The set is ordered by tag, so a slot's id does not reveal whether it is padding.
-        for offer in missing {
-            let id = self.table.append_offer(offer.clone())?;
-            self.send_table_frame(id, TopicFrame::Offer(offer));
+        for proposal in missing {
+            let id = self.table.append_proposal(proposal.clone())?;
+            self.send_table_frame(id, TopicFrame::SlotProposal(proposal));
         }
         Ok(())
     }
 
-    fn answer_offers(&mut self, candidates: &Candidates) -> Result {
+    fn answer_proposals(&mut self, candidates: &Candidates) -> Result {
         let recognized = self.table.list_slots().iter().filter_map(|slot| {
-            let tag = slot.offer.get_tag()?;
+            let tag = slot.proposal.get_tag()?;
             Some((slot.id, *tag, candidates.get(tag)?))
         });
         let (answered, unanswered): (Vec<_>, Vec<_>) =
@@ -361,7 +363,8 @@ impl Session {
     /// no longer match a local topic or service.
     fn bind_slots(&mut self, node: &mut NodeState, candidates: &Candidates) -> Result<Vec<SlotId>> {
         let is_complete = |slot: &Slot| {
-            matches!(slot.offer, Offer::Named(_)) || self.table.get_answer(slot.id).is_some()
+            matches!(slot.proposal, SlotProposal::Named(_))
+                || self.table.get_answer(slot.id).is_some()
         };
         let unbound: Vec<_> = self
             .table
@@ -394,7 +397,7 @@ impl Session {
         candidates: &Candidates,
         slot: &Slot,
     ) -> Result<Option<Binding>> {
-        if let Offer::Named(subscription) = &slot.offer {
+        if let SlotProposal::Named(subscription) = &slot.proposal {
             let is_subscribed = || {
                 node.topics
                     .get(&subscription.topic)
@@ -403,7 +406,7 @@ impl Session {
             let is_current = self.kind == SessionKind::Downlink || is_subscribed();
             return Ok(is_current.then(|| Binding::Topic(subscription.clone())));
         }
-        let candidate = slot.offer.get_tag().and_then(|tag| candidates.get(tag));
+        let candidate = slot.proposal.get_tag().and_then(|tag| candidates.get(tag));
         let (Some(candidate), Some(answer)) = (candidate, self.table.get_answer(slot.id)) else {
             return Ok(None);
         };
@@ -413,9 +416,9 @@ impl Session {
                 "answer without proof of the key",
             ));
         }
-        let (local, remote) = match self.is_offerer(node) {
-            true => (slot.offer.get_selection(), &answer.selection),
-            false => (&answer.selection, slot.offer.get_selection()),
+        let (local, remote) = match self.is_proposer(node) {
+            true => (slot.proposal.get_selection(), &answer.selection),
+            false => (&answer.selection, slot.proposal.get_selection()),
         };
         Ok((local == candidate.get_selection()).then(|| candidate.narrow_binding(remote)))
     }
@@ -449,8 +452,8 @@ impl Session {
                         is_shared: true,
                     });
                 }
-                match &mut slot.offer {
-                    Offer::Named(named) => *named = subscription,
+                match &mut slot.proposal {
+                    SlotProposal::Named(named) => *named = subscription,
                     _ => _ = self.tagged_topics.insert(id, subscription),
                 }
             }
@@ -459,7 +462,7 @@ impl Session {
         Ok(())
     }
 
-    /// Removes a slot at both ends. The offerer offers it again if it still subscribes.
+    /// Removes a slot at both ends. The proposer proposes it again if it still subscribes.
     pub(super) fn close_slot(&mut self, node: &mut NodeState, id: SlotId) {
         self.remove_slot(node, id);
         self.send_table_frame(id, TopicFrame::Close);

@@ -284,7 +284,7 @@ impl Session {
                 self.report_synced(node, &shared.subscription, audit.position);
             }
         }
-        if service_digest != audit.service_digest && self.is_offerer(node) {
+        if service_digest != audit.service_digest && self.is_proposer(node) {
             for slot in self.services.keys().copied().collect::<Vec<_>>() {
                 self.send_service_digest(node, slot);
             }

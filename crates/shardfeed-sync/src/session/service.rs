@@ -99,7 +99,7 @@ impl Session {
             return;
         };
         let is_equal = self.compute_service_digest(node, slot) == Some(digest);
-        let is_offerer = self.is_offerer(node);
+        let is_proposer = self.is_proposer(node);
         let Some(service) = self.services.get_mut(&slot) else {
             return;
         };
@@ -112,7 +112,7 @@ impl Session {
             *service = SharedService::new(service.id);
         } else if may_postpone && local.busy_until > Some(node.now) {
             (service.is_postponed, service.retry_at) = (true, local.busy_until);
-        } else if is_offerer {
+        } else if is_proposer {
             self.send_service_digest(node, slot);
         } else {
             local.busy_until = Some(node.now + MAX_BUSY_DURATION);

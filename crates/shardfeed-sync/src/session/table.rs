@@ -23,7 +23,7 @@ pub(super) type SlotId = u32;
 pub(super) type Tag = [u8; 10];
 
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Offer {
+pub(super) enum SlotProposal {
     /// A public subscription sent to a relay. It needs no answer.
     Named(Arc<Subscription>),
     /// Recognisable only by a peer that holds the same topic or key. It selects everything or all
@@ -45,7 +45,7 @@ pub(super) struct Slot {
     pub(super) id: SlotId,
     /// Whether this end has resolved the slot to a local topic or service.
     pub(super) is_bound: bool,
-    pub(super) offer: Offer,
+    pub(super) proposal: SlotProposal,
 }
 
 #[derive(Debug, Default)]
@@ -99,7 +99,7 @@ impl SlotTable {
             && self
                 .slots
                 .iter()
-                .any(|slot| slot.offer.get_tag() == Some(tag))
+                .any(|slot| slot.proposal.get_tag() == Some(tag))
     }
 
     pub(super) fn get_answer(&self, id: SlotId) -> Option<&Answer> {
@@ -110,20 +110,20 @@ impl SlotTable {
         self.find_index(id).map(|index| &mut self.slots[index])
     }
 
-    pub(super) fn append_offer(&mut self, offer: Offer) -> Result<SlotId> {
+    pub(super) fn append_proposal(&mut self, proposal: SlotProposal) -> Result<SlotId> {
         check_limit("subscriptions on a link", self.slots.len() + 1, MAX_SLOTS)?;
-        add_purposes(&mut self.offered_purpose_count, offer.get_selection())?;
+        add_purposes(&mut self.offered_purpose_count, proposal.get_selection())?;
         let id = self.next_id;
         self.next_id = id
             .checked_add(1)
             .ok_or(SessionError::ProtocolViolation("slot ids are exhausted"))?;
-        for (index, mask) in offer.get_tag().into_iter().flat_map(compute_filter_bits) {
+        for (index, mask) in proposal.get_tag().into_iter().flat_map(compute_filter_bits) {
             self.tag_filter[index] |= mask;
         }
         self.slots.push(Slot {
             id,
             is_bound: false,
-            offer,
+            proposal,
         });
         Ok(id)
     }
@@ -133,7 +133,7 @@ impl SlotTable {
         let Some(slot) = self.get_slot(id) else {
             return Ok(());
         };
-        if matches!(slot.offer, Offer::Named(_)) || self.answers.contains_key(&id) {
+        if matches!(slot.proposal, SlotProposal::Named(_)) || self.answers.contains_key(&id) {
             return Err(SessionError::ProtocolViolation(
                 "answer to a slot that expects none",
             ));
@@ -146,7 +146,7 @@ impl SlotTable {
     pub(super) fn remove_slot(&mut self, id: SlotId) {
         if let Some(index) = self.find_index(id) {
             self.offered_purpose_count -=
-                count_purposes(self.slots.remove(index).offer.get_selection());
+                count_purposes(self.slots.remove(index).proposal.get_selection());
         }
         if let Some(answer) = self.answers.remove(&id) {
             self.answered_purpose_count -= count_purposes(&answer.selection);
@@ -161,7 +161,7 @@ impl SlotTable {
     pub(super) fn encode(&self, output: &mut Vec<u8>) {
         output.extend(self.salt.0);
         for slot in &self.slots {
-            slot.offer.encode(output);
+            slot.proposal.encode(output);
             let answer = self.get_answer(slot.id);
             output.push(u8::from(answer.is_some()));
             if let Some(answer) = answer {
@@ -174,7 +174,7 @@ impl SlotTable {
         let mut reader = Reader::new(input);
         let mut table = Self::new(Hash(reader.read_array()?));
         while !reader.is_empty() {
-            let id = table.append_offer(Offer::decode(&mut reader)?)?;
+            let id = table.append_proposal(SlotProposal::decode(&mut reader)?)?;
             if reader.read_u8()? != 0 {
                 table.insert_answer(id, Answer::decode(&mut reader)?)?;
             }
@@ -200,7 +200,7 @@ fn add_purposes(purpose_count: &mut usize, selection: &Selection) -> Result {
     )
 }
 
-impl Offer {
+impl SlotProposal {
     pub(super) fn new_tagged(tag: Tag, selection: &Selection) -> Self {
         match selection {
             Selection::Complete | Selection::AllPurposes => Self::Tagged {

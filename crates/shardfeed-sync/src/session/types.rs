@@ -124,8 +124,8 @@ pub enum ReplicatorEvent {
         is_refused: bool,
     },
     /// A session is about to pull a topic through a relay, which other devices on the LAN may also do.
-    /// It waits for [`handle_claim_answer`](super::Replicator::handle_claim_answer).
-    ClaimRequested {
+    /// It waits for [`handle_fetch_lease_answer`](super::Replicator::handle_fetch_lease_answer).
+    FetchLeaseRequested {
         /// The session.
         session: SessionId,
         /// The topic.
@@ -133,13 +133,13 @@ pub enum ReplicatorEvent {
         /// The expected size of the response.
         byte_count: usize,
     },
-    /// A live entry waits for the pull that requested a claim of this topic, if there is one.
-    ClaimExpedited {
+    /// A live entry waits for the pull that requested a fetch lease of this topic, if there is one.
+    FetchLeaseExpedited {
         /// The topic.
         topic: Topic,
     },
-    /// The pull for which a claim was requested has ended, or is no longer needed.
-    ClaimReleased {
+    /// The pull for which a fetch lease was requested has ended, or is no longer needed.
+    FetchLeaseReleased {
         /// The session.
         session: SessionId,
         /// The topic.

@@ -72,7 +72,7 @@ impl Subscribers {
                 };
                 context
                     .replicator
-                    .handle_claim_answer(now, session, &topic, is_granted);
+                    .handle_fetch_lease_answer(now, session, &topic, is_granted);
             }
             ClaimEvent::Awaited(is_awaited) => {
                 context.replicator.set_awaited(now, topic, is_awaited)

@@ -13,22 +13,22 @@ use super::{Keeper, Reference};
 use crate::{App, Result};
 
 shardfeed_store::define_tables! {
-    /// The losses that no notice has reported yet, each under its own encoding.
+    /// The losses that no loss message has reported yet, each under its own encoding.
     const UNREPORTED_LOSSES: Table<Vec<u8>, Loss> = ("volatile/files/losses", Salvaged, User);
 }
 
-/// Losses wait at least this long, and notices are this far apart, so that one covers many.
-const NOTICE_DELAY: Duration = Duration::from_millis(500);
-const NOTICE_INTERVAL: Duration = Duration::from_secs(5);
-/// A notice about more entries names none, and applies to all.
-const NOTICE_ENTRY_COUNT_MAX: usize = 240;
+/// Losses wait at least this long, and loss messages are this far apart, so that one covers many.
+const INBOX_MESSAGE_DELAY: Duration = Duration::from_millis(500);
+const INBOX_MESSAGE_INTERVAL: Duration = Duration::from_secs(5);
+/// A loss message about more entries names none, and applies to all.
+const INBOX_MESSAGE_ENTRY_COUNT_MAX: usize = 240;
 
 /// The author, topic, log and sequence of an entry.
 type Loss = (UserId, Topic, LogId, u64);
 
-/// The content of a notice. Only a node that knows a group's id can tell that it refers to that group.
+/// The content of a loss message. Only a node that knows a group's id can tell that it refers to that group.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct FileLossNotice {
+pub(crate) struct FileLossMessage {
     nonce: [u8; 8],
     /// Identifies the topic and the keeper.
     keeper_tag: [u8; 8],
@@ -74,24 +74,24 @@ impl App {
             (_, None) => return Ok(()),
         };
         let loss: Loss = (author, entry.topic, entry.log_id, entry.sequence);
-        self.schedule_loss_notices();
+        self.schedule_loss_messages();
         Ok(self
             .store
             .put_row(UNREPORTED_LOSSES, &encode_value(&loss), &loss)?)
     }
 
-    pub(super) fn schedule_loss_notices(&mut self) {
+    pub(super) fn schedule_loss_messages(&mut self) {
         let schedule = &mut self.attachments.losses;
-        let due_at = (self.now + NOTICE_DELAY).max(schedule.next_allowed_at);
+        let due_at = (self.now + INBOX_MESSAGE_DELAY).max(schedule.next_allowed_at);
         schedule.due_at.get_or_insert(due_at);
     }
 
-    pub(super) fn send_due_loss_notices(&mut self) -> Result<()> {
+    pub(super) fn send_due_loss_messages(&mut self) -> Result<()> {
         let (now, schedule) = (self.now, &mut self.attachments.losses);
         if schedule.due_at.is_none_or(|due_at| due_at > now) {
             return Ok(());
         }
-        schedule.due_at = Some(now + NOTICE_INTERVAL);
+        schedule.due_at = Some(now + INBOX_MESSAGE_INTERVAL);
         if self.store.is_disk_full() {
             return Ok(());
         }
@@ -104,23 +104,24 @@ impl App {
             self.store.delete_row(UNREPORTED_LOSSES, &key)?;
         }
         for ((author, topic), entries) in losses {
-            let is_named = entries.len() <= NOTICE_ENTRY_COUNT_MAX;
-            let notice = self.build_file_loss_notice(topic, if is_named { &entries } else { &[] });
-            self.send_file_loss_notice(author, &notice)?;
-            self.attachments.losses.next_allowed_at = now + NOTICE_INTERVAL;
+            let is_named = entries.len() <= INBOX_MESSAGE_ENTRY_COUNT_MAX;
+            let inbox_message =
+                self.build_file_loss_message(topic, if is_named { &entries } else { &[] });
+            self.send_file_loss_message(author, &inbox_message)?;
+            self.attachments.losses.next_allowed_at = now + INBOX_MESSAGE_INTERVAL;
         }
         self.attachments.losses.due_at = None;
         Ok(())
     }
 
-    /// Builds the notice for the files of `entries`, or of all entries of `topic` if that is empty.
-    pub(crate) fn build_file_loss_notice(
+    /// Builds the loss message for the files of `entries`, or of all entries of `topic` if that is empty.
+    pub(crate) fn build_file_loss_message(
         &mut self,
         topic: Topic,
         entries: &[(LogId, u64)],
-    ) -> FileLossNotice {
+    ) -> FileLossMessage {
         let nonce: [u8; 8] = self.rng.random();
-        FileLossNotice {
+        FileLossMessage {
             nonce,
             keeper_tag: compute_tag(&(nonce, topic, self.get_local_keeper(topic))),
             entry_tags: entries
@@ -130,30 +131,34 @@ impl App {
         }
     }
 
-    /// Discards the confirmations that `notices` withdraw, and queues those files.
-    pub(crate) fn handle_file_loss_notices(&mut self, notices: &[FileLossNotice]) -> Result<()> {
-        if notices.is_empty() {
+    /// Discards the confirmations that `inbox_messages` withdraw, and queues those files.
+    pub(crate) fn handle_file_loss_messages(
+        &mut self,
+        inbox_messages: &[FileLossMessage],
+    ) -> Result<()> {
+        if inbox_messages.is_empty() {
             return Ok(());
         }
-        let mut notices_by_keeper = BTreeMap::new();
+        let mut inbox_messages_by_keeper = BTreeMap::new();
         for reference in self.list_topic_references(true, None)? {
             let (topic, entry) = (
                 reference.entry.topic,
                 (reference.entry.log_id, reference.entry.sequence),
             );
             for &keeper in &reference.keepers {
-                let matching = notices_by_keeper
+                let matching = inbox_messages_by_keeper
                     .entry(encode_value(&(topic, keeper)))
                     .or_insert_with(|| {
-                        Vec::from_iter(notices.iter().filter(|notice| {
-                            notice.keeper_tag == compute_tag(&(notice.nonce, topic, keeper))
+                        Vec::from_iter(inbox_messages.iter().filter(|inbox_message| {
+                            inbox_message.keeper_tag
+                                == compute_tag(&(inbox_message.nonce, topic, keeper))
                         }))
                     });
-                if matching.iter().any(|notice| {
-                    notice.entry_tags.is_empty()
-                        || notice
+                if matching.iter().any(|inbox_message| {
+                    inbox_message.entry_tags.is_empty()
+                        || inbox_message
                             .entry_tags
-                            .contains(&compute_tag(&(notice.nonce, entry)))
+                            .contains(&compute_tag(&(inbox_message.nonce, entry)))
                 }) {
                     self.handle_lost_copy(&reference.encode_key(), keeper)?;
                 }
@@ -162,9 +167,9 @@ impl App {
         Ok(())
     }
 
-    /// The inbox may have dropped notices that this device has not read. Relays and mirrors are
+    /// The inbox may have dropped loss messages that this device has not read. Relays and mirrors are
     /// asked what they hold, and the confirmations of other keepers are discarded.
-    pub(crate) fn handle_missed_loss_notices(&mut self) -> Result<()> {
+    pub(crate) fn handle_missed_loss_messages(&mut self) -> Result<()> {
         let mut mirrored_ids = BTreeSet::new();
         for reference in self.list_topic_references(true, None)? {
             for &keeper in &reference.keepers {

@@ -24,7 +24,7 @@ pub(crate) use self::copy::LocalCopy;
 use self::damage::ReferenceCheck;
 use self::forwarded::ForwardedFiles;
 use self::losses::LossSchedule;
-pub(crate) use self::losses::{FileLossNotice, compute_tag};
+pub(crate) use self::losses::{FileLossMessage, compute_tag};
 pub use self::quota::MAX_REPLICA_BYTES;
 pub(crate) use self::readers::{OWN_DEVICE_TAG, ReaderRelation, ReaderTag};
 pub(super) use self::reference::restore_mirrored_references;
@@ -61,7 +61,7 @@ impl App {
         self.load_uploads()?;
         self.start_file_checks()?;
         self.start_forwarded_files();
-        self.schedule_loss_notices();
+        self.schedule_loss_messages();
         for group_id in self.list_known_group_ids() {
             self.mark_inventory_changed(group_id);
         }
@@ -69,11 +69,11 @@ impl App {
         self.mark_own_references_changed(None)
     }
 
-    /// Runs the scans, checks and notices that are due.
+    /// Runs the scans, checks and loss messages that are due.
     pub(crate) fn handle_attachments_timeout(&mut self) -> Result<()> {
         self.handle_scan_timeout()
             .and(self.run_file_checks())
-            .and(self.send_due_loss_notices())
+            .and(self.send_due_loss_messages())
             .and(self.delete_unnamed_files())
     }
 

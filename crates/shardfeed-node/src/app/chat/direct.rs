@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use serde::{Deserialize, Serialize};
-use shardfeed_core::group::{Claim, GroupKind, Role, Standing};
+use shardfeed_core::group::{GroupKind, Role, Standing, Statement};
 use shardfeed_core::log::{EntryKind, PayloadHeader};
 use shardfeed_core::{GroupId, Topic, UserId};
 use shardfeed_store::LogRow;
@@ -92,7 +92,10 @@ impl App {
         if let Some(partner) = record.get_partner()
             && record.require_role(Role::Admin).is_ok()
             && self.get_details(group_id)?.partner_state == PartnerState::Invited
-            && !self.groups.offers.contains_key(&(partner, group_id))
+            && !self
+                .groups
+                .pending_invitations
+                .contains_key(&(partner, group_id))
             && self.is_device_linked()
             && !self.store.is_blocked(&partner)?
             && let Standing::Active(invitee, _) = self
@@ -101,7 +104,7 @@ impl App {
                 .get_user_standing(&partner)
             && !self.has_any_log(group_id, invitee)?
         {
-            self.offer_claim(group_id, Claim::Listed(invitee), invitee, Role::Member)?;
+            self.offer_statement(group_id, Statement::Listed(invitee), invitee, Role::Member)?;
         }
         Ok(())
     }

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use shardfeed_core::group::{Attestation, Author, Claim, EpochKey, OperationBody, Role, Standing};
+use shardfeed_core::group::{
+    Attestation, Author, EpochKey, OperationBody, Role, Standing, Statement,
+};
 use shardfeed_core::replica::{Origin, Replica};
 use shardfeed_core::tree::{Authority, DeviceStatus};
 use shardfeed_core::{DeviceId, GroupId, Topic};
@@ -38,7 +40,7 @@ impl App {
         attestation: Box<Attestation>,
     ) -> Result<()> {
         let ledger = self.load_ledger(group_id)?;
-        if let Claim::Invited(membership, role) = attestation.claim
+        if let Statement::Invited(membership, role) = attestation.statement
             && membership == peer.membership
             && membership == ledger.roster.get_next_membership(&membership.user_id)
             && self.get_record(group_id)?.state == GroupState::Member

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use shardfeed_core::group::{
-    AdminAction, Author, Change, Claim, EpochKey, Membership, Operation, OperationBody,
-    OperationGraph, RemovalNotice, Role, Roster, Standing, VerifiedOperation,
+    AdminAction, Author, Change, EpochKey, Membership, Operation, OperationBody, OperationGraph,
+    RemovalProof, Role, Roster, Standing, Statement, VerifiedOperation,
 };
 use shardfeed_core::log::PayloadHeader;
 use shardfeed_core::replica::{LogRequest, Replica};
@@ -30,7 +30,7 @@ fn list_inviters(
     let inviter = hello
         .invitation
         .as_ref()
-        .filter(|invitation| matches!(invitation.claim, Claim::Invited(invitee, _) if invitee.user_id == peer.membership.user_id))
+        .filter(|invitation| matches!(invitation.statement, Statement::Invited(invitee, _) if invitee.user_id == peer.membership.user_id))
         .and_then(|invitation| invitation.verify_signer(&group_id).ok());
     let inviters = additions.list_inviters(peer.membership, |inviter| {
         ledger.roster.get_role(inviter).is_none()
@@ -78,28 +78,28 @@ impl App {
         is_missing: impl Fn(&VerifiedOperation) -> bool,
     ) -> Result<Verdict> {
         for author in [peer].into_iter().chain(inviters) {
-            if let Some(notice) =
-                RemovalNotice::build(&ledger.roster, &ledger.graph, author.membership)
+            if let Some(removal_proof) =
+                RemovalProof::build(&ledger.roster, &ledger.graph, author.membership)
             {
-                let notice = match author == peer {
+                let removal_proof = match author == peer {
                     true => self
-                        .strengthen_notice(
+                        .strengthen_removal_proof(
                             group_id,
                             ledger,
                             merged_graph,
                             peer.membership,
-                            notice.with_departure_cut_offs(&ledger.graph),
+                            removal_proof.with_departure_cut_offs(&ledger.graph),
                         )?
                         .with_exclusion_cut_offs(&ledger.roster, &ledger.graph, peer.membership),
-                    false => RemovalNotice::build_filtered(
+                    false => RemovalProof::build_filtered(
                         &ledger.roster,
                         &ledger.graph,
                         author.membership,
                         &is_missing,
                     )
-                    .unwrap_or(notice),
+                    .unwrap_or(removal_proof),
                 };
-                return Ok(Verdict::Removed(Box::new(notice)));
+                return Ok(Verdict::Removed(Box::new(removal_proof)));
             }
         }
         let device_ids = Vec::from_iter(inviters.iter().map(|inviter| inviter.device_id));
@@ -132,19 +132,19 @@ impl App {
     }
 
     /// Signs the exclusion of `target` again if this user is senior to `target`, and `target` may refuse
-    /// the notice: it may hold `merged_graph` only in part and take the remover for overruled, or take
-    /// itself for senior to it. A notice proves no void appointment, and no demotion by release 0.2.0.
-    fn strengthen_notice(
+    /// the removal proof: it may hold `merged_graph` only in part and take the remover for overruled, or take
+    /// itself for senior to it. A removal proof proves no void appointment, and no demotion by release 0.2.0.
+    fn strengthen_removal_proof(
         &mut self,
         group_id: GroupId,
         ledger: &Ledger,
         merged_graph: &OperationGraph,
         target: Membership,
-        notice: RemovalNotice,
-    ) -> Result<RemovalNotice> {
+        removal_proof: RemovalProof,
+    ) -> Result<RemovalProof> {
         let (roster, remover, record) = (
             &ledger.roster,
-            notice.get_removal().get_signer(),
+            removal_proof.get_removal().get_signer(),
             self.get_record(group_id)?,
         );
         let may_be_senior = if roster.was_admin(&target) {
@@ -158,14 +158,15 @@ impl App {
             || record.require_role(Role::Admin).is_err()
             || !is_senior(&target)
             || !(may_be_senior && is_senior(&remover)
-                || notice.is_truncated()
+                || removal_proof.is_truncated()
                 || may_be_overruled(merged_graph, remover.user_id, target.user_id)
-                || (notice.verify_remover(&group_id, roster, &ledger.graph, target)).is_none())
+                || (removal_proof.verify_remover(&group_id, roster, &ledger.graph, target))
+                    .is_none())
         {
-            return Ok(notice);
+            return Ok(removal_proof);
         }
-        let removal = self.sign_claim(group_id, Claim::Removed(target))?;
-        Ok(RemovalNotice::from_removal(
+        let removal = self.sign_statement(group_id, Statement::Removed(target))?;
+        Ok(RemovalProof::from_removal(
             roster,
             &ledger.graph,
             target,

@@ -36,10 +36,10 @@ pub(crate) struct BundleSeal {
     pub(crate) group_id: GroupId,
     /// Seals the topic's batches.
     pub(crate) key: Secret,
-    /// Seals `offers`.
+    /// Seals `pending_invitations`.
     pub(crate) control_key: Secret,
     /// The epoch key that yields `key`, sealed to each device that may lack it.
-    pub(crate) offers: Vec<Vec<u8>>,
+    pub(crate) pending_invitations: Vec<Vec<u8>>,
     /// The group's current epoch key, or one that was drawn for this export.
     epoch_key: EpochKey,
     removal_digest: Hash,
@@ -127,7 +127,7 @@ impl App {
             Topic::PrivateShards(_) => epoch_key.derive_shard_key(),
             _ => Some(epoch_key.derive_sync_key()),
         };
-        let offers = match needs_offers {
+        let pending_invitations = match needs_offers {
             true => self.seal_to_roster(group_id, &epoch_key)?,
             false => Vec::new(),
         };
@@ -136,7 +136,7 @@ impl App {
             group_id,
             key,
             control_key,
-            offers,
+            pending_invitations,
             epoch_key,
             removal_digest,
         }))
@@ -316,7 +316,7 @@ impl App {
         Ok(())
     }
 
-    /// Opens one of [`BundleSeal::offers`] if it is addressed to this device.
+    /// Opens one of [`BundleSeal::pending_invitations`] if it is addressed to this device.
     pub(crate) fn open_current_key(&self, group_id: GroupId, sealed: &[u8]) -> Option<EpochKey> {
         let plaintext = self
             .get_device_keys()

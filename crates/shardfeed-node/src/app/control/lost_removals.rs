@@ -2,7 +2,7 @@
 //!
 //! A wiped or restored disk can hold the only copy of a removal. No operation then shows that it is
 //! void, and a member that accepts the device may just be behind. Only the signer can tell the two
-//! apart. To any other member, an excluded device passes on a record of its notice.
+//! apart. To any other member, an excluded device passes on a record of its removal proof.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -10,8 +10,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shardfeed_core::crypto::{DecryptionKey, EncryptionKey};
 use shardfeed_core::group::{
-    Attestation, Author, Claim, CutOff, MAX_ENVELOPE_RECIPIENTS, Membership, OperationBody,
-    RemovalNotice, RemovedParties, Role, Standing, open_envelope, seal_envelope,
+    Attestation, Author, CutOff, MAX_ENVELOPE_RECIPIENTS, Membership, OperationBody, RemovalProof,
+    RemovedParties, Role, Standing, Statement, open_envelope, seal_envelope,
 };
 use shardfeed_core::{GroupId, UserId};
 
@@ -19,10 +19,10 @@ use crate::app::membership::{GroupState, MAX_CUT_OFFS};
 use crate::{App, Result};
 
 shardfeed_store::define_tables! {
-    /// Maps a group to the attestation in the notice that excluded this user.
-    const EXCLUSION_NOTICES: Table<GroupId, Attestation> = ("exclusion notices/v1", Copied, User);
-    /// Maps a group to the cut-offs in that notice, and the heads of the user's logs when it arrived.
-    const NOTICE_HEADS: Table<GroupId, Vec<CutOff>> = ("exclusion notice heads/v1", Copied, User);
+    /// Maps a group to the attestation in the removal proof that excluded this user.
+    const EXCLUSION_PROOFS: Table<GroupId, Attestation> = ("exclusion notices/v1", Copied, User);
+    /// Maps a group to the cut-offs in that removal proof, and the heads of the user's logs when it arrived.
+    const REMOVAL_PROOF_HEADS: Table<GroupId, Vec<CutOff>> = ("exclusion notice heads/v1", Copied, User);
     const REFUSAL_SOURCES: Table<GroupId, RefusalSource> = ("refusal sources/v1", Copied, User);
 }
 
@@ -70,34 +70,34 @@ impl App {
 
     pub(in crate::app) fn delete_refusal_source(&mut self, group_id: GroupId) -> Result<()> {
         self.store.delete_row(REFUSAL_SOURCES, &group_id)?;
-        self.store.delete_row(EXCLUSION_NOTICES, &group_id)?;
-        self.store.delete_row(NOTICE_HEADS, &group_id)?;
+        self.store.delete_row(EXCLUSION_PROOFS, &group_id)?;
+        self.store.delete_row(REMOVAL_PROOF_HEADS, &group_id)?;
         Ok(())
     }
 
-    pub(super) fn save_exclusion_notice(
+    pub(super) fn save_exclusion_proof(
         &mut self,
         group_id: GroupId,
-        notice: &RemovalNotice,
+        removal_proof: &RemovalProof,
     ) -> Result<()> {
         let mut heads = self.list_own_cut_offs(group_id, self.get_record(group_id)?.membership)?;
-        heads.extend(notice.iter_cut_offs());
-        self.store.put_row(NOTICE_HEADS, &group_id, &heads)?;
+        heads.extend(removal_proof.iter_cut_offs());
+        self.store.put_row(REMOVAL_PROOF_HEADS, &group_id, &heads)?;
         Ok(self
             .store
-            .put_row(EXCLUSION_NOTICES, &group_id, notice.get_removal())?)
+            .put_row(EXCLUSION_PROOFS, &group_id, removal_proof.get_removal())?)
     }
 
     /// Lists the cut-offs for a record of the exclusion of `membership`. They also cover the messages
-    /// that this device has purged since the notice, or never held.
+    /// that this device has purged since the removal proof, or never held.
     fn list_record_cut_offs(
         &mut self,
         group_id: GroupId,
         membership: Membership,
     ) -> Result<Vec<CutOff>> {
         let mut cut_offs = self.list_own_cut_offs(group_id, membership)?;
-        let heads: Option<Vec<CutOff>> = self.store.get_row(NOTICE_HEADS, &group_id)?;
-        // The cut-offs in a notice are unsigned, so they do not apply to operations.
+        let heads: Option<Vec<CutOff>> = self.store.get_row(REMOVAL_PROOF_HEADS, &group_id)?;
+        // The cut-offs in a removal proof are unsigned, so they do not apply to operations.
         let membership_log_ids = self.load_ledger(group_id)?.graph.collect_log_ids();
         for head in heads.into_iter().flatten() {
             match cut_offs.iter_mut().find(|held| held.log_id == head.log_id) {
@@ -111,7 +111,7 @@ impl App {
         Ok(cut_offs)
     }
 
-    /// Appends the notice that excluded this user, if no held operation decides the matter. Returns
+    /// Appends the removal proof that excluded this user, if no held operation decides the matter. Returns
     /// whether it did. The caller recomputes the group afterwards.
     pub(super) fn record_own_exclusion(&mut self, group_id: GroupId) -> Result<bool> {
         let record = self.get_record(group_id)?;
@@ -124,12 +124,12 @@ impl App {
         }
         let (Some(source), Some(attestation)) = (
             self.find_unconfirmed_source(group_id)?,
-            self.store.get_row(EXCLUSION_NOTICES, &group_id)?,
+            self.store.get_row(EXCLUSION_PROOFS, &group_id)?,
         ) else {
             return Ok(false);
         };
-        if attestation.claim != Claim::Removed(source.membership)
-            // The notice of a departure is no exclusion, and a second departure can void operations.
+        if attestation.statement != Statement::Removed(source.membership)
+            // The proof of a departure is no exclusion, and a second departure can void operations.
             || source.remover.membership == source.membership
             || state == GroupState::Joining && !self.would_resume_ended_admission(group_id)?
             || self
@@ -198,7 +198,7 @@ impl App {
             &group_id.0,
             &mut self.rng,
         );
-        self.send_notice(user_id, envelope)
+        self.send_inbox_message(user_id, envelope)
     }
 
     /// Starts a removal check if `sealed` is from [`Self::send_check_request`] and one of `keys` opens it.

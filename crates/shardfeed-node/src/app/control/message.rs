@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use shardfeed_core::codec::{DecodeError, decode_value, encode_value};
 use shardfeed_core::crypto::compute_hash;
-use shardfeed_core::group::{Attestation, EpochKey, RemovalNotice};
+use shardfeed_core::group::{Attestation, EpochKey, RemovalProof};
 use shardfeed_core::replica::Head;
 use shardfeed_core::tree::{AuthorityProof, DeviceCertificate};
 use shardfeed_core::{GroupId, Hash};
@@ -92,7 +92,7 @@ impl BlindedHead {
 pub(in crate::app) enum Verdict {
     /// The peer is on the roster. These are the keys that it lacks.
     Accepted(Vec<EpochKey>),
-    Removed(Box<RemovalNotice>),
+    Removed(Box<RemovalProof>),
     Refused,
     /// The device that invited the peer, or one of its inviters, was revoked.
     InviterRevoked(Box<DeviceCertificate>),

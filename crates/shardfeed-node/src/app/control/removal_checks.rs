@@ -1,12 +1,12 @@
 //! A former member's side of the control channel.
 //!
-//! After a device saw its notice, an admin can lift a suspension or confirm an addition, and a
+//! After a device saw its removal proof, an admin can lift a suspension or confirm an addition, and a
 //! revocation can void a departure. The device therefore asks again, at doubling intervals.
 
 use std::time::Duration;
 
 use shardfeed_core::GroupId;
-use shardfeed_core::group::{Author, Claim, Standing, Visibility};
+use shardfeed_core::group::{Author, Standing, Statement, Visibility};
 
 use super::lost_removals::Signer;
 use super::message::Verdict;
@@ -24,8 +24,8 @@ const EARLY_EXCLUSION_CHECKS: u32 = 3;
 /// Returns the device that signed the proof in `refusal`, which named `remover`.
 fn find_proof_signer(group_id: GroupId, refusal: &Verdict, remover: Author) -> Option<Signer> {
     let (author, certificate) = match refusal {
-        Verdict::Removed(notice) => {
-            let removal = notice.get_removal();
+        Verdict::Removed(removal_proof) => {
+            let removal = removal_proof.get_removal();
             (
                 removal.verify_signer(&group_id).ok()?,
                 &removal.proof.certificate,
@@ -108,8 +108,9 @@ impl App {
         Ok(())
     }
 
-    /// Makes the departure that a removed device signed final, if this device is the primary. A
-    /// primary that has left names no cut-offs, and the user's other devices refuse that signer's notice.
+    /// Makes the departure that a removed device signed final, if this device is the primary. A primary
+    /// that has left names no cut-offs, and the user's other devices refuse that signer's removal
+    /// proof.
     pub(in crate::app) fn share_revoked_departure(&mut self, group_id: GroupId) -> Result<()> {
         let record = self.get_record(group_id)?;
         let (membership, remover) = (record.membership, record.remover);
@@ -221,14 +222,14 @@ impl App {
         session: &ControlSession,
         refusal: &Verdict,
     ) -> Result<bool> {
-        let Verdict::Removed(notice) = refusal else {
+        let Verdict::Removed(removal_proof) = refusal else {
             return Ok(false);
         };
         let (roster, removal) = (
             &self.load_ledger(session.group_id)?.roster,
-            notice.get_removal(),
+            removal_proof.get_removal(),
         );
-        let is_exclusion = removal.claim != Claim::Removed(removal.get_signer());
+        let is_exclusion = removal.statement != Statement::Removed(removal.get_signer());
         Ok(is_exclusion
             && (removal.verify_signer(&session.group_id))
                 .is_ok_and(|signer| is_device_revoked(roster, &signer))
@@ -259,12 +260,12 @@ impl App {
             .chain(graph.list_inviters(membership, |_| true));
         let is_granted = roster.get_role(&membership).is_some();
         let (excluder, inviter) = match refusal {
-            Verdict::Removed(notice) => {
+            Verdict::Removed(removal_proof) => {
                 let verify_remover =
-                    |removed| notice.verify_remover(&group_id, roster, graph, removed);
+                    |removed| removal_proof.verify_remover(&group_id, roster, graph, removed);
                 // A removed peer has not merged the operations that may have outlasted the removal.
                 let is_refuted = is_granted
-                    && (notice.is_recorded(graph)
+                    && (removal_proof.is_recorded(graph)
                         || peer.is_some_and(|peer| roster.is_removed(&peer.author.membership)));
                 // A second departure of an inviter can void what the first one saw. A former member can
                 // sign one at any time, so it counts only from a member, as in `apply_transfer`.
@@ -274,7 +275,7 @@ impl App {
                     inviters.find(|inviter| {
                         !is_refuted && verify_remover(inviter.membership).is_some()
                             || is_from_member
-                                && notice.is_unrecorded_departure(
+                                && removal_proof.is_unrecorded_departure(
                                     &group_id,
                                     roster,
                                     graph,
@@ -304,13 +305,15 @@ impl App {
         // An admin refuses an addition only after it has merged this device's operations, and could
         // exclude the user anyway. Its word therefore counts where the proof does not convince.
         let is_addition_refused = match refusal {
-            Verdict::Removed(notice) => !notice.names_membership(membership),
+            Verdict::Removed(removal_proof) => !removal_proof.names_membership(membership),
             Verdict::InviterRevoked(_) | Verdict::Unconfirmed => true,
             _ => false,
         };
         // So does that of a repeated invitation's signer, which is the only evidence of the addition.
         let repeater = (record.invitation.as_ref())
-            .filter(|invitation| !is_granted && invitation.claim == Claim::Listed(membership))
+            .filter(|invitation| {
+                !is_granted && invitation.statement == Statement::Listed(membership)
+            })
             .map(|invitation| invitation.get_signer());
         let admin = peer.filter(|Signer { author, .. }| {
             is_addition_refused
@@ -324,8 +327,8 @@ impl App {
         };
         tracing::debug!(?group_id, device_id = ?self.get_device_id(), state = ?record.state, ?excluder, ?inviter, "handling a refusal");
         let leaver = excluder.filter(|leaver| leaver.membership == membership);
-        if let (Verdict::Removed(notice), Some(leaver)) = (refusal, leaver) {
-            self.save_departure_cut_offs(group_id, leaver, notice)?;
+        if let (Verdict::Removed(removal_proof), Some(leaver)) = (refusal, leaver) {
+            self.save_departure_cut_offs(group_id, leaver, removal_proof)?;
         }
         let record = self.get_record(group_id)?;
         let Some((remover, signer)) = ending.filter(|_| record.is_active()) else {
@@ -341,7 +344,7 @@ impl App {
                 let remover = (leaver.device_id != self.get_device_id()).then_some(leaver);
                 return self.update_record(group_id, |record| record.remover = remover);
             }
-            if matches!(refusal, Verdict::Removed(notice) if notice.is_departure(&group_id, membership))
+            if matches!(refusal, Verdict::Removed(removal_proof) if removal_proof.is_departure(&group_id, membership))
                 && record.state == GroupState::Member
             {
                 return self.void_late_departure(group_id);
@@ -361,8 +364,8 @@ impl App {
         self.update_details(group_id, |details| {
             details.is_invitation_void = excluder.is_none()
         })?;
-        if let (Verdict::Removed(notice), Some(_)) = (refusal, excluder) {
-            self.save_exclusion_notice(group_id, notice)?;
+        if let (Verdict::Removed(removal_proof), Some(_)) = (refusal, excluder) {
+            self.save_exclusion_proof(group_id, removal_proof)?;
         }
         if let Some(signer) = signer {
             self.save_refusal_source(group_id, remover, signer)?;

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use shardfeed_core::group::{Author, Claim, EpochId, Membership, Role, Standing};
+use shardfeed_core::group::{Author, EpochId, Membership, Role, Standing, Statement};
 use shardfeed_core::replica::{Origin, Replica};
 use shardfeed_core::tree::DeviceCertificate;
 use shardfeed_core::{GroupId, Hash, Topic};
@@ -200,7 +200,7 @@ impl App {
             return Ok(());
         }
         if session.peer_state != DeviceState::Live {
-            return self.apply_retired_device_notice(&session);
+            return self.apply_retired_device_proof(&session);
         }
         self.finish_handover(&session)?;
         self.confirm_departure(&session)?;
@@ -260,16 +260,16 @@ impl App {
 
     /// Applies an exclusion that the peer of `session`, a retired device, has signed or holds. It hands
     /// nothing over to the excluded user, and no other member may remain to pass the operation on.
-    fn apply_retired_device_notice(&mut self, session: &ControlSession) -> Result<()> {
+    fn apply_retired_device_proof(&mut self, session: &ControlSession) -> Result<()> {
         let (group_id, membership) = (
             session.group_id,
             self.get_record(session.group_id)?.membership,
         );
-        if let Some(refusal @ Verdict::Removed(notice)) = &session.peer_refusal
+        if let Some(refusal @ Verdict::Removed(removal_proof)) = &session.peer_refusal
             && session.peer_state == DeviceState::Retired
             && session.claimed_membership == Some(membership)
-            && notice.names_membership(membership)
-            && !notice.is_departure(&group_id, membership)
+            && removal_proof.names_membership(membership)
+            && !removal_proof.is_departure(&group_id, membership)
             // A revoked primary may have linked and retired it.
             && let Some(peer) = session.peer
             && !(self.load_ledger(group_id)?.roster).has_revocation_cut_offs(&peer)
@@ -660,7 +660,7 @@ impl App {
         // A repeated invitation does not name the inviter, so only its signer's refusal convinces the peer.
         if standing == Standing::Unknown
             && let Some(invitation) = &hello.invitation
-            && invitation.claim == Claim::Listed(peer.membership)
+            && invitation.statement == Statement::Listed(peer.membership)
             && let Ok(signer) = invitation.verify_signer(&session.group_id)
             && signer.membership == self.get_record(session.group_id)?.membership
             && self.load_ledger(session.group_id)?.is_addition_void(&peer)

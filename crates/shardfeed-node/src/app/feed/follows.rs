@@ -107,7 +107,7 @@ impl App {
         let was_followed = self.is_followed(&user_id);
         self.apply_follow(user_id, selection.clone())?;
         if was_followed != selection.is_some() {
-            self.set_follow_notice(user_id, !was_followed)?;
+            self.set_follow_message(user_id, !was_followed)?;
         }
         self.share_follow(user_id, selection)
     }

@@ -178,7 +178,7 @@ impl App {
         if previous == Some(store_id) {
             return Ok(());
         }
-        self.repeat_confirmed_notices()?;
+        self.repeat_confirmed_inbox_messages()?;
         if previous.is_some() {
             let topic = Topic::User(self.get_user_id());
             self.reset_receipts(topic)?;

@@ -145,7 +145,7 @@ impl App {
     }
 
     /// Whether this device holds the end of its user's membership, or is the only one to append it.
-    /// A setting or a notice does not bring the operations that precede it.
+    /// A setting or a removal proof does not bring the operations that precede it.
     pub(super) fn holds_own_departure(&mut self, group_id: GroupId) -> Result<bool> {
         let ledger = self.load_ledger(group_id)?;
         if (ledger.roster).is_removed(&self.get_record(group_id)?.membership) {

@@ -9,7 +9,7 @@ use shardfeed_core::log::{EntryKind, PayloadHeader};
 use shardfeed_core::{BlobId, GroupId, Topic};
 use shardfeed_store::{BlobArea, ContentEntry, EntryCursor, EntryRow, LogKind, LogRow};
 
-use super::message::{OfferedFile, Receipt};
+use super::message::{ManifestFile, Receipt};
 use crate::app::attachments::{LocalCopy, Reference};
 use crate::{App, Result};
 
@@ -62,7 +62,7 @@ impl SealedFile {
     pub(super) fn open(
         app: &mut App,
         group_id: GroupId,
-        file: &OfferedFile,
+        file: &ManifestFile,
     ) -> Result<Result<Self, Receipt>> {
         // The logs precede the files, so the receipt already accounts for a missing entry.
         let mut receipt = Receipt::Complete;
@@ -230,12 +230,12 @@ impl FileUpload {
 impl App {
     /// Lists, without sizes, each entry's attachments of which this node holds any block, whoever else
     /// confirmed them: that node may be gone. The user's own come last.
-    pub(super) fn list_handover_files(&self, group_id: GroupId) -> Result<Vec<OfferedFile>> {
+    pub(super) fn list_handover_files(&self, group_id: GroupId) -> Result<Vec<ManifestFile>> {
         self.store.get_blobs().require_complete_index()?;
         let (topic, mut files) = (Topic::Group(group_id), Vec::new());
         if self.is_file_mirror(group_id) {
             let references = self.list_topic_references(false, Some(topic))?.into_iter();
-            files.extend(references.map(|reference| OfferedFile {
+            files.extend(references.map(|reference| ManifestFile {
                 log_id: reference.entry.log_id,
                 sequence: reference.entry.sequence,
                 sealed_id: reference.blob_id,
@@ -252,7 +252,7 @@ impl App {
     }
 
     /// Reads the entries of `log` and its branches, because the scan for references may be behind.
-    fn list_log_files(&self, group_id: GroupId, log: &LogRow) -> Result<Vec<OfferedFile>> {
+    fn list_log_files(&self, group_id: GroupId, log: &LogRow) -> Result<Vec<ManifestFile>> {
         let (blobs, mut files) = (self.store.get_blobs(), Vec::new());
         for chain in [log].into_iter().chain(&self.store.list_branches(log)?) {
             for start in (1..=chain.head.sequence).step_by(SCAN_PAGE_ENTRIES) {
@@ -266,7 +266,7 @@ impl App {
                             && !self.is_file_of_other_chat(group_id, blob_id)
                             && let Some(sealed_id) = self.derive_sealed_id(group_id, &item, blob_id)
                         {
-                            files.push(OfferedFile {
+                            files.push(ManifestFile {
                                 log_id: log.head.log_id,
                                 sequence: item.entry.sequence,
                                 sealed_id,

@@ -9,7 +9,7 @@ use shardfeed_core::{LogId, Topic, UserId};
 use shardfeed_store::{LogKind, LogRow, Scope};
 
 use super::GroupValue;
-use super::message::{GapStart, OfferedLog, Receipt};
+use super::message::{GapStart, ManifestLog, Receipt};
 use crate::app::chat::is_dismissed_author;
 use crate::app::control::{
     BlindedHead, BlindedId, ControlSession, blind_id, create_protocol_error,
@@ -118,7 +118,7 @@ impl LogImporter {
         &self,
         app: &mut App,
         session: &ControlSession,
-        offered: &OfferedLog,
+        offered: &ManifestLog,
         batch: &[u8],
     ) -> Result<Import> {
         let subscription = Topic::Group(session.group_id).into();
@@ -157,7 +157,7 @@ impl LogImporter {
         &self,
         app: &mut App,
         session: &ControlSession,
-        offered: &OfferedLog,
+        offered: &ManifestLog,
         change: &HeadChange,
     ) -> Result<Import> {
         let (group_id, log_id) = (session.group_id, change.head.log_id);
@@ -232,7 +232,7 @@ impl LogImporter {
         app: &mut App,
         session: &ControlSession,
         logs: &LogIndex,
-        (offered, import): (&OfferedLog, Option<Import>),
+        (offered, import): (&ManifestLog, Option<Import>),
     ) -> Result<Receipt> {
         let log = (logs.get(&offered.head.log_id)).filter(|log| log.kind == LogKind::Group);
         // A fork moves the offered head to a branch, and a marker may be superseded. The store then
@@ -268,7 +268,7 @@ impl LogImporter {
                 .is_some_and(|peer| is_dismissed_author(&ledger.roster, &peer.membership, &author))
             && let Some(entry) = app.store.list_entries_at(log, sequence)?.first()
         {
-            // A branch follows its log in the offers, and extends the prefix.
+            // A branch follows its log in the manifests, and extends the prefix.
             (self.unwitnessed_prefixes).retain(|prefix| prefix.log_id != log.head.log_id);
             if self.unwitnessed_prefixes.len() == MAX_CUT_OFFS {
                 return Ok(Receipt::Incomplete);

@@ -9,7 +9,7 @@ use crate::app::control::{BlindedHead, BlindedId};
 use crate::app::mirrors::KeyPackage;
 
 /// The receiver sends `Ready` or `GroupEmpty` before its verdict. After both verdicts the sender
-/// repeats `Offer`, which `Request` answers, and the requested data. `Finish` and `Receipt` end it.
+/// repeats `Manifest`, which `Request` answers, and the requested data. `Finish` and `Receipt` end it.
 #[derive(Serialize, Deserialize)]
 pub(in crate::app) enum HandoverMessage {
     /// The receiver is a member or a mirror.
@@ -19,8 +19,8 @@ pub(in crate::app) enum HandoverMessage {
         /// Whether the receiver lacks that user's departure, and so perhaps its last additions.
         is_sender_listed: bool,
     },
-    Offer(Vec<Item>),
-    /// What the receiver lacks of the last offer.
+    Manifest(Vec<ManifestItem>),
+    /// What the receiver lacks of the last manifest.
     Request(Vec<Gap>),
     /// A batch of the offered log with this index.
     Entries(usize, Vec<u8>),
@@ -50,14 +50,14 @@ pub(in crate::app) enum Receipt {
 
 /// Something that the sender holds.
 #[derive(Serialize, Deserialize)]
-pub(in crate::app) enum Item {
-    Log(OfferedLog),
-    File(OfferedFile),
+pub(in crate::app) enum ManifestItem {
+    Log(ManifestLog),
+    File(ManifestFile),
 }
 
 /// A message log, or the marker of its fork proof, branch or deletion proof.
 #[derive(Serialize, Deserialize)]
-pub(in crate::app) struct OfferedLog {
+pub(in crate::app) struct ManifestLog {
     pub(super) head: BlindedHead,
     /// The last sequence that the sender had accepted. It is 0 exactly for a marker.
     pub(super) accepted_sequence: u64,
@@ -68,7 +68,7 @@ pub(in crate::app) struct OfferedLog {
 
 /// An attachment of the entry at `sequence` of `log_id`.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(in crate::app) struct OfferedFile {
+pub(in crate::app) struct ManifestFile {
     pub(super) log_id: LogId,
     pub(super) sequence: u64,
     /// The id under which a mirror stores it.
@@ -77,7 +77,7 @@ pub(in crate::app) struct OfferedFile {
     pub(super) size: u64,
 }
 
-/// The part of an offered item that the receiver lacks. It names nothing beyond the offer.
+/// The part of an offered item that the receiver lacks. It names nothing beyond the manifest.
 #[derive(Serialize, Deserialize)]
 pub(in crate::app) struct Gap {
     pub(super) item_index: usize,

@@ -53,7 +53,7 @@ pub(super) enum Handover {
     Ended,
 }
 
-/// A positive receipt, and the offer that it answers.
+/// A positive receipt, and the manifest that it answers.
 pub(super) struct Confirmation {
     receipt: Receipt,
     /// The position of the group's topic when its logs were listed.

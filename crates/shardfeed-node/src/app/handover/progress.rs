@@ -380,7 +380,7 @@ impl App {
         for key in &confirmation.reference_keys {
             self.add_keeper(key, keeper)?;
         }
-        // A leaver's unconfirmed writes include its departure, which only a notice confirms.
+        // A leaver's unconfirmed writes include its departure, which only a removal proof confirms.
         if self.get_record(group_id)?.state != GroupState::Left || self.is_local_device_removed() {
             self.handle_peer_stored(Topic::Group(group_id), confirmation.topic_position)?;
         }

@@ -13,8 +13,10 @@ use super::Handover;
 use super::files::SealedFile;
 use super::keys::{certify_readers, has_keys};
 use super::logs::{Import, LogImporter, find_gap, index_logs};
-use super::message::{Gap, GapStart, HandoverMessage, Item, OfferedFile, OfferedLog, Receipt};
-use super::sender::{MAX_OFFERED_FILES, MAX_OFFERED_LOGS};
+use super::message::{
+    Gap, GapStart, HandoverMessage, ManifestFile, ManifestItem, ManifestLog, Receipt,
+};
+use super::sender::{MAX_MANIFEST_FILES, MAX_MANIFEST_LOGS};
 use crate::app::control::{
     BlindedId, ControlMessage, ControlSession, Hello, covers_operation, create_protocol_error,
 };
@@ -28,10 +30,10 @@ const FIRST_SYNC_TIMEOUT: Duration = Duration::from_secs(30);
 /// When each group that awaits its first sync stops postponing handovers.
 pub(in crate::app) type FirstSyncDeadlines = BTreeMap<GroupId, Instant>;
 
-/// An item of the last offer.
+/// An item of the last manifest.
 enum Download {
     /// With the outcome of its batches so far.
-    Log(OfferedLog, Option<Import>),
+    Log(ManifestLog, Option<Import>),
     File(Box<SealedFile>),
     /// A file that needs no transfer, or is not taken.
     Checked(Receipt),
@@ -41,7 +43,7 @@ pub(in crate::app) struct Receiver {
     importer: LogImporter,
     sender_certificate: DeviceCertificate,
     downloads: Vec<Download>,
-    /// The result for the items of the earlier offers.
+    /// The result for the items of the earlier manifests.
     receipt: Receipt,
     /// The keys of the references whose files `receipt` covers.
     reference_keys: BTreeSet<Vec<u8>>,
@@ -202,8 +204,10 @@ impl Receiver {
             return Ok(Some(REFUSAL));
         }
         match message {
-            HandoverMessage::Offer(items) => {
-                let has_logs = items.iter().any(|item| matches!(item, Item::Log(_)));
+            HandoverMessage::Manifest(items) => {
+                let has_logs = items
+                    .iter()
+                    .any(|item| matches!(item, ManifestItem::Log(_)));
                 self.finish_downloads(app, session, has_logs)?;
                 let gaps = self.start_downloads(app, session, items)?;
                 return Ok(Some(HandoverMessage::Request(gaps)));
@@ -278,22 +282,24 @@ impl Receiver {
         &mut self,
         app: &mut App,
         session: &ControlSession,
-        items: Vec<Item>,
+        items: Vec<ManifestItem>,
     ) -> Result<Vec<Gap>> {
-        let files = items.iter().filter(|item| matches!(item, Item::File(_)));
-        if items.len() > MAX_OFFERED_LOGS || files.count() > MAX_OFFERED_FILES {
+        let files = items
+            .iter()
+            .filter(|item| matches!(item, ManifestItem::File(_)));
+        if items.len() > MAX_MANIFEST_LOGS || files.count() > MAX_MANIFEST_FILES {
             return Err(create_protocol_error(format_args!(
-                "an offer exceeds {MAX_OFFERED_LOGS} logs or {MAX_OFFERED_FILES} files"
+                "an offer exceeds {MAX_MANIFEST_LOGS} logs or {MAX_MANIFEST_FILES} files"
             )));
         }
         let (logs, mut gaps) = (index_logs(app, session)?, Vec::new());
         for (item_index, item) in items.into_iter().enumerate() {
             let (start, download) = match item {
-                Item::Log(log) => (
+                ManifestItem::Log(log) => (
                     find_gap(app, session, &logs, &log.head)?,
                     Download::Log(log, None),
                 ),
-                Item::File(file) => self.start_file_download(app, session, &file)?,
+                ManifestItem::File(file) => self.start_file_download(app, session, &file)?,
             };
             gaps.extend(start.map(|start| Gap { item_index, start }));
             self.downloads.push(download);
@@ -305,7 +311,7 @@ impl Receiver {
         &mut self,
         app: &mut App,
         session: &ControlSession,
-        offered: &OfferedFile,
+        offered: &ManifestFile,
     ) -> Result<(Option<GapStart>, Download)> {
         let mut file = match SealedFile::open(app, session.group_id, offered)? {
             Ok(file) => file,
@@ -326,7 +332,7 @@ impl Receiver {
         Ok((start, Download::File(file)))
     }
 
-    /// Checks the items of the last offer, and makes its files durable.
+    /// Checks the items of the last manifest, and makes its files durable.
     fn finish_downloads(
         &mut self,
         app: &mut App,

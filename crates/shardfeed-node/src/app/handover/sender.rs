@@ -11,7 +11,9 @@ use shardfeed_core::{BlobId, DeviceId, GroupId, Instant, LogId, Topic};
 use shardfeed_store::{LogKind, LogRow, Scope};
 
 use super::files::{FileUpload, SealedFile};
-use super::message::{Gap, GapStart, HandoverMessage, Item, OfferedFile, OfferedLog, Receipt};
+use super::message::{
+    Gap, GapStart, HandoverMessage, ManifestFile, ManifestItem, ManifestLog, Receipt,
+};
 use super::progress::{FAILED_UPLOADS_RECORD, FailedUploads};
 use super::{Confirmation, Handover};
 use crate::app::control::{
@@ -20,23 +22,23 @@ use crate::app::control::{
 };
 use crate::{App, Result};
 
-/// The most logs in one offer.
-pub(super) const MAX_OFFERED_LOGS: usize = 1024;
-/// The most files in one offer. The receiver reads its partial copy of each.
-pub(super) const MAX_OFFERED_FILES: usize = 16;
-/// A second receiver gets an offer only after the first has taken nothing for this long.
+/// The most logs in one manifest.
+pub(super) const MAX_MANIFEST_LOGS: usize = 1024;
+/// The most files in one manifest. The receiver reads its partial copy of each.
+pub(super) const MAX_MANIFEST_FILES: usize = 16;
+/// A second receiver gets a manifest only after the first has taken nothing for this long.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
-/// An offer ends with the file that reaches this size, because the receiver verifies it in one step.
-const OFFER_TARGET_FILE_BYTES: u64 = 16 << 20;
+/// A manifest ends with the file that reaches this size, because the receiver verifies it in one step.
+const MANIFEST_TARGET_FILE_BYTES: u64 = 16 << 20;
 /// A receiver verifies every offered file, so a handover to it is repeated at most at this rate.
 const RETRY_BYTES_PER_SECOND: u64 = 1 << 20;
 
-/// When each receiver that has sent a receipt may get the next offer.
+/// When each receiver that has sent a receipt may get the next manifest.
 pub(in crate::app) type RetryDeadlines = BTreeMap<(GroupId, DeviceId), Instant>;
 
 enum Source {
     Log(LogRow),
-    File(OfferedFile),
+    File(ManifestFile),
 }
 
 enum Upload {
@@ -62,7 +64,7 @@ pub(in crate::app) struct Sender {
     unoffered_logs: Vec<(LogRow, u64)>,
     /// Maps the longest branch of each forked log to that log and its accepted branch sequence.
     accepted_branches: BTreeMap<LogId, (LogId, u64)>,
-    unoffered_files: Vec<OfferedFile>,
+    unoffered_files: Vec<ManifestFile>,
     offered: Vec<Source>,
     gaps: VecDeque<Gap>,
     /// The upload in progress, and the index of its item.
@@ -168,7 +170,7 @@ impl Sender {
         self.last_sent_at = Some(app.now);
         match self.read_next_part(app, session, receiver.device_id)? {
             Some(message) => Ok(Some(message)),
-            None => (self.build_next_offer(app, session, receiver.device_id)).map(Some),
+            None => (self.build_next_manifest(app, session, receiver.device_id)).map(Some),
         }
     }
 
@@ -200,7 +202,7 @@ impl Sender {
     }
 
     /// Offers the next logs or, after all logs, the next files.
-    fn build_next_offer(
+    fn build_next_manifest(
         &mut self,
         app: &mut App,
         session: &ControlSession,
@@ -208,9 +210,9 @@ impl Sender {
     ) -> Result<HandoverMessage> {
         let mut items = Vec::new();
         self.offered.clear();
-        let log_count = self.unoffered_logs.len().min(MAX_OFFERED_LOGS);
+        let log_count = self.unoffered_logs.len().min(MAX_MANIFEST_LOGS);
         for (log, accepted_sequence) in self.unoffered_logs.drain(..log_count) {
-            items.push(Item::Log(OfferedLog {
+            items.push(ManifestItem::Log(ManifestLog {
                 head: BlindedHead::new(&session.handshake_hash, &log.head),
                 accepted_sequence,
                 accepted_branch: (self.accepted_branches.get(&log.head.log_id))
@@ -218,11 +220,11 @@ impl Sender {
             }));
             self.offered.push(Source::Log(log));
         }
-        let end_bytes = self.offered_file_bytes + OFFER_TARGET_FILE_BYTES;
+        let end_bytes = self.offered_file_bytes + MANIFEST_TARGET_FILE_BYTES;
         let failed: FailedUploads =
             app.read_group_value(session.group_id, &FAILED_UPLOADS_RECORD)?;
         while log_count == 0
-            && items.len() < MAX_OFFERED_FILES
+            && items.len() < MAX_MANIFEST_FILES
             && self.offered_file_bytes < end_bytes
             && let Some(mut file) = self.unoffered_files.pop()
         {
@@ -237,7 +239,7 @@ impl Sender {
                 if copy.is_own() {
                     self.reference_keys.push(copy.encode_reference_key());
                 }
-                items.push(Item::File(file));
+                items.push(ManifestItem::File(file));
                 self.offered.push(Source::File(file));
             }
         }
@@ -252,7 +254,7 @@ impl Sender {
             return Ok(HandoverMessage::Finish(epoch_ids.collect()));
         }
         self.stage = Stage::AwaitingRequest;
-        Ok(HandoverMessage::Offer(items))
+        Ok(HandoverMessage::Manifest(items))
     }
 
     /// Returns the next batch or block, or `None` once every gap is filled.

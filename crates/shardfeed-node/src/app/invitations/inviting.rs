@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use shardfeed_core::batch::MAX_ENVELOPE_BYTES;
 use shardfeed_core::crypto::EncryptionKey;
 use shardfeed_core::group::{
-    Change, Claim, Envelope, Invitation, MAX_ENVELOPE_RECIPIENTS, Membership, Role, Standing,
+    Change, Envelope, Invitation, MAX_ENVELOPE_RECIPIENTS, Membership, Role, Standing, Statement,
 };
 use shardfeed_core::{DeviceId, GroupId, Hash, LogId, UserId};
 
@@ -15,20 +15,20 @@ use crate::app::App;
 use crate::app::membership::{GroupState, Ledger};
 
 shardfeed_store::define_tables! {
-    const OFFERS: Table<(UserId, GroupId), Offer> = ("group offers/v1", Copied, User);
+    const PENDING_INVITATIONS: Table<(UserId, GroupId), PendingInvitation> = ("group offers/v1", Copied, User);
     const REINSTATEMENTS: Table<Hash, ()> = ("group reinstatements/v1", Copied, User);
 }
 
 /// The most epoch secrets in one envelope. The invitee requests any others.
 const MAX_ENVELOPE_KEYS: usize = 64;
 
-/// How often in a row one offer is inserted again after a full inbox evicted it. The bound pauses the
-/// competition between more inviters than an inbox holds.
-const MAX_OFFER_REPEATS: u32 = 8;
+/// How often in a row one pending invitation is inserted again after a full inbox evicted it. The bound
+/// pauses the competition between more inviters than an inbox holds.
+const MAX_INVITATION_REPEATS: u32 = 8;
 
 /// An invitation whose invitee has not been seen in the group.
 #[derive(Clone, Serialize, Deserialize)]
-pub(in crate::app) struct Offer {
+pub(in crate::app) struct PendingInvitation {
     membership: Membership,
     invitation: Invitation,
     /// The invitee's devices for which an envelope was sealed.
@@ -38,12 +38,15 @@ pub(in crate::app) struct Offer {
 }
 
 impl App {
-    pub(in crate::app) fn start_offers(&mut self) -> Result<()> {
-        for (_, offer) in self.store.list_rows(OFFERS)? {
-            let user_id = offer.membership.user_id;
-            self.groups.offers.insert(
-                (user_id, offer.invitation.descriptor.compute_group_id()),
-                offer,
+    pub(in crate::app) fn start_pending_invitations(&mut self) -> Result<()> {
+        for (_, pending_invitation) in self.store.list_rows(PENDING_INVITATIONS)? {
+            let user_id = pending_invitation.membership.user_id;
+            self.groups.pending_invitations.insert(
+                (
+                    user_id,
+                    pending_invitation.invitation.descriptor.compute_group_id(),
+                ),
+                pending_invitation,
             );
             self.update_invitee_subscriptions(user_id);
         }
@@ -57,18 +60,23 @@ impl App {
         membership: Membership,
         role: Role,
     ) -> Result<Invitation> {
-        self.offer_claim(group_id, Claim::Invited(membership, role), membership, role)
+        self.offer_statement(
+            group_id,
+            Statement::Invited(membership, role),
+            membership,
+            role,
+        )
     }
 
-    /// Like [`Self::offer_invitation`], with a `claim` that names `membership` in `role`.
-    pub(in crate::app) fn offer_claim(
+    /// Like [`Self::offer_invitation`], with a `statement` that names `membership` in `role`.
+    pub(in crate::app) fn offer_statement(
         &mut self,
         group_id: GroupId,
-        claim: Claim,
+        statement: Statement,
         membership: Membership,
         role: Role,
     ) -> Result<Invitation> {
-        let attestation = self.sign_claim(group_id, claim)?;
+        let attestation = self.sign_statement(group_id, statement)?;
         if role != Role::Mirror {
             self.record_own_invitation(group_id)?;
         }
@@ -83,9 +91,9 @@ impl App {
             preview: self.build_preview(group_id, role)?,
             removed_parties: self.collect_removed_parties(group_id)?,
         };
-        self.save_offer(
+        self.save_pending_invitation(
             group_id,
-            Offer {
+            PendingInvitation {
                 membership,
                 invitation: invitation.clone(),
                 sealed_devices: Vec::new(),
@@ -95,50 +103,77 @@ impl App {
         )?;
         self.set_root_watch(group_id, membership.user_id, role != Role::Mirror)?;
         self.update_invitee_subscriptions(membership.user_id);
-        self.seal_offers(membership.user_id)?;
+        self.seal_pending_invitations(membership.user_id)?;
         Ok(invitation)
     }
 
-    fn save_offer(&mut self, group_id: GroupId, offer: Offer) -> Result<()> {
-        let user_id = offer.membership.user_id;
-        self.store.put_row(OFFERS, &(user_id, group_id), &offer)?;
-        self.groups.offers.insert((user_id, group_id), offer);
+    fn save_pending_invitation(
+        &mut self,
+        group_id: GroupId,
+        pending_invitation: PendingInvitation,
+    ) -> Result<()> {
+        let user_id = pending_invitation.membership.user_id;
+        self.store.put_row(
+            PENDING_INVITATIONS,
+            &(user_id, group_id),
+            &pending_invitation,
+        )?;
+        self.groups
+            .pending_invitations
+            .insert((user_id, group_id), pending_invitation);
         Ok(())
     }
 
-    pub(super) fn withdraw_offer(&mut self, user_id: UserId, group_id: GroupId) -> Result<()> {
-        if self.groups.offers.remove(&(user_id, group_id)).is_some() {
-            self.store.delete_row(OFFERS, &(user_id, group_id))?;
+    pub(super) fn withdraw_pending_invitation(
+        &mut self,
+        user_id: UserId,
+        group_id: GroupId,
+    ) -> Result<()> {
+        if self
+            .groups
+            .pending_invitations
+            .remove(&(user_id, group_id))
+            .is_some()
+        {
+            self.store
+                .delete_row(PENDING_INVITATIONS, &(user_id, group_id))?;
             self.update_invitee_subscriptions(user_id);
         }
         Ok(())
     }
 
-    /// Withdraws the offer to `membership`, one of whose logs has changed.
+    /// Withdraws the pending invitation to `membership`, one of whose logs has changed.
     pub(in crate::app) fn acknowledge_offer(
         &mut self,
         group_id: GroupId,
         membership: Membership,
     ) -> Result<()> {
-        match self.groups.offers.get(&(membership.user_id, group_id)) {
-            Some(offer) if offer.membership == membership => {
-                self.withdraw_offer(membership.user_id, group_id)
+        match self
+            .groups
+            .pending_invitations
+            .get(&(membership.user_id, group_id))
+        {
+            Some(pending_invitation) if pending_invitation.membership == membership => {
+                self.withdraw_pending_invitation(membership.user_id, group_id)
             }
             _ => Ok(()),
         }
     }
 
-    pub(in crate::app) fn list_offers(&self, user_id: UserId) -> Vec<(GroupId, Offer)> {
+    pub(in crate::app) fn list_pending_invitations(
+        &self,
+        user_id: UserId,
+    ) -> Vec<(GroupId, PendingInvitation)> {
         let range = (user_id, GroupId([0; 32]))..=(user_id, GroupId([u8::MAX; 32]));
         self.groups
-            .offers
+            .pending_invitations
             .range(range)
-            .map(|((_, group_id), offer)| (*group_id, offer.clone()))
+            .map(|((_, group_id), pending_invitation)| (*group_id, pending_invitation.clone()))
             .collect()
     }
 
     pub(in crate::app) fn update_root_interest(&mut self, user_id: UserId) {
-        let is_interested = !self.list_offers(user_id).is_empty()
+        let is_interested = !self.list_pending_invitations(user_id).is_empty()
             || self.groups.root_watches.contains_user(user_id)
             || self.groups.sent_requests.needs_root(user_id);
         self.set_root_interest(user_id, is_interested);
@@ -146,12 +181,12 @@ impl App {
 
     /// Lists the users whom this device invited to the group and who have not appeared in it.
     pub(in crate::app) fn list_invitee_ids(&self, group_id: GroupId) -> Vec<UserId> {
-        let offers = self
+        let pending_invitations = self
             .groups
-            .offers
+            .pending_invitations
             .keys()
-            .filter(|offer| offer.1 == group_id);
-        offers.map(|(user_id, _)| *user_id).collect()
+            .filter(|pending_invitation| pending_invitation.1 == group_id);
+        pending_invitations.map(|(user_id, _)| *user_id).collect()
     }
 
     /// Lists the devices of `user_id` to which the invitation to the group was sealed.
@@ -160,41 +195,52 @@ impl App {
         group_id: GroupId,
         user_id: UserId,
     ) -> &[DeviceId] {
-        let offer = self.groups.offers.get(&(user_id, group_id));
-        offer.map_or(&[], |offer| &offer.sealed_devices)
+        let pending_invitation = self.groups.pending_invitations.get(&(user_id, group_id));
+        pending_invitation.map_or(&[], |pending_invitation| &pending_invitation.sealed_devices)
     }
 
     pub(super) fn update_invitee_subscriptions(&mut self, user_id: UserId) {
-        let has_offer = !self.list_offers(user_id).is_empty();
+        let has_pending_invitation = !self.list_pending_invitations(user_id).is_empty();
         self.update_root_interest(user_id);
         let is_watched = self
             .groups
             .invite_url_watches
             .list_issuers()
             .contains(&user_id);
-        self.set_inbox_interest(user_id, has_offer || is_watched);
+        self.set_inbox_interest(user_id, has_pending_invitation || is_watched);
     }
 
-    /// Seals each offer for `user_id` to those of the user's known live devices that lack it.
-    pub(in crate::app) fn seal_offers(&mut self, user_id: UserId) -> Result<()> {
-        for (group_id, offer) in self.list_offers(user_id) {
+    /// Seals each pending invitation for `user_id` to those of the user's known live devices that lack it.
+    pub(in crate::app) fn seal_pending_invitations(&mut self, user_id: UserId) -> Result<()> {
+        for (group_id, pending_invitation) in self.list_pending_invitations(user_id) {
             let mut devices = self.store.list_recipient_devices(&user_id)?;
-            devices.retain(|device| !offer.sealed_devices.contains(&device.device_id));
-            devices.truncate(MAX_ENVELOPE_RECIPIENTS - offer.sealed_devices.len());
+            devices.retain(|device| {
+                !pending_invitation
+                    .sealed_devices
+                    .contains(&device.device_id)
+            });
+            devices.truncate(MAX_ENVELOPE_RECIPIENTS - pending_invitation.sealed_devices.len());
             if devices.is_empty() {
                 continue;
             }
             self.recompute_outdated_group_state(group_id)?;
-            if let Some(mut offer) = self.groups.offers.get(&(user_id, group_id)).cloned() {
-                (offer.sealed_devices).extend(devices.iter().map(|device| device.device_id));
+            if let Some(mut pending_invitation) = self
+                .groups
+                .pending_invitations
+                .get(&(user_id, group_id))
+                .cloned()
+            {
+                (pending_invitation.sealed_devices)
+                    .extend(devices.iter().map(|device| device.device_id));
                 let keys = devices.iter().map(|device| device.encryption_key);
-                self.seal_offer(group_id, offer, keys.collect())?;
+                self.seal_pending_invitation(group_id, pending_invitation, keys.collect())?;
             }
         }
         Ok(())
     }
 
-    /// Replaces the envelopes of the group's offers that name other mirrors than those that serve it.
+    /// Replaces the envelopes of the group's pending invitations that name other mirrors than those
+    /// that serve it.
     pub(in crate::app) fn update_invitation_mirrors(&mut self, group_id: GroupId) -> Result<()> {
         let invitee_ids = self.list_invitee_ids(group_id);
         if invitee_ids.is_empty() || self.get_record(group_id)?.state != GroupState::Member {
@@ -205,42 +251,46 @@ impl App {
             self.load_ledger(group_id)?,
         );
         for user_id in invitee_ids {
-            let offer = &self.groups.offers[&(user_id, group_id)];
-            if offer.invitation.preview.mirror_ids == mirror_ids
-                || ledger.roster.get_role(&offer.membership) < Some(Role::Member)
-                || ledger.roster.is_removed(&offer.membership)
+            let pending_invitation = &self.groups.pending_invitations[&(user_id, group_id)];
+            if pending_invitation.invitation.preview.mirror_ids == mirror_ids
+                || ledger.roster.get_role(&pending_invitation.membership) < Some(Role::Member)
+                || ledger.roster.is_removed(&pending_invitation.membership)
             {
                 continue;
             }
             let mut devices = self.store.list_recipient_devices(&user_id)?;
-            devices.retain(|device| offer.sealed_devices.contains(&device.device_id));
+            devices.retain(|device| {
+                pending_invitation
+                    .sealed_devices
+                    .contains(&device.device_id)
+            });
             if !devices.is_empty() {
-                let offer = Offer {
+                let pending_invitation = PendingInvitation {
                     envelopes: Vec::new(),
-                    ..offer.clone()
+                    ..pending_invitation.clone()
                 };
                 let keys = devices.iter().map(|device| device.encryption_key);
-                self.seal_offer(group_id, offer, keys.collect())?;
+                self.seal_pending_invitation(group_id, pending_invitation, keys.collect())?;
             }
         }
         Ok(())
     }
 
-    /// Adds an envelope for `recipient_keys` to `offer` and to its invitee's inbox.
-    fn seal_offer(
+    /// Adds an envelope for `recipient_keys` to `pending_invitation` and to its invitee's inbox.
+    fn seal_pending_invitation(
         &mut self,
         group_id: GroupId,
-        mut offer: Offer,
+        mut pending_invitation: PendingInvitation,
         recipient_keys: Vec<EncryptionKey>,
     ) -> Result<()> {
-        let user_id = offer.membership.user_id;
+        let user_id = pending_invitation.membership.user_id;
         let role = self
             .load_ledger(group_id)?
             .roster
-            .get_role(&offer.membership);
+            .get_role(&pending_invitation.membership);
         let role = role.unwrap_or(Role::Mirror);
-        offer.invitation.preview = self.build_preview(group_id, role)?;
-        offer.invitation.removed_parties = self.collect_removed_parties(group_id)?;
+        pending_invitation.invitation.preview = self.build_preview(group_id, role)?;
+        pending_invitation.invitation.removed_parties = self.collect_removed_parties(group_id)?;
         // Only with a mirror can the invitee join without meeting a holder of the secrets.
         let record = self.get_record(group_id)?;
         let key_count = if record.mirror_count > 0 && role >= Role::Member {
@@ -253,54 +303,55 @@ impl App {
             .into_iter()
             .chain(record.keys.iter().map(|(_, key)| key));
         let envelope = Envelope {
-            invitation: offer.invitation.clone(),
+            invitation: pending_invitation.invitation.clone(),
             keys: keys.take(key_count).cloned().collect(),
         };
         let sealed = envelope.seal(&user_id, recipient_keys.into_iter(), &mut self.rng);
         if sealed.len() <= MAX_ENVELOPE_BYTES {
-            offer
+            pending_invitation
                 .envelopes
                 .push((self.store.insert_envelope(&user_id, &sealed)?, sealed));
         } else {
             tracing::warn!(%user_id, "the invitation is too large for an inbox");
         }
-        self.save_offer(group_id, offer)
+        self.save_pending_invitation(group_id, pending_invitation)
     }
 
-    pub(super) fn repeat_evicted_offers(&mut self, user_id: UserId) -> Result<()> {
-        for (group_id, mut offer) in self.list_offers(user_id) {
-            let previous_count = offer.repeat_count;
-            for (envelope_id, sealed) in &offer.envelopes {
-                if offer.repeat_count < MAX_OFFER_REPEATS
+    pub(super) fn repeat_evicted_invitations(&mut self, user_id: UserId) -> Result<()> {
+        for (group_id, mut pending_invitation) in self.list_pending_invitations(user_id) {
+            let previous_count = pending_invitation.repeat_count;
+            for (envelope_id, sealed) in &pending_invitation.envelopes {
+                if pending_invitation.repeat_count < MAX_INVITATION_REPEATS
                     && self.store.get_envelope(&user_id, envelope_id)?.is_none()
                 {
                     self.store.insert_envelope(&user_id, sealed)?;
                     // An inbox that is full up to its ceiling takes nothing until that is raised.
                     let stored = self.store.get_envelope(&user_id, envelope_id)?;
-                    offer.repeat_count += u32::from(stored.is_some());
+                    pending_invitation.repeat_count += u32::from(stored.is_some());
                 }
             }
-            if offer.repeat_count > previous_count {
-                self.save_offer(group_id, offer)?;
+            if pending_invitation.repeat_count > previous_count {
+                self.save_pending_invitation(group_id, pending_invitation)?;
             }
         }
         Ok(())
     }
 
-    /// Allows each offer that has reached [`MAX_OFFER_REPEATS`] one more repetition.
-    pub(super) fn resume_exhausted_offers(&mut self) -> Result<()> {
+    /// Allows each pending invitation that has reached [`MAX_INVITATION_REPEATS`] one more repetition.
+    pub(super) fn resume_exhausted_invitations(&mut self) -> Result<()> {
         let mut user_ids = BTreeSet::new();
-        for ((user_id, _), offer) in &mut self.groups.offers {
-            if offer.repeat_count >= MAX_OFFER_REPEATS {
-                offer.repeat_count = MAX_OFFER_REPEATS - 1;
+        for ((user_id, _), pending_invitation) in &mut self.groups.pending_invitations {
+            if pending_invitation.repeat_count >= MAX_INVITATION_REPEATS {
+                pending_invitation.repeat_count = MAX_INVITATION_REPEATS - 1;
                 user_ids.insert(*user_id);
             }
         }
-        (user_ids.into_iter()).try_for_each(|user_id| self.repeat_evicted_offers(user_id))
+        (user_ids.into_iter()).try_for_each(|user_id| self.repeat_evicted_invitations(user_id))
     }
 
-    /// Withdraws the offers to invitees that are not on the roster, and all offers once this user is removed.
-    /// A leaver keeps them during its handover, because its invitees may be the only receivers.
+    /// Withdraws the pending invitations to invitees that are not on the roster, and all pending
+    /// invitations once this user is removed. A leaver keeps them during its handover, because its
+    /// invitees may be the only receivers.
     pub(in crate::app) fn withdraw_obsolete_invitations(
         &mut self,
         group_id: GroupId,
@@ -309,19 +360,22 @@ impl App {
         let record = self.get_record(group_id)?;
         let is_active = record.is_active()
             || record.state == GroupState::Left && self.is_handing_over(group_id)?;
-        let offers = self
-            .groups
-            .offers
-            .iter()
-            .filter(|((_, offer_group_id), offer)| {
+        let pending_invitations = self.groups.pending_invitations.iter().filter(
+            |((_, offer_group_id), pending_invitation)| {
                 *offer_group_id == group_id
                     && (!is_active
-                        || ledger.roster.is_removed(&offer.membership)
-                        || ledger.roster.get_role(&offer.membership).is_none())
-            });
-        let user_ids: Vec<_> = offers.map(|((user_id, _), _)| *user_id).collect();
+                        || ledger.roster.is_removed(&pending_invitation.membership)
+                        || ledger
+                            .roster
+                            .get_role(&pending_invitation.membership)
+                            .is_none())
+            },
+        );
+        let user_ids: Vec<_> = pending_invitations
+            .map(|((user_id, _), _)| *user_id)
+            .collect();
         for user_id in user_ids {
-            self.withdraw_offer(user_id, group_id)?;
+            self.withdraw_pending_invitation(user_id, group_id)?;
         }
         self.update_invitation_mirrors(group_id)
     }
@@ -362,7 +416,7 @@ impl App {
         Ok(())
     }
 
-    /// Invites again the members whose exclusion proved void. They may have accepted its notice and
+    /// Invites again the members whose exclusion proved void. They may have accepted its removal proof and
     /// closed the control channel, so only their inbox reaches them.
     pub(in crate::app) fn reinstate_members(
         &mut self,

@@ -73,7 +73,7 @@ impl App {
             self.reopen_membership(group_id, &group)?;
         }
         self.advance_membership(group.clone())?;
-        // The notice that ends the present admission may arrive later.
+        // The removal proof that ends the present admission may arrive later.
         if self.get_record(group_id)?.membership < group.membership {
             self.accept_later_admission(group)?;
         }
@@ -170,7 +170,7 @@ impl App {
                 }
             }
         }
-        self.repeat_evicted_offers(user_id)
+        self.repeat_evicted_invitations(user_id)
     }
 
     /// Opens the stored envelopes again, after a recovery yielded the key of another device.

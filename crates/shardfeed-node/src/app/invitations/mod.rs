@@ -8,6 +8,6 @@ mod unconfirmed_admissions;
 
 pub(super) use self::invite_urls::{InviteUrlWatches, SentRequests};
 pub use self::invite_urls::{RefusalReason, Requester};
-pub(super) use self::inviting::Offer;
+pub(super) use self::inviting::PendingInvitation;
 #[cfg(test)]
 pub(super) use self::joining::MAX_UNANSWERED_INVITATIONS;

@@ -1,9 +1,9 @@
-//! Offers of invitations that another device issued and may never deliver.
+//! Repeats the invitations that another device issued and may never deliver.
 
 use std::collections::BTreeSet;
 
 use shardfeed_core::GroupId;
-use shardfeed_core::group::{Claim, Role, Standing};
+use shardfeed_core::group::{Role, Standing, Statement};
 
 use crate::app::membership::Ledger;
 use crate::{App, Result};
@@ -11,7 +11,7 @@ use crate::{App, Result};
 impl App {
     /// Offers an invitation to each user on the roster that has not joined, if another device of
     /// this user added it, if it asks through a link, or if its inviter has left and this user is an admin.
-    pub(in crate::app) fn repeat_pending_offers(
+    pub(in crate::app) fn repeat_pending_invitations(
         &mut self,
         group_id: GroupId,
         ledger: &Ledger,
@@ -42,12 +42,15 @@ impl App {
         }
         for user_id in user_ids {
             if user_id != own.membership.user_id
-                && !self.groups.offers.contains_key(&(user_id, group_id))
+                && !self
+                    .groups
+                    .pending_invitations
+                    .contains_key(&(user_id, group_id))
                 && let Standing::Active(invitee, Role::Member | Role::Admin) =
                     roster.get_user_standing(&user_id)
                 && !self.has_any_log(group_id, invitee)?
             {
-                self.offer_claim(group_id, Claim::Listed(invitee), invitee, Role::Member)?;
+                self.offer_statement(group_id, Statement::Listed(invitee), invitee, Role::Member)?;
             }
         }
         Ok(())

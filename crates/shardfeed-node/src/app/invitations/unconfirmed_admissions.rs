@@ -6,7 +6,7 @@
 
 use shardfeed_core::GroupId;
 use shardfeed_core::codec::encode_value;
-use shardfeed_core::group::{Attestation, Claim, Role, Standing};
+use shardfeed_core::group::{Attestation, Role, Standing, Statement};
 
 use crate::app::membership::{GroupRecord, GroupState};
 use crate::app::settings::{
@@ -134,7 +134,7 @@ impl App {
             return Ok(false);
         };
         let (ledger, record) = (self.load_ledger(group_id)?, self.get_record(group_id)?);
-        Ok(matches!(invitation.claim, Claim::Invited(..))
+        Ok(matches!(invitation.statement, Statement::Invited(..))
             && (record.state != GroupState::Joining
                 || !record.has_other_inviter(Some(invitation))
                 || ledger.roster.get_role(&invitation.get_signer()).is_some()))

@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use shardfeed_core::group::{
-    AdminAction, Change, Claim, GroupKind, HiddenContent, MAX_GROUP_NAME_BYTES, Role, Roster,
-    Standing, VerifiedOperation,
+    AdminAction, Change, GroupKind, HiddenContent, MAX_GROUP_NAME_BYTES, Role, Roster, Standing,
+    Statement, VerifiedOperation,
 };
 use shardfeed_core::{GroupId, UserId};
 use shardfeed_store::Table;
@@ -97,7 +97,7 @@ impl App {
         self.repeat_appointments(group_id, &pending_invitees)?;
         self.append_resignation(
             group_id,
-            Claim::Demoted(target),
+            Statement::Demoted(target),
             Vec::new(),
             pending_invitees,
         )?;

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use shardfeed_core::crypto::VerifyingKey;
 use shardfeed_core::group::{
-    Claim, EpochKey, GroupDescriptor, GroupKind, Membership, OperationBody, Role, Standing,
+    EpochKey, GroupDescriptor, GroupKind, Membership, OperationBody, Role, Standing, Statement,
 };
 use shardfeed_core::{GroupId, UserId};
 
@@ -191,7 +191,7 @@ impl App {
             )?;
             // Both users of a direct conversation are its admins.
             if is_direct && role == Role::Member {
-                self.append_claim(group_id, Claim::Appointed(membership), Vec::new())?;
+                self.append_statement(group_id, Statement::Appointed(membership), Vec::new())?;
             }
             self.recompute_group_state(group_id)?;
         }
@@ -232,7 +232,7 @@ impl App {
                 "user_id {user_id} is a mirror and cannot be an admin"
             ))),
             Standing::Active(membership, Role::Member) => {
-                self.append_claim(group_id, Claim::Appointed(membership), Vec::new())?;
+                self.append_statement(group_id, Statement::Appointed(membership), Vec::new())?;
                 self.recompute_group_state(group_id)
             }
             _ => Err(create_non_member_error(group_id, user_id)),
@@ -330,7 +330,7 @@ impl App {
         let cut_offs = self.list_cut_offs(group_id, membership.user_id, |author| {
             author.membership == membership
         })?;
-        self.append_claim(group_id, Claim::Removed(membership), cut_offs)
+        self.append_statement(group_id, Statement::Removed(membership), cut_offs)
     }
 }
 

@@ -4,7 +4,7 @@
 //! the user's other devices. It is therefore appended in the control session that delivers it,
 //! after the peer's membership logs and the user's settings have arrived, or for a bundle.
 
-use shardfeed_core::group::{Author, Claim, Membership, Role, Standing};
+use shardfeed_core::group::{Author, Membership, Role, Standing, Statement};
 use shardfeed_core::{DeviceId, GroupId, Topic, UserId};
 
 use super::GroupState;
@@ -256,7 +256,7 @@ impl App {
     }
 
     /// Whether the departure waits for the user's settings, or came from them and waits until the
-    /// first removal check for its notice. A second departure can void operations.
+    /// first removal check for its removal proof. A second departure can void operations.
     pub(in crate::app) fn is_departure_deferred(&self, group_id: GroupId) -> Result<bool> {
         let record = self.get_record(group_id)?;
         Ok(self.get_departure_delay(group_id)?.is_some()
@@ -298,7 +298,7 @@ impl App {
         Ok(!leaver_ids.is_empty() && leaver_ids.iter().all(|id| !inactive_ids.contains(id)))
     }
 
-    /// Makes this device append the departure, unless a member answers with its notice.
+    /// Makes this device append the departure, unless a member answers with its removal proof.
     pub(in crate::app) fn mark_departure_pending(&mut self, group_id: GroupId) -> Result<()> {
         self.save_pending_invitees(group_id)?;
         let author = self.get_own_author(group_id)?;
@@ -328,7 +328,7 @@ impl App {
             && self.has_unconfirmed_writes(&Topic::Group(group_id)))
     }
 
-    /// Records that another user's device ended `session` with the notice of the departure.
+    /// Records that another user's device ended `session` with the proof of the departure.
     pub(in crate::app) fn confirm_departure(&mut self, session: &ControlSession) -> Result<()> {
         let group_id = session.group_id;
         if !matches!(session.peer_refusal, Some(Verdict::Removed(_)))
@@ -385,7 +385,7 @@ impl App {
             let cut_offs = self.list_own_cut_offs(group_id, membership)?;
             self.append_resignation(
                 group_id,
-                Claim::Removed(membership),
+                Statement::Removed(membership),
                 cut_offs,
                 invitees.clone(),
             )?;

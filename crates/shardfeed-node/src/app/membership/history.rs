@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
 use shardfeed_core::group::{
-    AdminAction, Attestation, Author, Change, Claim, CutOff, MAX_PREDECESSORS, Membership,
-    Operation, OperationBody, OperationGraph, OperationSource, Role, Roster, VerifiedOperation,
+    AdminAction, Attestation, Author, Change, CutOff, MAX_PREDECESSORS, Membership, Operation,
+    OperationBody, OperationGraph, OperationSource, Role, Roster, Statement, VerifiedOperation,
     Visibility,
 };
 use shardfeed_core::log::{EntryKind, PayloadHeader};
@@ -153,7 +153,7 @@ impl Ledger {
         invitee: &Author,
         invitation: &Attestation,
     ) -> Option<(Author, Role)> {
-        let (membership, role) = invitation.claim.get_invitee()?;
+        let (membership, role) = invitation.statement.get_invitee()?;
         let inviter = invitation.verify_signer(&group_id).ok()?;
         (membership == invitee.membership
             && !self.roster.is_removed(&membership)
@@ -455,11 +455,11 @@ impl App {
         // The user's own changes of role must not race with what it did on another device.
         if let OperationBody::Attest { attestation, .. } | OperationBody::Resign { attestation, .. } =
             &body
-            && match attestation.claim {
-                Claim::Removed(target) | Claim::Demoted(target) => {
+            && match attestation.statement {
+                Statement::Removed(target) | Statement::Demoted(target) => {
                     target.user_id == self.get_user_id()
                 }
-                claim => matches!(claim, Claim::Appointed(_)),
+                statement => matches!(statement, Statement::Appointed(_)),
             }
         {
             predecessors.extend(self.list_missing_head_ids(group_id, &ledger)?);
@@ -476,13 +476,13 @@ impl App {
         .map(drop)
     }
 
-    pub(super) fn append_claim(
+    pub(super) fn append_statement(
         &mut self,
         group_id: GroupId,
-        claim: Claim,
+        statement: Statement,
         cut_offs: Vec<CutOff>,
     ) -> Result<()> {
-        let attestation = Box::new(self.sign_claim(group_id, claim)?);
+        let attestation = Box::new(self.sign_statement(group_id, statement)?);
         self.append_operation(
             group_id,
             OperationBody::Attest {
@@ -492,15 +492,16 @@ impl App {
         )
     }
 
-    pub(in crate::app) fn sign_claim(
+    pub(in crate::app) fn sign_statement(
         &mut self,
         group_id: GroupId,
-        claim: Claim,
+        statement: Statement,
     ) -> Result<Attestation> {
         let signer_admission = self.get_record(group_id)?.membership.admission;
-        let proof = self.prove_authority(&claim.compute_challenge(&group_id, signer_admission))?;
+        let proof =
+            self.prove_authority(&statement.compute_challenge(&group_id, signer_admission))?;
         Ok(Attestation {
-            claim,
+            statement,
             signer_admission,
             proof,
         })

@@ -2,8 +2,8 @@
 
 use rand::SeedableRng;
 use shardfeed_core::group::{
-    Claim, Envelope, GroupDescriptor, GroupKind, Invitation, MAX_PREDECESSORS, Membership,
-    Operation, OperationBody, Role,
+    Envelope, GroupDescriptor, GroupKind, Invitation, MAX_PREDECESSORS, Membership, Operation,
+    OperationBody, Role, Statement,
 };
 use shardfeed_core::{GroupId, Hash, Instant, SeededRng, UserId};
 use shardfeed_sync::CircuitId;
@@ -81,12 +81,12 @@ fn code_works_when_further_envelopes_are_ignored() {
     let mut invite_code = String::new();
     for _ in 0..=MAX_UNANSWERED_INVITATIONS {
         let group_id = create_group(&mut inviter).unwrap();
-        let claim = Claim::Invited(invitee.get_user_id().into(), Role::Member);
+        let statement = Statement::Invited(invitee.get_user_id().into(), Role::Member);
         let invitation = Invitation {
             removed_parties: Default::default(),
             preview: Default::default(),
             descriptor: inviter.get_record(group_id).unwrap().descriptor.clone(),
-            attestation: inviter.sign_claim(group_id, claim).unwrap(),
+            attestation: inviter.sign_statement(group_id, statement).unwrap(),
         };
         invite_code = invitation.encode_code();
         invitee

@@ -8,8 +8,8 @@ use crate::{App, Result};
 impl App {
     /// Whether an invitation of `user_id` is unanswered. With `is_unsealed`, only one counts that is sealed to
     /// none of that user's devices.
-    pub(crate) fn has_offer(&self, user_id: UserId, is_unsealed: bool) -> bool {
-        (self.list_offers(user_id).iter()).any(|(group_id, _)| {
+    pub(crate) fn has_pending_invitation(&self, user_id: UserId, is_unsealed: bool) -> bool {
+        (self.list_pending_invitations(user_id).iter()).any(|(group_id, _)| {
             !is_unsealed || self.list_offered_devices(*group_id, user_id).is_empty()
         })
     }

@@ -195,7 +195,7 @@ impl App {
         if self.claim_succession(group_id, &ledger)? {
             return self.recompute_group_state(group_id);
         }
-        self.repeat_pending_offers(group_id, &ledger)
+        self.repeat_pending_invitations(group_id, &ledger)
     }
 
     /// Discards the receipts of a party that was removed, and renews them in the next epoch.
@@ -257,7 +257,7 @@ impl App {
                 _ => sync_key.clone(),
             };
             actions.push(match key {
-                None if record.state == GroupState::Member => Action::SuspendSubscription(topic),
+                None if record.state == GroupState::Member => Action::PauseSubscription(topic),
                 None => Action::Unsubscribe(topic),
                 key => Action::Subscribe {
                     subscription: topic.into(),

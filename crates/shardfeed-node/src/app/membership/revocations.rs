@@ -254,7 +254,7 @@ impl App {
         let logs = self.store.list_logs(&filter, None, MAX_AUTHOR_LOGS)?.items;
         let mut group_ids = BTreeSet::from_iter(logs.iter().filter_map(LogRow::get_group_id));
         group_ids.extend(
-            self.list_offers(user_id)
+            self.list_pending_invitations(user_id)
                 .into_iter()
                 .map(|(group_id, _)| group_id),
         );
@@ -273,7 +273,7 @@ impl App {
                 self.check_revocations(group_id, user_id, &device_ids)?;
             }
         }
-        self.seal_offers(user_id)
+        self.seal_pending_invitations(user_id)
     }
 
     /// Reacts to a change of this user's root, which may have linked, suspended or revoked this device.

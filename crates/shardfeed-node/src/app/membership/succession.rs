@@ -3,7 +3,7 @@
 //! If no admin remains, the roster appoints the member that was added first. It cannot tell whether
 //! that user has joined, so a resigning admin names the users that have not.
 
-use shardfeed_core::group::{Change, Claim, CutOff, Membership, OperationBody, Role};
+use shardfeed_core::group::{Change, CutOff, Membership, OperationBody, Role, Statement};
 use shardfeed_core::{GroupId, Topic};
 use shardfeed_store::LogKind;
 
@@ -86,26 +86,26 @@ impl App {
                 )
                 && !is_admin(&appointment.get_signer().membership)
             {
-                self.append_claim(group_id, Claim::Appointed(invitee), Vec::new())?;
+                self.append_statement(group_id, Statement::Appointed(invitee), Vec::new())?;
             }
         }
         Ok(())
     }
 
-    /// Appends `claim`, which is a departure or a demotion. An admin names `pending_invitees` in it.
+    /// Appends `statement`, which is a departure or a demotion. An admin names `pending_invitees` in it.
     pub(super) fn append_resignation(
         &mut self,
         group_id: GroupId,
-        claim: Claim,
+        statement: Statement,
         cut_offs: Vec<CutOff>,
         pending_invitees: Vec<Membership>,
     ) -> Result<()> {
         let role =
             (self.load_ledger(group_id)?.roster).get_role(&self.get_record(group_id)?.membership);
         if pending_invitees.is_empty() || role != Some(Role::Admin) {
-            return self.append_claim(group_id, claim, cut_offs);
+            return self.append_statement(group_id, statement, cut_offs);
         }
-        let attestation = Box::new(self.sign_claim(group_id, claim)?);
+        let attestation = Box::new(self.sign_statement(group_id, statement)?);
         self.append_operation(
             group_id,
             OperationBody::Resign {
@@ -126,7 +126,7 @@ impl App {
         if admins.eq([(own, Role::Admin)])
             && let Some(successor) = self.find_successor(group_id, &ledger)?
         {
-            self.append_claim(group_id, Claim::Appointed(successor), Vec::new())?;
+            self.append_statement(group_id, Statement::Appointed(successor), Vec::new())?;
         }
         Ok(())
     }
@@ -150,7 +150,7 @@ impl App {
             return Ok(false);
         }
         let body = OperationBody::Attest {
-            attestation: Box::new(self.sign_claim(group_id, Claim::Appointed(own))?),
+            attestation: Box::new(self.sign_statement(group_id, Statement::Appointed(own))?),
             cut_offs: Vec::new(),
         };
         let is_valid = self

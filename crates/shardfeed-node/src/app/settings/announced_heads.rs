@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use shardfeed_core::codec::encode_value;
-use shardfeed_core::group::{Author, CutOff, Membership, OperationSource, RemovalNotice, Role};
+use shardfeed_core::group::{Author, CutOff, Membership, OperationSource, RemovalProof, Role};
 use shardfeed_core::{DeviceId, GroupId, Hash};
 
 use super::register::{MEMBERSHIP_HEAD_TAG, REGISTERS, Register, Setting, Settings};
@@ -111,12 +111,12 @@ impl App {
         self.publish_settings(Settings(registers.collect()))
     }
 
-    /// Stores the cut-offs in the `notice` of a departure by `leaver`, a device of this user.
+    /// Stores the cut-offs in the `removal_proof` of a departure by `leaver`, a device of this user.
     pub(in crate::app) fn save_departure_cut_offs(
         &mut self,
         group_id: GroupId,
         leaver: Author,
-        notice: &RemovalNotice,
+        removal_proof: &RemovalProof,
     ) -> Result<()> {
         if self
             .list_announced_heads(group_id, leaver.membership)?
@@ -125,7 +125,7 @@ impl App {
         {
             return Ok(());
         }
-        notice.iter_cut_offs().try_for_each(|head| {
+        removal_proof.iter_cut_offs().try_for_each(|head| {
             let setting = Setting::MembershipHead(group_id, leaver, head);
             self.merge_register(&Register {
                 version: head.sequence,

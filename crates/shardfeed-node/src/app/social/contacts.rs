@@ -14,14 +14,14 @@ shardfeed_store::define_tables! {
     const CONTACTS: Table<UserId, (UserId, Contact)> = ("contacts/v1", Copied, User);
 }
 
-/// The newest contacts are subscribed. An inbox holds as many notices.
+/// The newest contacts are subscribed. An inbox holds as many inbox messages.
 const MAX_SUBSCRIBED_CONTACTS: usize = 256;
 /// Older ones keep what has arrived, up to this count and size.
 const MAX_CONTACTS: usize = 4096;
 const MAX_TOTAL_BYTES: u64 = 128 << 20;
-/// What one notice lets its author add to the store.
+/// What one inbox message lets its author add to the store.
 pub(super) const ALLOWANCE_BYTES: u64 = 2 << 20;
-/// What a further notice in the same window adds, which suffices for the excerpts.
+/// What a further inbox message in the same window adds, which suffices for the excerpts.
 const REPEATED_ALLOWANCE_BYTES: u64 = 48 << 10;
 /// After this much from one contact, it is not subscribed for the rest of the window.
 const MAX_CONTACT_WINDOW_BYTES: u64 = 3 << 20;

@@ -1,30 +1,34 @@
-//! Handing notices to a relay: the device's side and the relay's.
+//! Handing inbox messages to a relay: the device's side and the relay's.
 
 use shardfeed_core::batch::MAX_ENVELOPE_BYTES;
 use shardfeed_core::{Hash, Topic, UserId};
 
-use super::inbox_message::{Notice, compute_receipt};
+use super::inbox_message::{InboxMessage, compute_receipt};
 use super::outbox::MAX_BATCH_COUNT;
-use super::repetitions::ConfirmedNotice;
+use super::repetitions::ConfirmedInboxMessage;
 use crate::{App, Result};
 
 impl App {
     /// Keeps `envelope` until a relay has it in the inbox of `recipient`.
-    pub(crate) fn send_notice(&mut self, recipient: UserId, envelope: Vec<u8>) -> Result<()> {
+    pub(crate) fn send_inbox_message(
+        &mut self,
+        recipient: UserId,
+        envelope: Vec<u8>,
+    ) -> Result<()> {
         if self.config.is_relay {
             return Ok(self
                 .store
                 .insert_envelope(&recipient, &envelope)
                 .map(drop)?);
         }
-        let notice = Notice {
+        let inbox_message = InboxMessage {
             recipient,
             envelope,
         };
-        if let Some(dropped) = self
-            .social
-            .outbox
-            .insert(&mut self.store, notice, self.now)?
+        if let Some(dropped) =
+            self.social
+                .outbox
+                .insert(&mut self.store, inbox_message, self.now)?
         {
             self.update_inbox_subscription(dropped);
         }
@@ -43,47 +47,51 @@ impl App {
         self.schedule_social_timer();
     }
 
-    /// Whether a notice is neither confirmed by a relay nor in the local copy of its recipient's inbox.
-    pub(crate) fn has_unconfirmed_notices(&self) -> bool {
+    /// Whether an inbox message is neither confirmed by a relay nor in the local copy of its
+    /// recipient's inbox.
+    pub(crate) fn has_unconfirmed_inbox_messages(&self) -> bool {
         self.social.outbox.awaits_receipt()
     }
 
-    /// Whether the delivery of an invitation or a notice needs a sync of `topic`: of the recipient's root to
-    /// seal it, or of the recipient's inbox.
+    /// Whether the delivery of an invitation or an inbox message needs a sync of `topic`: of the
+    /// recipient's root to seal it, or of the recipient's inbox.
     pub(crate) fn is_needed_for_envelope(&self, topic: &Topic) -> bool {
         let outbox = &self.social.outbox;
         match *topic {
             Topic::User(user_id) => {
-                outbox.has_unsealed_follow(&user_id) || self.has_offer(user_id, true)
+                outbox.has_unsealed_follow(&user_id) || self.has_pending_invitation(user_id, true)
             }
             Topic::Inbox(user_id) => {
-                outbox.replicates_inbox(&user_id) || self.has_offer(user_id, false)
+                outbox.replicates_inbox(&user_id) || self.has_pending_invitation(user_id, false)
             }
             _ => false,
         }
     }
 
-    pub(crate) fn has_notice_batch(&self) -> bool {
+    pub(crate) fn has_inbox_message_batch(&self) -> bool {
         self.social.outbox.has_batch(self.now)
     }
 
-    pub(crate) fn take_notice_batch(&mut self) -> Vec<Notice> {
+    pub(crate) fn take_inbox_message_batch(&mut self) -> Vec<InboxMessage> {
         self.social.outbox.take_batch(self.now)
     }
 
-    /// No relay is connected, so the waiting notices travel by replication.
-    pub(crate) fn abandon_notice_batches(&mut self) {
+    /// No relay is connected, so the waiting inbox messages travel by replication.
+    pub(crate) fn abandon_inbox_message_batches(&mut self) {
         self.social.outbox.abandon_batches(self.now);
         self.schedule_social_timer();
     }
 
-    /// Adds a device's `notices` to the inboxes that this relay admits, and returns their receipts.
-    pub(crate) fn store_notices(&mut self, notices: &[Notice]) -> Result<Vec<(UserId, Hash)>> {
+    /// Adds a device's `inbox_messages` to the inboxes that this relay admits, and returns their receipts.
+    pub(crate) fn store_inbox_messages(
+        &mut self,
+        inbox_messages: &[InboxMessage],
+    ) -> Result<Vec<(UserId, Hash)>> {
         let mut receipts = Vec::new();
-        for Notice {
+        for InboxMessage {
             recipient,
             envelope,
-        } in notices.iter().take(MAX_BATCH_COUNT)
+        } in inbox_messages.iter().take(MAX_BATCH_COUNT)
         {
             if envelope.len() <= MAX_ENVELOPE_BYTES
                 && self
@@ -100,10 +108,12 @@ impl App {
         Ok(receipts)
     }
 
-    /// Sends the confirmed notices again, because a relay has a new store. Its inbox may have been the only copy.
-    pub(crate) fn repeat_confirmed_notices(&mut self) -> Result<()> {
-        for ConfirmedNotice { notice, .. } in ConfirmedNotice::list(&self.store)? {
-            self.send_notice(notice.recipient, notice.envelope)?;
+    /// Sends the confirmed inbox messages again, because a relay has a new store. Its inbox may have
+    /// been the only copy.
+    pub(crate) fn repeat_confirmed_inbox_messages(&mut self) -> Result<()> {
+        for ConfirmedInboxMessage { inbox_message, .. } in ConfirmedInboxMessage::list(&self.store)?
+        {
+            self.send_inbox_message(inbox_message.recipient, inbox_message.envelope)?;
         }
         Ok(())
     }
@@ -121,11 +131,11 @@ impl App {
             return Ok(());
         };
         self.repeat_unanswered_envelopes()?;
-        // Old notices must not compete with a catch-up.
+        // Old inbox messages must not compete with a catch-up.
         if !delay.is_zero() && !self.is_relay_congested {
-            for confirmed in ConfirmedNotice::list(&self.store)? {
+            for confirmed in ConfirmedInboxMessage::list(&self.store)? {
                 if confirmed.is_repetition_due(&self.store, self.wall_clock_ms)? {
-                    self.social.outbox.queue_repetition(confirmed.notice);
+                    self.social.outbox.queue_repetition(confirmed.inbox_message);
                 }
             }
         }
@@ -135,10 +145,15 @@ impl App {
     pub(crate) fn accept_receipts(&mut self, receipts: &[(UserId, Hash)]) -> Result<()> {
         let receipts = &receipts[..receipts.len().min(MAX_BATCH_COUNT)];
         for receipt in receipts {
-            let pending = self.social.outbox.find_notice(receipt.0, &receipt.1);
-            ConfirmedNotice::record_receipt(&mut self.store, receipt, pending, self.wall_clock_ms)?;
+            let pending = self.social.outbox.find_inbox_message(receipt.0, &receipt.1);
+            ConfirmedInboxMessage::record_receipt(
+                &mut self.store,
+                receipt,
+                pending,
+                self.wall_clock_ms,
+            )?;
         }
-        ConfirmedNotice::delete_oldest(&mut self.store)?;
+        ConfirmedInboxMessage::delete_oldest(&mut self.store)?;
         for recipient in self
             .social
             .outbox

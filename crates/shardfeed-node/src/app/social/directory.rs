@@ -62,7 +62,7 @@ pub(crate) enum DirectoryMessage {
         is_complete: bool,
     },
     /// Envelopes for the relay to add to inboxes.
-    Notices(Vec<super::inbox_message::Notice>),
+    InboxMessages(Vec<super::inbox_message::InboxMessage>),
     /// The recipients and receipts of the envelopes that the relay holds now.
     Receipts(Vec<(UserId, shardfeed_core::Hash)>),
     /// The deletions that a device holds of some contacts.

@@ -74,11 +74,11 @@ impl App {
                 }
             }
         }
-        self.send_hint_notices(hints, published)
+        self.send_hint_messages(hints, published)
     }
 
     /// `hints` maps each recipient and thread to the indices in `published` of the entries that concern it.
-    fn send_hint_notices(
+    fn send_hint_messages(
         &mut self,
         hints: BTreeMap<(UserId, Option<ThreadTag>), BTreeSet<usize>>,
         published: &[PublishedEntry],
@@ -96,7 +96,7 @@ impl App {
                 hint.set_positions(&first.log_id, &sequences);
             }
             if recipient != user_id {
-                self.send_notice(recipient, hint.encode())?;
+                self.send_inbox_message(recipient, hint.encode())?;
             }
         }
         Ok(())
@@ -136,7 +136,7 @@ impl App {
                 [_, .., first] => {
                     let thread = compute_thread_tag(&first.entry_id);
                     let hints = [((first.author, Some(thread)), BTreeSet::new())];
-                    self.send_hint_notices(hints.into(), &[])?;
+                    self.send_hint_messages(hints.into(), &[])?;
                     self.fetch_missing_ancestor(first)?;
                 }
                 _ => {}

@@ -1,21 +1,21 @@
-//! Notices: the inbox envelopes that tell a user of replies, likes, follows and lost copies.
+//! Inbox messages: the inbox envelopes that tell a user of replies, likes, follows and lost copies.
 
 use serde::{Deserialize, Serialize};
-use shardfeed_core::batch::LOSS_NOTICE_TAGS;
+use shardfeed_core::batch::LOSS_MESSAGE_TAGS;
 use shardfeed_core::codec::{decode_prefix, decode_value, encode_value};
 use shardfeed_core::crypto::{DecryptionKey, EncryptionKey, compute_hash};
 use shardfeed_core::group::{open_envelope, seal_envelope};
 use shardfeed_core::tree::AuthorityProof;
 use shardfeed_core::{Hash, LogId, SeededRng, UserId};
 
-use crate::app::attachments::FileLossNotice;
+use crate::app::attachments::FileLossMessage;
 use crate::app::feed::MAX_BATCH_ENTRY_COUNT;
 
 /// The first bytes of the kinds. Invitations use values below 0x80.
 const HINT_TAG: u8 = 0x80;
 const FOLLOW_TAG: u8 = 0x81;
-const ENTRY_LOSS_TAG: u8 = LOSS_NOTICE_TAGS[0];
-const FILE_LOSS_TAG: u8 = LOSS_NOTICE_TAGS[1];
+const ENTRY_LOSS_TAG: u8 = LOSS_MESSAGE_TAGS[0];
+const FILE_LOSS_TAG: u8 = LOSS_MESSAGE_TAGS[1];
 /// Releases up to 0.3.0 sent it for the loss of entries and of a phone's files.
 const LEGACY_LOSS_TAG: u8 = 0x82;
 const DAY_MS: u64 = 86_400_000;
@@ -26,7 +26,7 @@ const MAX_BITMAP_BYTES: usize = MAX_BATCH_ENTRY_COUNT.div_ceil(8);
 
 /// An envelope on its way to an inbox.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Notice {
+pub(crate) struct InboxMessage {
     pub(super) recipient: UserId,
     pub(super) envelope: Vec<u8>,
 }
@@ -36,19 +36,19 @@ pub(super) fn compute_receipt(envelope: &[u8]) -> Hash {
     compute_hash("shardfeed v1 notice receipt", &[envelope])
 }
 
-/// Encodes a loss notice. An inbox ignores an envelope that it holds, so `nonce` must be new.
+/// Encodes a loss message. An inbox ignores an envelope that it holds, so `nonce` must be new.
 pub(super) fn encode_loss(nonce: [u8; 8]) -> Vec<u8> {
     encode_value(&(ENTRY_LOSS_TAG, nonce))
 }
 
-pub(super) fn encode_file_loss(notice: &FileLossNotice) -> Vec<u8> {
-    encode_value(&(FILE_LOSS_TAG, notice))
+pub(super) fn encode_file_loss(inbox_message: &FileLossMessage) -> Vec<u8> {
+    encode_value(&(FILE_LOSS_TAG, inbox_message))
 }
 
-/// What the sender of a loss notice has dropped.
+/// What the sender of a loss message has dropped.
 pub(super) enum Loss {
     Entries,
-    Files(FileLossNotice),
+    Files(FileLossMessage),
     EntriesAndFiles,
 }
 
@@ -145,13 +145,13 @@ fn encode_position(log_id: &LogId, sequence: u64) -> u64 {
 
 /// A signed statement that the signer follows the recipient. Only the recipient can read it.
 #[derive(Serialize, Deserialize)]
-pub(super) struct FollowNotice {
+pub(super) struct FollowMessage {
     /// The follower's profile name, so that showing it needs no subscription.
     pub(super) name: Option<String>,
     pub(super) proof: AuthorityProof,
 }
 
-impl FollowNotice {
+impl FollowMessage {
     pub(super) fn compute_challenge(recipient: &UserId, name: &Option<String>) -> Hash {
         compute_hash(
             "shardfeed v1 follow notice",

@@ -1,6 +1,6 @@
 //! Reaching users who do not follow each other: replies, likes, follows, threads and the directory.
 //!
-//! A device that replies, likes or follows puts a notice into the other user's inbox. That user's
+//! A device that replies, likes or follows puts an inbox message into the other user's inbox. That user's
 //! devices then replicate the sender's public logs within a budget, so a reply is verified, deleted
 //! and blocked like any other entry. `docs/protocol/inbox-messages.md` has the formats and limits.
 
@@ -31,7 +31,7 @@ use shardfeed_store::{ContentEntry, EntryFilter, LogCache, Relation};
 use self::contacts::Contacts;
 pub(crate) use self::directory::DirectoryMessage;
 pub use self::directory::{PeopleList, Person};
-use self::inbox_message::{FollowNotice, Hint};
+use self::inbox_message::{FollowMessage, Hint};
 pub(super) use self::notifications::Record as NotificationRecord;
 use self::notifications::{MAX_NOTIFICATIONS, Notifications, Record};
 pub use self::notifications::{Notification, NotificationKind, NotificationList};
@@ -112,11 +112,11 @@ impl App {
             match change.topic {
                 Topic::User(user_id) if user_id == self.get_user_id() => {
                     for recipient in self.social.outbox.list_recipients() {
-                        self.seal_follow_notice(recipient)?;
+                        self.seal_follow_message(recipient)?;
                     }
                 }
                 Topic::User(user_id) => {
-                    self.seal_follow_notice(user_id)?;
+                    self.seal_follow_message(user_id)?;
                     self.refresh_known_name(user_id, &change.heads)?;
                     is_affected |=
                         self.social
@@ -125,7 +125,7 @@ impl App {
                     self.handle_arrived_ancestors(user_id)?;
                 }
                 Topic::Inbox(user_id) => {
-                    self.read_notices(user_id, &change.heads)?;
+                    self.read_inbox_messages(user_id, &change.heads)?;
                     self.social
                         .outbox
                         .repeat_evicted(&mut self.store, user_id)?;
@@ -237,7 +237,7 @@ impl App {
         self.social.contacts.remove(&mut self.store, &user_id)
     }
 
-    fn read_notices(&mut self, owner: UserId, heads: &[HeadChange]) -> Result<()> {
+    fn read_inbox_messages(&mut self, owner: UserId, heads: &[HeadChange]) -> Result<()> {
         let is_own = owner == self.get_user_id();
         if !is_own && !self.social.threads.contains_author(&owner) {
             return Ok(());
@@ -261,9 +261,9 @@ impl App {
         }
         if is_own {
             self.update_hinted_contacts()?;
-            self.read_follow_notices(&envelopes, &self.list_decryption_keys()?)?;
+            self.read_follow_messages(&envelopes, &self.list_decryption_keys()?)?;
         }
-        self.handle_loss_notices(losses)
+        self.handle_loss_messages(losses)
     }
 
     /// The caller must then run [`Self::enforce_social_limits`].
@@ -274,19 +274,23 @@ impl App {
         Ok(())
     }
 
-    /// Reads the stored follow notices that were sealed to `key`, which a recovery has yielded.
-    pub(crate) fn reopen_follow_notices(&mut self, key: &DecryptionKey) -> Result<()> {
+    /// Reads the stored follow messages that were sealed to `key`, which a recovery has yielded.
+    pub(crate) fn reopen_follow_messages(&mut self, key: &DecryptionKey) -> Result<()> {
         let stored = self.store.list_envelopes(&self.get_user_id())?;
         let envelopes = Vec::from_iter(stored.into_iter().map(|(_, envelope)| envelope));
-        self.read_follow_notices(&envelopes, std::slice::from_ref(key))
+        self.read_follow_messages(&envelopes, std::slice::from_ref(key))
     }
 
-    /// Adds a notification for each follow notice among `envelopes` that one of `keys` opens.
-    fn read_follow_notices(&mut self, envelopes: &[Vec<u8>], keys: &[DecryptionKey]) -> Result<()> {
+    /// Adds a notification for each follow message among `envelopes` that one of `keys` opens.
+    fn read_follow_messages(
+        &mut self,
+        envelopes: &[Vec<u8>],
+        keys: &[DecryptionKey],
+    ) -> Result<()> {
         let (own_id, mut follows) = (self.get_user_id(), Vec::new());
         for envelope in envelopes {
             if let Some((user_id, name)) =
-                (keys.iter()).find_map(|key| FollowNotice::open(&own_id, key, envelope))
+                (keys.iter()).find_map(|key| FollowMessage::open(&own_id, key, envelope))
                 && self.accepts_notifications(&user_id)?
             {
                 let record = Record::new(NotificationKind::Follow, user_id, None);
@@ -294,7 +298,7 @@ impl App {
                 self.save_fallback_name(user_id, name)?;
             }
         }
-        // A follow notice is sealed only to the devices that its sender knew.
+        // A follow message is sealed only to the devices that its sender knew.
         self.share_notifications(&follows)
     }
 
@@ -395,15 +399,15 @@ impl App {
     }
 
     /// Sets whether `user_id` has yet to be told that this user follows them.
-    pub(crate) fn set_follow_notice(&mut self, user_id: UserId, is_pending: bool) -> Result<()> {
+    pub(crate) fn set_follow_message(&mut self, user_id: UserId, is_pending: bool) -> Result<()> {
         let is_pending = is_pending && !self.config.is_relay;
         self.social
             .outbox
             .set_unsealed_follow(&mut self.store, user_id, is_pending)?;
-        self.seal_follow_notice(user_id)
+        self.seal_follow_message(user_id)
     }
 
-    fn seal_follow_notice(&mut self, recipient: UserId) -> Result<()> {
+    fn seal_follow_message(&mut self, recipient: UserId) -> Result<()> {
         if !self.social.outbox.has_unsealed_follow(&recipient) || !self.is_device_linked() {
             return Ok(());
         }
@@ -412,13 +416,13 @@ impl App {
             return Ok(());
         }
         let name = self.get_profile(self.get_user_id())?.name;
-        let proof = self.prove_authority(&FollowNotice::compute_challenge(&recipient, &name))?;
+        let proof = self.prove_authority(&FollowMessage::compute_challenge(&recipient, &name))?;
         let keys = devices.iter().map(|device| device.encryption_key);
-        let envelope = FollowNotice { name, proof }.seal(&recipient, keys, &mut self.rng);
+        let envelope = FollowMessage { name, proof }.seal(&recipient, keys, &mut self.rng);
         self.social
             .outbox
             .set_unsealed_follow(&mut self.store, recipient, false)?;
-        self.send_notice(recipient, envelope)
+        self.send_inbox_message(recipient, envelope)
     }
 }
 

@@ -1,6 +1,6 @@
-//! The notices that no relay has confirmed yet.
+//! The inbox messages that no relay has confirmed yet.
 //!
-//! A notice is handed to a relay in one message. Only without one does the device replicate the
+//! An inbox message is handed to a relay in one message. Only without one does the device replicate the
 //! recipient's inbox, which costs the download of up to 256 envelopes.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -10,30 +10,30 @@ use serde::{Deserialize, Serialize};
 use shardfeed_core::{Hash, Instant, UserId};
 use shardfeed_store::Store;
 
-use super::inbox_message::{Notice, compute_receipt};
+use super::inbox_message::{InboxMessage, compute_receipt};
 use crate::Result;
 
 shardfeed_store::define_tables! {
-    const NOTICE_OUTBOX: Table<UserId, (UserId, Pending)> = ("notice outbox/v1", Copied, User);
+    const INBOX_MESSAGE_OUTBOX: Table<UserId, (UserId, Pending)> = ("notice outbox/v1", Copied, User);
 }
 
 /// Each recipient may cost a subscription. Above this, the oldest is dropped.
 const MAX_RECIPIENTS: usize = 512;
 const MAX_ENVELOPES_PER_RECIPIENT: usize = 64;
-/// A message to a relay ends with the notice that reaches this count or size.
+/// A message to a relay ends with the inbox message that reaches this count or size.
 pub(super) const MAX_BATCH_COUNT: usize = 32;
 const BATCH_BYTES: usize = 8 << 10;
 /// How often evicted envelopes are inserted again. It ends a competition for a full inbox.
 const MAX_REPEATS: u32 = 8;
-/// How long a relay has to confirm a notice.
+/// How long a relay has to confirm an inbox message.
 const RECEIPT_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Default, Serialize, Deserialize)]
 struct Pending {
-    /// Orders the recipients by their last notice.
+    /// Orders the recipients by their last inbox message.
     sequence: u64,
     envelopes: Vec<Vec<u8>>,
-    /// Whether a follow notice waits for the recipient's device keys or for this device's link.
+    /// Whether a follow message waits for the recipient's device keys or for this device's link.
     has_unsealed_follow: bool,
     repeat_count: u32,
     /// When the device starts to replicate the inbox. It is `None` from then on.
@@ -44,15 +44,15 @@ struct Pending {
 #[derive(Default)]
 pub(super) struct Outbox {
     by_recipient: BTreeMap<UserId, Pending>,
-    /// The notices that were not sent over the current link to a relay.
-    unsent: VecDeque<Notice>,
+    /// The inbox messages that were not sent over the current link to a relay.
+    unsent: VecDeque<InboxMessage>,
     /// Until when the last message waits for its receipts.
     receipt_deadline: Option<Instant>,
 }
 
 impl Outbox {
     pub(super) fn load(store: &Store, now: Instant) -> Result<Self> {
-        let values = store.list_rows(NOTICE_OUTBOX)?;
+        let values = store.list_rows(INBOX_MESSAGE_OUTBOX)?;
         let mut outbox = Self {
             by_recipient: values.into_iter().map(|(_, value)| value).collect(),
             ..Self::default()
@@ -72,18 +72,22 @@ impl Outbox {
         })
     }
 
-    /// Whether a notice waits for a relay's receipt, or for the start of its inbox's replication.
+    /// Whether an inbox message waits for a relay's receipt, or for the start of its inbox's replication.
     pub(super) fn awaits_receipt(&self) -> bool {
         self.poll_timeout().is_some()
     }
 
-    /// Returns the pending notice to `recipient` that `receipt` confirms.
-    pub(super) fn find_notice(&self, recipient: UserId, receipt: &Hash) -> Option<Notice> {
+    /// Returns the pending inbox message to `recipient` that `receipt` confirms.
+    pub(super) fn find_inbox_message(
+        &self,
+        recipient: UserId,
+        receipt: &Hash,
+    ) -> Option<InboxMessage> {
         let mut envelopes = self.by_recipient.get(&recipient)?.envelopes.iter();
         let envelope = envelopes
             .find(|envelope| compute_receipt(envelope) == *receipt)?
             .clone();
-        Some(Notice {
+        Some(InboxMessage {
             recipient,
             envelope,
         })
@@ -105,25 +109,27 @@ impl Outbox {
         })
     }
 
-    /// Adds `notice`, and returns the recipient whose notices were dropped to make room.
+    /// Adds `inbox_message`, and returns the recipient whose inbox messages were dropped to make room.
     pub(super) fn insert(
         &mut self,
         store: &mut Store,
-        notice: Notice,
+        inbox_message: InboxMessage,
         now: Instant,
     ) -> Result<Option<UserId>> {
         let sequences = self.by_recipient.values().map(|pending| pending.sequence);
         let sequence = sequences.max().unwrap_or(0) + 1;
-        self.update_pending(store, notice.recipient, |pending| {
-            pending.envelopes.retain(|other| *other != notice.envelope);
+        self.update_pending(store, inbox_message.recipient, |pending| {
+            pending
+                .envelopes
+                .retain(|other| *other != inbox_message.envelope);
             pending.envelopes.truncate(MAX_ENVELOPES_PER_RECIPIENT - 1);
-            pending.envelopes.insert(0, notice.envelope.clone());
+            pending.envelopes.insert(0, inbox_message.envelope.clone());
             (pending.sequence, pending.repeat_count) = (sequence, 0);
             pending
                 .replication_time
                 .get_or_insert(now + RECEIPT_TIMEOUT);
         })?;
-        self.unsent.push_back(notice);
+        self.unsent.push_back(inbox_message);
         let mut waiting = Vec::from_iter(&self.by_recipient);
         waiting.retain(|(_, pending)| !pending.envelopes.is_empty());
         let oldest = waiting.iter().min_by_key(|(_, pending)| pending.sequence);
@@ -136,17 +142,17 @@ impl Outbox {
         Ok(dropped)
     }
 
-    /// Sends the confirmed `notice` once more, if a relay is connected.
-    pub(super) fn queue_repetition(&mut self, notice: Notice) {
-        self.unsent.push_back(notice);
+    /// Sends the confirmed `inbox_message` once more, if a relay is connected.
+    pub(super) fn queue_repetition(&mut self, inbox_message: InboxMessage) {
+        self.unsent.push_back(inbox_message);
     }
 
-    /// Sends every notice again, and stops replicating inboxes meanwhile.
+    /// Sends every inbox message again, and stops replicating inboxes meanwhile.
     pub(super) fn handle_relay_connected(&mut self, now: Instant) {
         self.unsent.clear();
         for (&recipient, pending) in &self.by_recipient {
             let envelopes = pending.envelopes.iter().rev().cloned();
-            self.unsent.extend(envelopes.map(|envelope| Notice {
+            self.unsent.extend(envelopes.map(|envelope| InboxMessage {
                 recipient,
                 envelope,
             }));
@@ -159,14 +165,14 @@ impl Outbox {
         !self.unsent.is_empty() && self.receipt_deadline.is_none_or(|deadline| deadline <= now)
     }
 
-    pub(super) fn take_batch(&mut self, now: Instant) -> Vec<Notice> {
+    pub(super) fn take_batch(&mut self, now: Instant) -> Vec<InboxMessage> {
         let (mut batch, mut byte_count) = (Vec::new(), 0);
         while batch.len() < MAX_BATCH_COUNT
             && byte_count < BATCH_BYTES
-            && let Some(notice) = self.unsent.pop_front()
+            && let Some(inbox_message) = self.unsent.pop_front()
         {
-            byte_count += notice.envelope.len();
-            batch.push(notice);
+            byte_count += inbox_message.envelope.len();
+            batch.push(inbox_message);
         }
         self.receipt_deadline = Some(now + RECEIPT_TIMEOUT);
         batch
@@ -174,14 +180,14 @@ impl Outbox {
 
     /// No relay is connected, so waiting for a receipt is useless.
     pub(super) fn abandon_batches(&mut self, now: Instant) {
-        for notice in std::mem::take(&mut self.unsent) {
-            if let Some(pending) = self.by_recipient.get_mut(&notice.recipient) {
+        for inbox_message in std::mem::take(&mut self.unsent) {
+            if let Some(pending) = self.by_recipient.get_mut(&inbox_message.recipient) {
                 pending.replication_time = Some(now);
             }
         }
     }
 
-    /// Drops the notices that a relay holds, and returns their recipients. A neighbour's copy would
+    /// Drops the inbox messages that a relay holds, and returns their recipients. A neighbour's copy would
     /// not do: it may be another sender, which stops replicating the inbox too.
     pub(super) fn accept_receipts(
         &mut self,
@@ -197,9 +203,9 @@ impl Outbox {
                     .retain(|envelope| compute_receipt(envelope) != *receipt);
             })?;
         }
-        // A relay that answers gets time for the notices that have not had their turn.
-        for notice in &self.unsent {
-            if let Some(pending) = self.by_recipient.get_mut(&notice.recipient) {
+        // A relay that answers gets time for the inbox messages that have not had their turn.
+        for inbox_message in &self.unsent {
+            if let Some(pending) = self.by_recipient.get_mut(&inbox_message.recipient) {
                 pending.replication_time =
                     pending.replication_time.and(Some(now + RECEIPT_TIMEOUT));
             }
@@ -273,11 +279,13 @@ impl Outbox {
         if pending.envelopes.is_empty() {
             pending.replication_time = None;
             if !pending.has_unsealed_follow {
-                return Ok(store.delete_row(NOTICE_OUTBOX, &recipient).map(drop)?);
+                return Ok(store
+                    .delete_row(INBOX_MESSAGE_OUTBOX, &recipient)
+                    .map(drop)?);
             }
         }
         let row = (recipient, pending);
-        store.put_row(NOTICE_OUTBOX, &recipient, &row)?;
+        store.put_row(INBOX_MESSAGE_OUTBOX, &recipient, &row)?;
         self.by_recipient.insert(recipient, row.1);
         Ok(())
     }

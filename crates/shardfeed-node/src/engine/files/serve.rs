@@ -109,7 +109,7 @@ impl Engine {
         for (route, _) in self.files.served.extract_if(.., is_deleted) {
             self.files.routes.router.close_route(route);
         }
-        // The authors that retain these routes then compare again, also if a loss notice cannot reach them.
+        // The authors that retain these routes then compare again, also if a loss message cannot reach them.
         if !blob_ids.is_empty() && !self.app.config.is_relay {
             for route in std::mem::take(&mut self.files.served_inventories).into_keys() {
                 self.files.routes.router.close_route(route);

@@ -20,8 +20,8 @@ fn restart_node(fixture: &mut Fixture, node: NodeIndex) {
     fixture.network.start_node(node, store).unwrap();
 }
 
-/// Returns a member and an offline user that has entered a code before the notice of its exclusion.
-fn enter_code_before_notice(fixture: &mut Fixture) -> [NodeIndex; 2] {
+/// Returns a member and an offline user that has entered a code before the proof of its exclusion.
+fn enter_code_before_removal_proof(fixture: &mut Fixture) -> [NodeIndex; 2] {
     let [member, user] = [LEFT_RELAY; 2].map(|relay| fixture.add_member(relay));
     fixture.disconnect_nodes(&[user]);
     fixture.call_with_user(FOUNDER, App::exclude_member, user);
@@ -30,7 +30,7 @@ fn enter_code_before_notice(fixture: &mut Fixture) -> [NodeIndex; 2] {
     [member, user]
 }
 
-/// Returns an offline member that lacks an exclusion, and the excluded user, which has its notice.
+/// Returns an offline member that lacks an exclusion, and the excluded user, which has its removal proof.
 fn exclude_without_member(fixture: &mut Fixture) -> [NodeIndex; 2] {
     let [member, user] = [LEFT_RELAY; 2].map(|relay| fixture.add_member(relay));
     fixture.disconnect_nodes(&[member]);
@@ -59,10 +59,10 @@ fn assert_admission(fixture: &mut Fixture, member: NodeIndex, user: NodeIndex) {
 }
 
 #[test]
-fn code_that_precedes_the_exclusion_notice_admits() {
+fn code_that_precedes_the_exclusion_removal_proof_admits() {
     for is_restarted in [false, true] {
         let mut fixture = Fixture::new(1);
-        let [member, user] = enter_code_before_notice(&mut fixture);
+        let [member, user] = enter_code_before_removal_proof(&mut fixture);
         if is_restarted {
             restart_node(&mut fixture, user);
         }
@@ -72,9 +72,9 @@ fn code_that_precedes_the_exclusion_notice_admits() {
 }
 
 #[test]
-fn departure_cancels_a_code_that_precedes_the_exclusion_notice() {
+fn departure_cancels_a_code_that_precedes_the_exclusion_removal_proof() {
     let mut fixture = Fixture::new(2);
-    let [member, user] = enter_code_before_notice(&mut fixture);
+    let [member, user] = enter_code_before_removal_proof(&mut fixture);
     fixture.call(user, App::leave_group);
     fixture.reconnect_nodes(&[user]);
     fixture.reconnect_nodes(&[FOUNDER]);
@@ -240,7 +240,7 @@ fn record_of_an_exclusion_keeps_the_messages_that_its_device_lacks() {
 
 /// Returns an offline member that holds only the exclusion of a user, and that user, which holds
 /// only the envelope of its next invitation. The founder is offline.
-fn deliver_envelope_before_notice(fixture: &mut Fixture) -> [NodeIndex; 2] {
+fn deliver_envelope_before_removal_proof(fixture: &mut Fixture) -> [NodeIndex; 2] {
     let [member, user] = [LEFT_RELAY; 2].map(|relay| fixture.add_member(relay));
     fixture.disconnect_nodes(&[user]);
     fixture.call_with_user(FOUNDER, App::exclude_member, user);
@@ -253,10 +253,10 @@ fn deliver_envelope_before_notice(fixture: &mut Fixture) -> [NodeIndex; 2] {
 }
 
 #[test]
-fn envelope_that_precedes_the_exclusion_notice_invites() {
+fn envelope_that_precedes_the_exclusion_removal_proof_invites() {
     for is_restarted in [false, true] {
         let mut fixture = Fixture::new(11);
-        let [member, user] = deliver_envelope_before_notice(&mut fixture);
+        let [member, user] = deliver_envelope_before_removal_proof(&mut fixture);
         if is_restarted {
             restart_node(&mut fixture, user);
         }
@@ -267,9 +267,9 @@ fn envelope_that_precedes_the_exclusion_notice_invites() {
 }
 
 #[test]
-fn departure_dismisses_an_envelope_that_precedes_the_exclusion_notice() {
+fn departure_dismisses_an_envelope_that_precedes_the_exclusion_removal_proof() {
     let mut fixture = Fixture::new(12);
-    let [member, user] = deliver_envelope_before_notice(&mut fixture);
+    let [member, user] = deliver_envelope_before_removal_proof(&mut fixture);
     fixture.call(user, App::leave_group);
     fixture.reconnect_nodes(&[member]);
     assert_eq!(fixture.get_view(user).unwrap().state, GroupState::Left);

@@ -1,4 +1,4 @@
-//! Invitations, departures and notices of a device that suspends at once afterwards.
+//! Invitations, departures and inbox messages of a device that suspends at once afterwards.
 
 use std::time::Duration;
 
@@ -29,7 +29,7 @@ fn suspend_node(fixture: &mut Fixture, node: NodeIndex, duration: Duration) {
 }
 
 #[test]
-fn suspend_delivers_an_invitation_a_follow_notice_and_a_departure() {
+fn suspend_delivers_an_invitation_a_follow_message_and_a_departure() {
     for is_relay in [true, false] {
         let mut network = Network::new(1);
         let hub = match is_relay {

@@ -12,7 +12,7 @@ use shardfeed_node::app::groups::{NewGroup, RefusalReason};
 use super::*;
 
 #[test]
-fn notices_are_sent_again_to_a_relay_that_lost_them() {
+fn inbox_messages_are_sent_again_to_a_relay_that_lost_them() {
     let mut village = Village::new();
     let (author, post_id, []) = village.create_post([]);
     let (reader, author_id) = (village.add_user("Lan"), village.get_user_id(author));
@@ -128,7 +128,7 @@ fn second_flood_evicts_no_invitation_that_followed_the_first() {
     }
 }
 
-/// Replaces the relay's invitations and notices for `user_id`, apart from the early invitations.
+/// Replaces the relay's invitations and inbox messages for `user_id`, apart from the early invitations.
 fn evict_envelopes(village: &mut Village, user_id: UserId, flood_index: u8) {
     village.call(village.relay, |app| {
         for (tag, index) in [0, 0xff]
@@ -188,19 +188,19 @@ fn evicted_request_and_refusal_are_sent_again() {
 }
 
 #[test]
-fn evicted_reply_hint_and_follow_notice_are_sent_again() {
-    assert_evicted_notices_arrive(|_, _| {});
+fn evicted_reply_hint_and_follow_message_are_sent_again() {
+    assert_evicted_inbox_messages_arrive(|_, _| {});
 }
 
 #[test]
-fn evicted_notices_are_sent_again_after_a_rebuild_of_their_sender() {
-    assert_evicted_notices_arrive(|network, sender| {
+fn evicted_inbox_messages_are_sent_again_after_a_rebuild_of_their_sender() {
+    assert_evicted_inbox_messages_arrive(|network, sender| {
         network.restart_node_after_rebuild(sender).unwrap();
     });
 }
 
 /// Calls `inject_fault` with the sender between the receipt and the eviction.
-fn assert_evicted_notices_arrive(inject_fault: impl FnOnce(&mut Network, NodeIndex)) {
+fn assert_evicted_inbox_messages_arrive(inject_fault: impl FnOnce(&mut Network, NodeIndex)) {
     let mut village = Village::new();
     let (author, post_id, []) = village.create_post([]);
     let (reader, author_id) = (village.add_user("Lan"), village.get_user_id(author));

@@ -39,7 +39,7 @@ fn reactions_that_arrive_before_their_post_are_listed() {
 }
 
 #[test]
-fn follow_reaches_a_device_to_which_its_notice_was_not_sealed() {
+fn follow_reaches_a_device_to_which_its_message_was_not_sealed() {
     let mut village = Village::new();
     let [phone, follower] = ["Mei", "Lan"].map(|name| village.add_user(name));
     let user_id = village.get_user_id(phone);

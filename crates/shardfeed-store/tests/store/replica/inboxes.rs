@@ -132,12 +132,12 @@ fn ceiling_under_a_later_root_entry_replaces_the_greatest_level() {
 }
 
 #[test]
-fn notices_evict_no_invitation() {
+fn inbox_messages_evict_no_invitation() {
     let (mut relay, mut recipient) = (create_store(), create_store());
     let invitation_id = relay.insert_envelope(&RECIPIENT, b"invitation").unwrap();
     for index in 0..2 * MAX_INBOX_ENVELOPES {
-        let notice = [&[0x80][..], &index.to_le_bytes()].concat();
-        relay.insert_envelope(&RECIPIENT, &notice).unwrap();
+        let inbox_message = [&[0x80][..], &index.to_le_bytes()].concat();
+        relay.insert_envelope(&RECIPIENT, &inbox_message).unwrap();
     }
     sync_stores(&mut relay, &mut recipient, &Topic::Inbox(RECIPIENT).into());
     let envelopes = recipient.list_envelopes(&RECIPIENT).unwrap();

@@ -97,7 +97,7 @@ impl Pulls {
     pub(super) fn is_blocked(&self, target: Target) -> bool {
         matches!(
             self.get_phase(target),
-            Some(Phase::Blocked | Phase::Claiming)
+            Some(Phase::Blocked | Phase::AwaitingFetchLease)
         )
     }
 
@@ -361,16 +361,16 @@ impl Session {
             && remote.weight > local.weight;
         if let Some(pull) = self.pulls.queue.get_pull_mut(target)
             && is_shareable
-            && !pull.has_claim
+            && !pull.has_fetch_lease
         {
-            (pull.has_claim, pull.phase) = (true, Phase::Claiming);
-            node.events.push_back(ReplicatorEvent::ClaimRequested {
+            (pull.has_fetch_lease, pull.phase) = (true, Phase::AwaitingFetchLease);
+            node.events.push_back(ReplicatorEvent::FetchLeaseRequested {
                 session: self.id,
                 topic,
                 byte_count,
             });
             node.events
-                .extend(is_interactive.then_some(ReplicatorEvent::ClaimExpedited { topic }));
+                .extend(is_interactive.then_some(ReplicatorEvent::FetchLeaseExpedited { topic }));
             return Ok(());
         }
         if !self.pulls.has_active_pulls() {
@@ -381,14 +381,14 @@ impl Session {
         self.send_first_pull(node, replica, shared, local, remote, recency)
     }
 
-    /// Starts the pull that waits for a claim, or gives it up for what a LAN neighbour fetches.
-    pub(super) fn handle_claim_answer(
+    /// Starts the pull that waits for a fetch lease, or gives it up for what a LAN neighbour fetches.
+    pub(super) fn handle_fetch_lease_answer(
         &mut self,
         node: &mut NodeState,
         shared: &SharedTopic,
         is_granted: bool,
     ) {
-        if self.pulls.get_phase(shared.target) != Some(Phase::Claiming) {
+        if self.pulls.get_phase(shared.target) != Some(Phase::AwaitingFetchLease) {
             return;
         }
         if is_granted {
@@ -427,15 +427,15 @@ impl Session {
         self.pulls.queue.remove_pull(shared.target);
     }
 
-    /// Releases the pull's part of the window, its lock and its claim.
+    /// Releases the pull's part of the window, its lock and its fetch lease.
     fn release_pull(&mut self, node: &mut NodeState, shared: &SharedTopic) {
         let (session, topic) = (self.id, shared.subscription.topic);
         let Some(pull) = self.pulls.queue.get_pull_mut(shared.target) else {
             return;
         };
-        if std::mem::take(&mut pull.has_claim) {
+        if std::mem::take(&mut pull.has_fetch_lease) {
             node.events
-                .push_back(ReplicatorEvent::ClaimReleased { session, topic });
+                .push_back(ReplicatorEvent::FetchLeaseReleased { session, topic });
         }
         if let Some(active) = self.pulls.active.remove(&topic) {
             self.pulls.active_bytes -= active.byte_count;

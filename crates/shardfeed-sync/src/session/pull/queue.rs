@@ -28,8 +28,8 @@ pub(super) enum Phase {
     Queued,
     /// Waits for another session's lock, or for the recent logs of other topics.
     Blocked,
-    /// Waits for the answer to a LAN claim.
-    Claiming,
+    /// Waits for the answer to a fetch lease.
+    AwaitingFetchLease,
     Active,
 }
 
@@ -39,8 +39,8 @@ pub(super) struct PendingPull {
     pub(super) remote: TopicState,
     /// Whether the peer is known to hold something new, whatever the weights say.
     pub(super) is_remote_ahead: bool,
-    /// Whether a LAN claim must be released.
-    pub(super) has_claim: bool,
+    /// Whether a fetch lease must be released.
+    pub(super) has_fetch_lease: bool,
     pub(super) class: PullClass,
     pub(super) phase: Phase,
 }
@@ -105,7 +105,7 @@ impl PullQueue {
         let pull = PendingPull {
             remote,
             is_remote_ahead: false,
-            has_claim: false,
+            has_fetch_lease: false,
             class,
             phase: Phase::Blocked,
         };

@@ -470,7 +470,7 @@ impl Session {
         self.handle_advertisement(node, replica, shared, remote, false)?;
         if is_unlinked {
             node.events
-                .push_back(crate::session::ReplicatorEvent::ClaimExpedited { topic });
+                .push_back(crate::session::ReplicatorEvent::FetchLeaseExpedited { topic });
             self.pulls
                 .promote_pull(shared.target, PullClass::Interactive);
         }

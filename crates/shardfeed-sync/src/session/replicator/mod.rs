@@ -129,15 +129,15 @@ impl Replicator {
         self.insert_session(session);
     }
 
-    /// Records that an open circuit crosses no relay, so claims do not apply to its pulls.
+    /// Records that an open circuit crosses no relay, so fetch leases do not apply to its pulls.
     pub fn mark_lan_circuit(&mut self, circuit: CircuitId) {
         if let Some(session) = self.sessions.get_mut(&SessionId::Circuit(circuit)) {
             session.is_lan_circuit = true;
         }
     }
 
-    /// Answers [`ReplicatorEvent::ClaimRequested`]. Without `is_granted`, the session gives up the pull.
-    pub fn handle_claim_answer(
+    /// Answers [`ReplicatorEvent::FetchLeaseRequested`]. Without `is_granted`, the session gives up the pull.
+    pub fn handle_fetch_lease_answer(
         &mut self,
         now: Instant,
         session: SessionId,
@@ -148,13 +148,13 @@ impl Replicator {
         self.ready.insert(session);
         self.run_or_report(session, |session, node| {
             if let Some(shared) = session.find_topic(node, topic) {
-                session.handle_claim_answer(node, &shared, is_granted);
+                session.handle_fetch_lease_answer(node, &shared, is_granted);
             }
             Ok(())
         });
     }
 
-    /// Locks `topic` like a pull while the holder of a LAN claim is about to send it.
+    /// Locks `topic` like a pull while the holder of a fetch lease is about to send it.
     pub fn set_awaited(&mut self, now: Instant, topic: Topic, is_awaited: bool) {
         let holder = SessionId::Circuit(CircuitId(u64::MAX));
         if is_awaited {

@@ -100,12 +100,12 @@ fn data_offered_by_five_peers_is_fetched_once() {
 }
 
 #[test]
-fn a_pull_through_a_relay_waits_for_its_claim_and_releases_it() {
+fn a_pull_through_a_relay_waits_for_its_fetch_lease_and_releases_it() {
     let topics = create_user_topics(50);
     let mut network = create_pair(&topics);
     let relay = network.add_relay();
     network.fill_topics(relay, &topics, 3, 2);
-    network.nodes[1].grants_claims = false;
+    network.nodes[1].grants_fetch_leases = false;
     for (left, right) in [(0, 1), (0, relay), (1, relay)] {
         network.open_link(left, right);
     }
@@ -117,10 +117,10 @@ fn a_pull_through_a_relay_waits_for_its_claim_and_releases_it() {
     );
     for node in [0, 1] {
         let request_count = network.count_events(node, |event| {
-            matches!(event, ReplicatorEvent::ClaimRequested { .. })
+            matches!(event, ReplicatorEvent::FetchLeaseRequested { .. })
         });
         let release_count = network.count_events(node, |event| {
-            matches!(event, ReplicatorEvent::ClaimReleased { .. })
+            matches!(event, ReplicatorEvent::FetchLeaseReleased { .. })
         });
         assert_eq!((request_count, release_count), (topics.len(), topics.len()));
     }

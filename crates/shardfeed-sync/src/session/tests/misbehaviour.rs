@@ -14,7 +14,7 @@ use crate::session::limits::{
     MAX_CONCURRENT_PULLS, MAX_SLOTS, MAX_TABLE_PURPOSES, MAX_UNPINNED_RELAY_SESSIONS,
     MAX_UNPRODUCTIVE_HEADS_PER_SECOND,
 };
-use crate::session::table::{Answer, Offer};
+use crate::session::table::{Answer, SlotProposal};
 use crate::session::{ReplicatorEvent, SessionError, SessionId};
 
 const DEVICE: usize = 0;
@@ -141,7 +141,7 @@ fn too_many_subscriptions_are_refused() {
     let offers = (0..=MAX_SLOTS).map(|slot| {
         (
             slot,
-            TopicFrame::Offer(Offer::Named(Arc::new(
+            TopicFrame::SlotProposal(SlotProposal::Named(Arc::new(
                 create_user_topic(slot as u32).into(),
             ))),
         )
@@ -156,13 +156,13 @@ fn too_many_subscriptions_are_refused() {
 fn too_many_purposes_are_refused() {
     let (mut network, link) = connect_device_to_relay(&[]);
     let selection = Selection::Purposes((0..40_000).map(|index| index.to_string()).collect());
-    let create_offer = |slot: usize| {
-        Offer::Named(Arc::new(Subscription {
+    let create_proposal = |slot: usize| {
+        SlotProposal::Named(Arc::new(Subscription {
             topic: create_user_topic(slot as u32),
             selection: selection.clone(),
         }))
     };
-    let offers = (0..2).map(|slot| (slot, TopicFrame::Offer(create_offer(slot))));
+    let offers = (0..2).map(|slot| (slot, TopicFrame::SlotProposal(create_proposal(slot))));
     assert_limit_exceeded(
         network.deliver_message(RELAY, link, &encode_frames(offers)),
         MAX_TABLE_PURPOSES,

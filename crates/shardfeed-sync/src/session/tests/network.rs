@@ -36,8 +36,8 @@ pub(super) struct Node {
     pub(super) events: Vec<ReplicatorEvent>,
     /// When false, the node answers everything except that it never sends a pull's batches.
     pub(super) sends_batches: bool,
-    /// When false, claims stay unanswered, as if another device held them.
-    pub(super) grants_claims: bool,
+    /// When false, fetch leases stay unanswered, as if another device held them.
+    pub(super) grants_fetch_leases: bool,
     config: ReplicatorConfig,
 }
 
@@ -100,7 +100,7 @@ impl Network {
             replica: ModelReplica::default(),
             events: Vec::new(),
             sends_batches: true,
-            grants_claims: true,
+            grants_fetch_leases: true,
             config,
         });
         self.nodes.len() - 1
@@ -272,7 +272,7 @@ impl Network {
             replica,
             events,
             sends_batches,
-            grants_claims,
+            grants_fetch_leases,
             ..
         } = &mut self.nodes[index];
         replicator.handle_timeout(self.now, replica);
@@ -303,10 +303,10 @@ impl Network {
         }
         let mut is_answered = false;
         while let Some(event) = replicator.poll_event() {
-            if let ReplicatorEvent::ClaimRequested { session, topic, .. } = &event
-                && *grants_claims
+            if let ReplicatorEvent::FetchLeaseRequested { session, topic, .. } = &event
+                && *grants_fetch_leases
             {
-                replicator.handle_claim_answer(self.now, *session, topic, true);
+                replicator.handle_fetch_lease_answer(self.now, *session, topic, true);
                 is_answered = true;
             }
             events.push(event);

@@ -395,7 +395,7 @@ fn a_reconnection_reports_unchanged_topics_as_synced_again() {
 }
 
 #[test]
-fn a_pull_on_a_direct_link_needs_a_claim_only_if_the_link_is_remote() {
+fn a_pull_on_a_direct_link_needs_a_fetch_lease_only_if_the_link_is_remote() {
     for (locality, expected_count) in [(Locality::Local, 0), (Locality::Remote, 1)] {
         let topics = create_user_topics(1);
         let mut network = create_pair(&topics);
@@ -405,7 +405,7 @@ fn a_pull_on_a_direct_link_needs_a_claim_only_if_the_link_is_remote() {
         network.run_seconds(2);
         network.assert_converged(&[0, 1], &topics);
         let request_count = network.count_events(1, |event| {
-            matches!(event, ReplicatorEvent::ClaimRequested { .. })
+            matches!(event, ReplicatorEvent::FetchLeaseRequested { .. })
         });
         assert_eq!(request_count, expected_count, "{locality:?}");
     }

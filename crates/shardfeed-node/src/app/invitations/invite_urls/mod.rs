@@ -45,9 +45,9 @@ impl App {
     pub(crate) fn repeat_unanswered_envelopes(&mut self) -> Result<()> {
         self.seal_join_requests()?;
         for (issuer, envelope) in self.groups.sent_requests.list_unanswered_envelopes() {
-            self.send_notice(issuer, envelope)?;
+            self.send_inbox_message(issuer, envelope)?;
         }
-        self.resume_exhausted_offers()
+        self.resume_exhausted_invitations()
     }
 
     /// Returns the code of an invite URL with which anyone can ask to join. It works until an admin resets

@@ -403,6 +403,6 @@ impl App {
             is_invite_url_invalid,
         };
         let envelope = refusal.seal(&request.user_id, reply_key, &mut self.rng);
-        self.send_notice(request.user_id, envelope)
+        self.send_inbox_message(request.user_id, envelope)
     }
 }

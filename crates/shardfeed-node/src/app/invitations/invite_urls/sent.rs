@@ -261,7 +261,7 @@ impl App {
                     .saturating_add(record.has_ended().into())
             });
             let envelope = request.seal(&proof, admission, &issuer, keys, &mut self.rng);
-            self.send_notice(issuer, envelope.clone())?;
+            self.send_inbox_message(issuer, envelope.clone())?;
             self.restart_repetition_timer();
             let sent = SentRequest {
                 nonce: Some(nonce),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shardfeed_core::group::{Attestation, Claim, Envelope, Invitation, Membership, Role};
+use shardfeed_core::group::{Attestation, Envelope, Invitation, Membership, Role, Statement};
 use shardfeed_core::{GroupId, UserId};
 
 use crate::app::AppConfig;
@@ -66,10 +66,10 @@ impl Fixture {
             Ok(app.get_record(group_id)?.descriptor.clone())
         });
         let attestation = self.call_node(STRANGER, |app, group_id, user_id| {
-            let claim = Claim::Invited(Membership { user_id, admission }, Role::Member);
-            let proof = app.prove_authority(&claim.compute_challenge(&group_id, 0))?;
+            let statement = Statement::Invited(Membership { user_id, admission }, Role::Member);
+            let proof = app.prove_authority(&statement.compute_challenge(&group_id, 0))?;
             Ok(Attestation {
-                claim,
+                statement,
                 signer_admission: 0,
                 proof,
             })
