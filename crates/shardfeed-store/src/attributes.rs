@@ -11,7 +11,7 @@ pub type KeyValue = (Vec<u8>, Vec<u8>);
 
 /// The row that a record is attached to and deleted with.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum RecordOwner {
+pub enum AttributeOwner {
     /// A user, in all topics: for example a root proof.
     Author(UserId),
     /// A topic: for example a group's announcement key.
@@ -39,7 +39,7 @@ impl Store {
         key: &[u8],
         value: &[u8],
     ) -> Result<(), StoreError> {
-        self.invalidate_key_copy(namespace);
+        self.invalidate_value_backup(namespace);
         let parameters = (
             namespace,
             key,
@@ -90,9 +90,9 @@ impl Store {
     }
 
     /// Returns the record `name` of `owner`.
-    pub fn get_record(
+    pub fn get_attribute(
         &self,
-        owner: RecordOwner,
+        owner: AttributeOwner,
         name: &[u8],
     ) -> Result<Option<Vec<u8>>, StoreError> {
         self.database.query_row(
@@ -103,18 +103,18 @@ impl Store {
     }
 
     /// Stores the record `name` of `owner`.
-    pub fn put_record(
+    pub fn put_attribute(
         &mut self,
-        owner: RecordOwner,
+        owner: AttributeOwner,
         name: &[u8],
         value: &[u8],
     ) -> Result<(), StoreError> {
         self.count_record_change(owner, name, value.len())?;
         self.charge_record(owner, name, name.len() + value.len())?;
         let owner_key = match owner {
-            RecordOwner::Author(author) => self.intern_author(&author)?,
-            RecordOwner::Topic(topic) => self.intern_topic(&topic)? << 32,
-            RecordOwner::Log(log) => log.0,
+            AttributeOwner::Author(author) => self.intern_author(&author)?,
+            AttributeOwner::Topic(topic) => self.intern_topic(&topic)? << 32,
+            AttributeOwner::Log(log) => log.0,
         };
         let parameters = (owner_key, name, value, compute_checksum(&[name, value]));
         self.database
@@ -123,7 +123,11 @@ impl Store {
     }
 
     /// Deletes the record `name` of `owner` and returns whether it existed.
-    pub fn delete_record(&mut self, owner: RecordOwner, name: &[u8]) -> Result<bool, StoreError> {
+    pub fn delete_attribute(
+        &mut self,
+        owner: AttributeOwner,
+        name: &[u8],
+    ) -> Result<bool, StoreError> {
         self.count_record_change(owner, name, 0)?;
         self.charge_record(owner, name, 0)?;
         let sql = "DELETE FROM records WHERE owner = ? AND name = ?";
@@ -137,11 +141,11 @@ impl Store {
     /// the entries and markers that they belong to, which are charged.
     fn charge_record(
         &mut self,
-        owner: RecordOwner,
+        owner: AttributeOwner,
         name: &[u8],
         byte_count: usize,
     ) -> Result<(), StoreError> {
-        let (RecordOwner::Author(user_id) | RecordOwner::Topic(Topic::User(user_id))) = owner
+        let (AttributeOwner::Author(user_id) | AttributeOwner::Topic(Topic::User(user_id))) = owner
         else {
             return Ok(());
         };
@@ -160,7 +164,7 @@ impl Store {
     /// Lists the records of `owner` whose name starts with `prefix`, ordered by name.
     pub fn list_records(
         &self,
-        owner: RecordOwner,
+        owner: AttributeOwner,
         prefix: &[u8],
     ) -> Result<Vec<KeyValue>, StoreError> {
         let sql =
@@ -182,7 +186,7 @@ impl Store {
     /// Whether `owner` has a record whose name starts with `prefix`.
     pub(crate) fn has_record_with_prefix(
         &self,
-        owner: RecordOwner,
+        owner: AttributeOwner,
         prefix: &[u8],
     ) -> Result<bool, StoreError> {
         let sql = "SELECT name FROM records WHERE owner = ? AND name >= ? ORDER BY name";
@@ -192,11 +196,11 @@ impl Store {
         Ok(name.is_some_and(|name| name.starts_with(prefix)))
     }
 
-    fn find_owner_key(&self, owner: RecordOwner) -> Result<Option<i64>, StoreError> {
+    fn find_owner_key(&self, owner: AttributeOwner) -> Result<Option<i64>, StoreError> {
         match owner {
-            RecordOwner::Author(author) => self.find_author_key(&author),
-            RecordOwner::Topic(topic) => Ok(self.find_topic_key(&topic)?.map(|key| key << 32)),
-            RecordOwner::Log(log) => Ok(Some(log.0)),
+            AttributeOwner::Author(author) => self.find_author_key(&author),
+            AttributeOwner::Topic(topic) => Ok(self.find_topic_key(&topic)?.map(|key| key << 32)),
+            AttributeOwner::Log(log) => Ok(Some(log.0)),
         }
     }
 }

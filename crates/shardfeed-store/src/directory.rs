@@ -91,7 +91,7 @@ pub(crate) fn restrict_permissions(directory: &Path) {
         ".",
         DATABASE_FILE_NAME,
         WAL_FILE_NAME,
-        crate::recovery::KEY_COPY_FILE_NAME,
+        crate::recovery::VALUE_BACKUP_FILE_NAME,
     ] {
         let path = directory.join(name);
         let mode = fs::metadata(&path).map_or(0, |metadata| metadata.permissions().mode());

@@ -14,7 +14,7 @@ use crate::wal::{Wal, WalState};
 use crate::{BlobStore, DATABASE_FILE_NAME, DatabaseStorage, Store, StoreError};
 
 const BLOB_DATABASE_NAME: &str = "blobs.sqlite";
-const KEY_COPY_DATABASE_NAME: &str = "keys.sqlite";
+const VALUE_BACKUP_DATABASE_NAME: &str = "keys.sqlite";
 
 /// A host's access to the bytes that SQLite does not read or write for the store.
 #[derive(Clone, Copy)]
@@ -32,7 +32,7 @@ impl Store {
     pub const SCHEMA_VERSION: u32 = crate::open::SCHEMA_VERSION;
 
     /// The database in which a hosted store keeps the copy of its keys.
-    pub const KEY_COPY_DATABASE_NAME: &str = KEY_COPY_DATABASE_NAME;
+    pub const VALUE_BACKUP_DATABASE_NAME: &str = VALUE_BACKUP_DATABASE_NAME;
 
     /// Checks the WAL of a hosted store before SQLite reads it. It fails with
     /// [`StoreError::Damaged`] if SQLite would drop a commit that was confirmed.
@@ -79,15 +79,15 @@ impl Store {
     }
 }
 
-/// Returns the content of a hosted store's key copy, if it is readable.
-pub(crate) fn read_hosted_key_copy() -> Option<Vec<u8>> {
-    let connection = Connection::open(KEY_COPY_DATABASE_NAME).ok()?;
+/// Returns the content of a hosted store's value backup, if it is readable.
+pub(crate) fn read_hosted_value_backup() -> Option<Vec<u8>> {
+    let connection = Connection::open(VALUE_BACKUP_DATABASE_NAME).ok()?;
     (connection.query_row("SELECT content FROM key_copy", [], |row| row.get(0))).ok()
 }
 
-/// Atomically replaces a hosted store's key copy with `content`, and overwrites the previous bytes.
-pub(crate) fn write_hosted_key_copy(content: &[u8]) -> Result<(), StoreError> {
-    let connection = Connection::open(KEY_COPY_DATABASE_NAME)?;
+/// Atomically replaces a hosted store's value backup with `content`, and overwrites the previous bytes.
+pub(crate) fn write_hosted_value_backup(content: &[u8]) -> Result<(), StoreError> {
+    let connection = Connection::open(VALUE_BACKUP_DATABASE_NAME)?;
     let replace_content = || {
         connection.execute_batch("PRAGMA secure_delete = ON; PRAGMA synchronous = FULL")?;
         let transaction = connection.unchecked_transaction()?;

@@ -2,7 +2,7 @@
 
 use shardfeed_core::codec::{decode_value, encode_value};
 
-use crate::{LogRow, RecordOwner, Store, StoreError};
+use crate::{AttributeOwner, LogRow, Store, StoreError};
 
 /// A log's record of the last sequence that is not late.
 const RECORD_NAME: &[u8] = b"late";
@@ -20,15 +20,15 @@ impl Store {
         if self.get_late_cut_off(log)? == cut_off {
             return Ok(());
         }
-        let owner = RecordOwner::Log(log.key);
+        let owner = AttributeOwner::Log(log.key);
         match cut_off {
             Some(sequence) => {
                 self.limit_branches(log)?;
-                self.put_record(owner, RECORD_NAME, &encode_value(&sequence))?;
+                self.put_attribute(owner, RECORD_NAME, &encode_value(&sequence))?;
             }
             None => {
-                self.delete_record(owner, BRANCH_LIMIT_NAME)?;
-                self.delete_record(owner, RECORD_NAME)?;
+                self.delete_attribute(owner, BRANCH_LIMIT_NAME)?;
+                self.delete_attribute(owner, RECORD_NAME)?;
             }
         }
         self.resume_tombstones(log)
@@ -42,20 +42,20 @@ impl Store {
             && longest.head.sequence > self.get_branch_limit(log)?
         {
             let bytes = encode_value(&longest.head.sequence);
-            self.put_record(RecordOwner::Log(log.key), BRANCH_LIMIT_NAME, &bytes)?;
+            self.put_attribute(AttributeOwner::Log(log.key), BRANCH_LIMIT_NAME, &bytes)?;
         }
         Ok(())
     }
 
     /// Returns the last sequence that a branch of `log` had before its cut-off arrived, or 0.
     pub fn get_branch_limit(&self, log: &LogRow) -> Result<u64, StoreError> {
-        let record = self.get_record(RecordOwner::Log(log.key), BRANCH_LIMIT_NAME)?;
+        let record = self.get_attribute(AttributeOwner::Log(log.key), BRANCH_LIMIT_NAME)?;
         Ok(record.map_or(Ok(0), |bytes| decode_value(&bytes))?)
     }
 
     /// Returns the value of the last [`Self::set_late_cut_off`].
     pub fn get_late_cut_off(&self, log: &LogRow) -> Result<Option<u64>, StoreError> {
-        let record = self.get_record(RecordOwner::Log(log.key), RECORD_NAME)?;
+        let record = self.get_attribute(AttributeOwner::Log(log.key), RECORD_NAME)?;
         Ok(record.map(|bytes| decode_value(&bytes)).transpose()?)
     }
 

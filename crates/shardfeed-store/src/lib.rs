@@ -39,7 +39,7 @@ mod topics;
 mod transaction;
 mod wal;
 
-pub use attributes::{KeyValue, RecordOwner};
+pub use attributes::{AttributeOwner, KeyValue};
 pub use authors::AuthorUsage;
 pub use backup::{Snapshot, extract_backup, extract_edited_backup, list_damaged_stores};
 pub use blobs::{
@@ -81,7 +81,7 @@ pub struct Store {
     directory: Option<std::sync::Arc<directory::LockedDirectory>>,
     /// Whether [`Store::open_hosted`] opened the store.
     is_hosted: bool,
-    key_copy: recovery::KeyCopyState,
+    value_backup: recovery::ValueBackupState,
     commit_recorder: recovery::CommitRecorder,
     incarnation: u64,
     wall_clock: query::WallClock,

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use shardfeed_core::{GroupId, LogId, Topic};
 
 use crate::authors::ROW_OVERHEAD_BYTES;
-use crate::{RecordOwner, Store, StoreError};
+use crate::{AttributeOwner, Store, StoreError};
 
 crate::define_tables! {
     /// Maps a group id to its [`GroupSize`].
@@ -149,14 +149,16 @@ impl Store {
     /// Called before the record `name` of `owner` is replaced by one of `byte_count` bytes.
     pub(crate) fn count_record_change(
         &mut self,
-        owner: RecordOwner,
+        owner: AttributeOwner,
         name: &[u8],
         byte_count: usize,
     ) -> Result<(), StoreError> {
-        if let RecordOwner::Topic(topic) = owner
+        if let AttributeOwner::Topic(topic) = owner
             && self.mirrored_groups.find_group(&topic).is_some()
         {
-            let previous_bytes = self.get_record(owner, name)?.map_or(0, |value| value.len());
+            let previous_bytes = self
+                .get_attribute(owner, name)?
+                .map_or(0, |value| value.len());
             self.mirrored_groups
                 .add_log_bytes(&topic, byte_count as i64 - previous_bytes as i64);
         }

@@ -12,7 +12,7 @@ use shardfeed_core::SeededRng;
 use crate::directory::{
     LockedDirectory, is_same_inode, open_private_file, read_file_identity, sync_directory,
 };
-use crate::recovery::KeyCopyState;
+use crate::recovery::ValueBackupState;
 use crate::starts::Start;
 use crate::wal::check_wal;
 use crate::{DATABASE_FILE_NAME, Store, StoreError, database::Database};
@@ -226,7 +226,7 @@ impl Store {
             pending_start: None,
             savepoint_row_count: 0,
             is_hosted: false,
-            key_copy: KeyCopyState::Stale,
+            value_backup: ValueBackupState::Stale,
             commit_recorder: Default::default(),
             needs_checkpoint: false,
             checkpoint_page_count: 0,

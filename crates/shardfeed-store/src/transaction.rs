@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use shardfeed_core::Topic;
 use shardfeed_core::replica::{HeadChange, Origin, TopicChange};
 
-use crate::recovery::KeyCopyState;
+use crate::recovery::ValueBackupState;
 use crate::{Store, StoreError};
 
 /// The part of the `metadata` row that is kept in memory and written once per commit.
@@ -55,8 +55,8 @@ impl Store {
         self.committed_position = self.counters.position;
         self.uncommitted_authors.clear();
         self.run_pending_checkpoint();
-        if self.key_copy == KeyCopyState::IdentityStale {
-            self.save_key_copy();
+        if self.value_backup == ValueBackupState::IdentityStale {
+            self.save_value_backup();
         }
         self.handled_change_count = 0;
         Ok(merge_changes(&std::mem::take(&mut self.changes)))

@@ -22,7 +22,7 @@ const WAL_BUFFER_BYTES: usize = 1 << 20;
 const MARKER_NAME: &str = "damaged.marker";
 const DAMAGED_DATABASE_NAME: &str = "damaged.sqlite";
 const DAMAGED_WAL_NAME: &str = "damaged.wal";
-/// Those three, two databases with their WALs, the key copy, a journal, the reserve for deletions, and
+/// Those three, two databases with their WALs, the value backup, a journal, the reserve for deletions, and
 /// the salvaged files with their journal.
 const FILE_COUNT: usize = 12;
 const HOST_FILES: HostFiles = HostFiles {
@@ -54,11 +54,11 @@ pub(crate) async fn open_store(host: Host, rng: &mut SeededRng) -> Result<Store,
     let pool = sahpool::install::<sqlite_wasm_rs::WasmOsCallback>(&OpfsSAHPoolCfg::default(), true)
         .await?;
     let pool = POOL.with(|cell| cell.get_or_init(|| Rc::new(pool)).clone());
-    // This fails on a full disk, and only a rebuild or the key copy needs more than the default capacity.
+    // This fails on a full disk, and only a rebuild or the value backup needs more than the default capacity.
     drop(pool.ensure_capacity(FILE_COUNT).await);
     // Opening would create a new user, whose keys would replace the copy.
     let is_lost =
-        pool.contains(Store::KEY_COPY_DATABASE_NAME)? && !pool.contains(DATABASE_FILE_NAME)?;
+        pool.contains(Store::VALUE_BACKUP_DATABASE_NAME)? && !pool.contains(DATABASE_FILE_NAME)?;
     let wal_file = open_file(&pool, WAL_NAME)?;
     let intact = (!is_lost && !pool.contains(MARKER_NAME)?).then(|| {
         if let Some(file) = wal_file {

@@ -3,7 +3,7 @@ which then comes online and hands the group over. With --control the tablet is n
 
 Expected: DEL8, WEB2. The phone has the whole history, so waiting_for is null.
 Got: the phone shows the note, and waiting_for stays "history" for good.
-Cause: crates/shardfeed-node/src/app/handover/receiver.rs, answer_finish calls finish_sync_with_leaver only for a live
+Cause: crates/shardfeed-node/src/app/handover/receiver.rs, answer_finish calls finish_sync_with_departed_member only for a live
 sender, and that function also ignores a sender of the same user. No other device exists with which a first sync could happen.
 """
 

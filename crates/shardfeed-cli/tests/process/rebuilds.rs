@@ -241,7 +241,7 @@ fn exclusion_outlasts_damage_to_its_operation() {
 }
 
 #[test]
-fn values_after_a_damaged_one_survive_without_the_key_copy() {
+fn values_after_a_damaged_one_survive_without_the_value_backup() {
     let mut node = TestNode::start(&[]);
     node.follow_user(&TestNode::start(&[]));
     let (user_id, group_id) = (node.get_user_id(), node.create_group("notes"));
@@ -256,7 +256,7 @@ fn values_after_a_damaged_one_survive_without_the_key_copy() {
 }
 
 #[test]
-fn database_without_keys_gets_them_from_the_key_copy() {
+fn database_without_keys_gets_them_from_the_value_backup() {
     let mut node = TestNode::start(&[]);
     let user_id = node.get_user_id();
     node.stop();
@@ -287,7 +287,7 @@ fn user_lists_survive_damage_to_their_table() {
 }
 
 #[test]
-fn setting_of_an_idle_node_reaches_the_key_copy() {
+fn setting_of_an_idle_node_reaches_the_value_backup() {
     let mut relay = TestNode::start_relay(&[]);
     let stopped_peers = [(); 2].map(|()| TestNode::new(&[]));
     // The update that follows the start may cover the first.

@@ -32,7 +32,7 @@ impl Grant {
 
 /// How a replay treats one operation.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum Ruling {
+pub(super) enum OperationValidity {
     /// It applies if its author's role permits it.
     Checked,
     /// It does not apply.
@@ -66,19 +66,19 @@ impl Replay {
         operations: &[&VerifiedOperation],
         is_void: impl Fn(usize) -> bool,
     ) -> Self {
-        Self::run_with_rulings(descriptor, operations, |index| {
+        Self::run_with_validities(descriptor, operations, |index| {
             if is_void(index) {
-                Ruling::Void
+                OperationValidity::Void
             } else {
-                Ruling::Checked
+                OperationValidity::Checked
             }
         })
     }
 
-    pub(super) fn run_with_rulings(
+    pub(super) fn run_with_validities(
         descriptor: &GroupDescriptor,
         operations: &[&VerifiedOperation],
-        get_ruling: impl Fn(usize) -> Ruling,
+        get_validity: impl Fn(usize) -> OperationValidity,
     ) -> Self {
         let mut replay = Self::default();
         replay.set_role(descriptor.founder.into(), Role::Admin, 0);
@@ -87,9 +87,9 @@ impl Replay {
         }
         for (index, operation) in operations.iter().enumerate() {
             let rank = index as u32 + FIRST_OPERATION_RANK;
-            let is_valid = match get_ruling(index) {
-                Ruling::Checked => replay.has_authority(descriptor, operation, rank),
-                ruling => ruling == Ruling::Forced,
+            let is_valid = match get_validity(index) {
+                OperationValidity::Checked => replay.has_authority(descriptor, operation, rank),
+                validity => validity == OperationValidity::Forced,
             };
             replay.is_valid.push(is_valid);
             if is_valid {

@@ -130,18 +130,18 @@ impl App {
     }
 
     pub(crate) fn is_joining(&self, group_id: GroupId) -> bool {
-        self.get_record(group_id)
+        self.get_stored_group(group_id)
             .is_ok_and(|record| record.state == GroupState::Joining)
     }
 
     /// Counts the users on the roster, mirrors included.
     pub(crate) fn count_group_members(&self, group_id: GroupId) -> usize {
-        self.get_record(group_id)
+        self.get_stored_group(group_id)
             .map_or(0, |record| record.member_count)
     }
 
     pub(super) fn awaits_first_sync(&self, group_id: GroupId) -> bool {
-        self.get_record(group_id)
+        self.get_stored_group(group_id)
             .is_ok_and(|record| !record.has_synced)
     }
 

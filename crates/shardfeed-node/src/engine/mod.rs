@@ -90,7 +90,7 @@ use crate::{App, Event, Result};
 
 const RELOAD_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// The longest time for which the copy of the keys and settings lacks a change.
-const KEY_COPY_DELAY: Duration = Duration::from_secs(10);
+const VALUE_BACKUP_DELAY: Duration = Duration::from_secs(10);
 
 /// The settings of an [`Engine`].
 #[derive(Debug, Clone, Default)]
@@ -192,7 +192,7 @@ pub struct Engine {
     /// Set while the state in memory is older or newer than the store.
     reload_at: Option<Instant>,
     /// Set while the store's copy of the keys and settings is stale.
-    save_key_copy_at: Option<Instant>,
+    save_value_backup_at: Option<Instant>,
     /// Why a damaged store could not be replaced.
     rebuild_error: Option<StoreError>,
 }
@@ -250,7 +250,7 @@ impl Engine {
             disk_probe: Default::default(),
             message_filter: None,
             reload_at: None,
-            save_key_copy_at: None,
+            save_value_backup_at: None,
             rebuild_error: None,
         };
         engine.load_forwarding_usage()?;
@@ -313,7 +313,7 @@ impl Engine {
         [
             has_input.then_some(self.app.now),
             self.reload_at,
-            self.save_key_copy_at,
+            self.save_value_backup_at,
             self.channels.poll_timeout(self.app.now),
             self.channels.deferred_joins.poll_timeout(),
             self.channels.urgency.poll_timeout(),
@@ -339,7 +339,7 @@ impl Engine {
         self.peers.clear();
         self.close_all_links("the node is shutting down");
         let result = self.run_step();
-        self.app.store.save_key_copy();
+        self.app.store.save_value_backup();
         self.app.store.clear_recorded_position();
         result
     }
@@ -377,17 +377,18 @@ impl Engine {
         log_failure("save the forwarding usage", self.save_forwarding_usage());
     }
 
-    fn update_key_copy(&mut self) {
+    fn update_value_backup(&mut self) {
         let now = self.app.now;
         if self
-            .save_key_copy_at
+            .save_value_backup_at
             .take_if(|due_at| *due_at <= now)
             .is_some()
         {
-            self.app.store.save_key_copy();
+            self.app.store.save_value_backup();
         }
-        if self.app.store.is_key_copy_stale() {
-            self.save_key_copy_at.get_or_insert(now + KEY_COPY_DELAY);
+        if self.app.store.is_value_backup_stale() {
+            self.save_value_backup_at
+                .get_or_insert(now + VALUE_BACKUP_DELAY);
         }
     }
 

@@ -83,7 +83,7 @@ impl Engine {
         while (self.dispatch_events() || self.app.has_actions() || self.needs_commit())
             && self.commit_and_transmit().is_ok()
         {}
-        self.update_key_copy();
+        self.update_value_backup();
         Ok(())
     }
 

@@ -59,7 +59,7 @@ impl Engine {
             SessionId::Link(link) => {
                 let (mut forwarder, mut storer) = self.split();
                 forwarder.queue_urgent_messages(link, Source::Session(&mut storer));
-                if !self.links.get_link(link).is_none_or(has_urgent_room) {
+                if !self.links.get_link(link).is_none_or(has_urgent_capacity) {
                     self.blocked_sessions.insert(session);
                 }
                 self.refresh_sync_state(link);
@@ -96,7 +96,7 @@ impl Source<'_, '_> {
     }
 }
 
-fn has_urgent_room(link: &Link) -> bool {
+fn has_urgent_capacity(link: &Link) -> bool {
     link.get_queued_bytes(Priority::Control) + link.get_queued_bytes(Priority::Interactive)
         < MAX_URGENT_QUEUE_BYTES
 }
@@ -141,7 +141,7 @@ impl Forwarder<'_> {
     fn queue_urgent_messages(&mut self, link: LinkId, mut source: Source<'_, '_>) {
         self.fill_urgent_queue(link, &mut source);
         let has_more = match &source {
-            _ if !self.links.get_link(link).is_some_and(has_urgent_room) => true,
+            _ if !self.links.get_link(link).is_some_and(has_urgent_capacity) => true,
             Source::Router => self.router.has_backlog(link),
             Source::Session(storer) => storer.replicator.has_backlog(link),
         };
@@ -151,7 +151,7 @@ impl Forwarder<'_> {
     }
 
     fn fill_urgent_queue(&mut self, link: LinkId, source: &mut Source<'_, '_>) {
-        while self.links.get_link(link).is_some_and(has_urgent_room)
+        while self.links.get_link(link).is_some_and(has_urgent_capacity)
             && self.queue_message(link, source, false).is_some()
         {}
     }

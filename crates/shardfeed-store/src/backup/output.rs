@@ -9,7 +9,7 @@ use crate::blobs::DirectoryStorage;
 use crate::directory::{
     LockedDirectory, WAL_FILE_NAME, open_private_file, remove_file, replace_file, sync_directory,
 };
-use crate::recovery::KEY_COPY_FILE_NAME;
+use crate::recovery::VALUE_BACKUP_FILE_NAME;
 use crate::{BlobArea, BlobStorage, DATABASE_FILE_NAME, Store, StoreError};
 
 /// No store opens in a directory with this file.
@@ -37,11 +37,11 @@ pub fn extract_edited_backup(
         edit_values(&mut store)?;
         store.database.commit()?;
         store.truncate_wal()?;
-        let key_copy = store.encode_key_copy()?;
+        let value_backup = store.encode_value_backup()?;
         drop(store);
         remove_file(&output_directory.join(WAL_FILE_NAME))?;
-        key_copy.map_or(Ok(()), |content| {
-            replace_file(output_directory, KEY_COPY_FILE_NAME, |file| {
+        value_backup.map_or(Ok(()), |content| {
+            replace_file(output_directory, VALUE_BACKUP_FILE_NAME, |file| {
                 file.write_all(&content)
             })
         })
@@ -84,8 +84,8 @@ fn extract_files(
 }
 
 fn check_no_store(directory: &Path) -> Result<(), StoreError> {
-    let paths =
-        [DATABASE_FILE_NAME, WAL_FILE_NAME, KEY_COPY_FILE_NAME].map(|name| directory.join(name));
+    let paths = [DATABASE_FILE_NAME, WAL_FILE_NAME, VALUE_BACKUP_FILE_NAME]
+        .map(|name| directory.join(name));
     match paths.into_iter().find(|path| path.exists()) {
         Some(path) if !directory.join(INCOMPLETE_MARKER_NAME).exists() => {
             Err(StoreError::from_io(path)(

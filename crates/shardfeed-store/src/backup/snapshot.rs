@@ -15,7 +15,7 @@ use super::extract_backup;
 use super::pages::SnapshotPages;
 use crate::blobs::DirectoryStorage;
 use crate::directory::{LockedDirectory, WAL_FILE_NAME};
-use crate::recovery::KEY_COPY_FILE_NAME;
+use crate::recovery::VALUE_BACKUP_FILE_NAME;
 use crate::{BlobPath, DATABASE_FILE_NAME, Store, StoreError};
 
 const SECTOR_BYTES: u64 = 4096;
@@ -184,9 +184,9 @@ impl Store {
             result => result?,
         }
         let includes_wal = !files.is_empty();
-        files.extend(self.encode_key_copy()?.map(|content| {
+        files.extend(self.encode_value_backup()?.map(|content| {
             let byte_count = content.len() as u64;
-            BackupFile::new(KEY_COPY_FILE_NAME, Cursor::new(content), byte_count)
+            BackupFile::new(VALUE_BACKUP_FILE_NAME, Cursor::new(content), byte_count)
         }));
         let pages = open_database(&directory).map_err(StoreError::from_io(&directory.path))?;
         let database_bytes = pages.unread_range.end;

@@ -7,7 +7,7 @@ use shardfeed_core::Hash;
 use shardfeed_core::replica::Origin;
 use shardfeed_core::tree::Record;
 
-use crate::{LogKey, LogKind, LogRow, RecordOwner, Store, StoreError};
+use crate::{AttributeOwner, LogKey, LogKind, LogRow, Store, StoreError};
 
 /// It is followed by the first sequence of the range, in big-endian order.
 const ANCHOR_PREFIX: &[u8] = b"anchor";
@@ -22,14 +22,14 @@ impl Store {
 
     /// Moves the head of `log` back to its prefix. All later entries become excerpts.
     pub(super) fn convert_ranges(&mut self, log: &mut LogRow) -> Result<(), StoreError> {
-        let (owner, mut gap_end) = (RecordOwner::Log(log.key), log.head.sequence + 1);
+        let (owner, mut gap_end) = (AttributeOwner::Log(log.key), log.head.sequence + 1);
         for (name, previous_hash) in self.list_records(owner, ANCHOR_PREFIX)? {
             let first_sequence = name.last_chunk().copied().map_or(0, u64::from_be_bytes);
             if self.get_entry(log.key, first_sequence)?.is_some() {
                 self.insert_excerpt_start(log, first_sequence, Hash::from_bytes(&previous_hash)?)?;
                 gap_end = gap_end.min(first_sequence);
             }
-            self.delete_record(owner, &name)?;
+            self.delete_attribute(owner, &name)?;
         }
         let totals = self.database.query_row(
             "SELECT ifnull(max(sequence) FILTER (WHERE sequence < ?2), 0),

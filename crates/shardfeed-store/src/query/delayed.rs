@@ -14,7 +14,7 @@ use super::{
     ContentEntry, EntryCursor, EntryFilter, EntryPage, EntryRange, LogCache, Order, PageBuilder,
 };
 use crate::database::INTEGER_MAX;
-use crate::{LogKey, LogRow, RecordOwner, Store, StoreError};
+use crate::{AttributeOwner, LogKey, LogRow, Store, StoreError};
 
 crate::define_tables! {
     /// Maps the id of an entry that an admin hid to the last position before that.
@@ -111,15 +111,15 @@ impl Store {
         }
         let mut sequences = self.read_passed_sequences(log)?;
         sequences.insert(entry.sequence);
-        self.put_record(
-            RecordOwner::Log(log),
+        self.put_attribute(
+            AttributeOwner::Log(log),
             PASSED_RECORD,
             &encode_value(&sequences),
         )
     }
 
     fn read_passed_sequences(&self, log: LogKey) -> Result<BTreeSet<u64>, StoreError> {
-        let record = self.get_record(RecordOwner::Log(log), PASSED_RECORD)?;
+        let record = self.get_attribute(AttributeOwner::Log(log), PASSED_RECORD)?;
         Ok(record.map_or(Ok(BTreeSet::new()), |bytes| decode_value(&bytes))?)
     }
 
@@ -306,15 +306,15 @@ impl Store {
     }
 
     fn write_shown_length(&mut self, log: LogKey, length: u64) -> Result<(), StoreError> {
-        self.put_record(
-            RecordOwner::Log(log),
+        self.put_attribute(
+            AttributeOwner::Log(log),
             SHOWN_LENGTH_RECORD,
             &encode_value(&length),
         )
     }
 
     pub(super) fn read_shown_length(&self, log: LogKey) -> Result<u64, StoreError> {
-        let record = self.get_record(RecordOwner::Log(log), SHOWN_LENGTH_RECORD)?;
+        let record = self.get_attribute(AttributeOwner::Log(log), SHOWN_LENGTH_RECORD)?;
         Ok(record.map_or(Ok(0), |bytes| decode_value(&bytes))?)
     }
 
@@ -332,8 +332,8 @@ impl Store {
             for sequence in passed_sequences.split_off(&(previous_length + 1)) {
                 self.delay_entry(log, sequence)?;
             }
-            self.put_record(
-                RecordOwner::Log(log),
+            self.put_attribute(
+                AttributeOwner::Log(log),
                 PASSED_RECORD,
                 &encode_value(&hidden_sequences),
             )?;

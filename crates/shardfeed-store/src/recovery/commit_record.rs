@@ -34,7 +34,8 @@ pub(crate) struct CommitRecord {
     pub(crate) mark: WalMark,
     /// The size of the database in pages.
     pub(crate) page_count: u32,
-    /// The deleted keys that have no value at `mark`, but may have one in the key copy or an earlier page.
+    /// The deleted keys that have no value at `mark`, but may have one in the value backup or an
+    /// earlier page.
     deleted_key_hashes: BTreeSet<KeyHash>,
     incarnation: u64,
     /// The result of [`Store::read_progress`], which never decreases within `incarnation`.
@@ -55,7 +56,7 @@ pub(crate) struct CommitRecorder {
     record: CommitRecord,
     /// The keys that may enter or leave `record` with the next commit.
     changed_keys: BTreeSet<ValueKey>,
-    /// The keys that were deleted since the key copy was written.
+    /// The keys that were deleted since the value backup was written.
     copied_deletions: BTreeSet<KeyHash>,
     /// The keys that the copy omits and that the current WAL deleted.
     volatile_deletions: BTreeSet<KeyHash>,
@@ -154,7 +155,7 @@ impl CommitRecorder {
         !self.copied_deletions.is_empty()
     }
 
-    /// Called once the key copy lacks the deleted keys.
+    /// Called once the value backup lacks the deleted keys.
     pub(super) fn clear_deletions(&mut self) {
         self.copied_deletions.clear();
     }

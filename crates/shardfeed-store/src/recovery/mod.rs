@@ -35,7 +35,7 @@ pub(crate) use self::redaction::Redaction;
 pub(crate) use self::source::DamagedEntries;
 pub(crate) use self::unreadable_wal::read_wal_past_errors;
 pub use self::unsigned::UnsignedEntries;
-pub(crate) use self::value_backup::{FILE_NAME as KEY_COPY_FILE_NAME, KeyCopyState};
+pub(crate) use self::value_backup::{FILE_NAME as VALUE_BACKUP_FILE_NAME, ValueBackupState};
 pub use self::value_backup::{IDENTITY_KEY, IDENTITY_NAMESPACE};
 use crate::backup::INCOMPLETE_MARKER_NAME;
 use crate::blobs::{BlobStore, DirectoryStorage};
@@ -123,8 +123,8 @@ impl Store {
         }
         let file_bytes =
             fs::metadata(directory.join(DATABASE_FILE_NAME)).map_or(0, |metadata| metadata.len());
-        let has_key_copy = directory.join(value_backup::FILE_NAME).exists();
-        if file_bytes == 0 && has_key_copy {
+        let has_value_backup = directory.join(value_backup::FILE_NAME).exists();
+        if file_bytes == 0 && has_value_backup {
             return Err(StoreError::Damaged(format!(
                 "{DATABASE_FILE_NAME} is missing or empty"
             )));
@@ -148,7 +148,7 @@ impl Store {
                 }
             })?;
         // A node without device keys would create a new user.
-        if has_key_copy && !store.has_identity()? {
+        if has_value_backup && !store.has_identity()? {
             return Err(StoreError::Damaged(format!(
                 "{DATABASE_FILE_NAME} has no device keys"
             )));

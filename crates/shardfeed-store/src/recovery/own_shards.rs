@@ -1,7 +1,7 @@
 //! Derives the certificate of one of the user's shards again, if it is damaged.
 //!
 //! Only that certificate has the shard's device and generation, without which none of its entries and
-//! logs verifies. The key-value table, and with it the key copy, therefore has a second copy of them.
+//! logs verifies. The key-value table, and with it the value backup, therefore has a second copy of them.
 
 use shardfeed_core::codec::Reader;
 use shardfeed_core::tree::{MetafeedEntry, Record, ShardDescriptor, ShardEntry, ShardIndex};

@@ -160,7 +160,7 @@ impl Store {
         self.put_row(REBUILD_MARK, &(), &())?;
         self.commit()?;
         if let Some(directory) = directory {
-            self.write_key_copy(directory)?;
+            self.write_value_backup(directory)?;
         }
         self.salvage_data(&mut damaged, owner, directory)?;
         damaged

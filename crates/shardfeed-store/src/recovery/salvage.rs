@@ -14,7 +14,7 @@ use super::{DAMAGED_DIRECTORY_NAME, DamageReport, IncompleteLog};
 use crate::disk::read_available_bytes;
 use crate::log_row::get_sole_author;
 use crate::replica::LogIdentity;
-use crate::{LogKind, LogRow, RecordOwner, Scope, StoragePolicy, Store, StoreError};
+use crate::{AttributeOwner, LogKind, LogRow, Scope, StoragePolicy, Store, StoreError};
 
 /// A read error loses at most this much of the intact data before it.
 const BATCH_BYTES: usize = 64 << 10;
@@ -332,10 +332,10 @@ impl Salvage<'_> {
     /// Copies the records of a group that no import restores, such as a mirror's key packages. An import
     /// would take a copied deletion proof for already applied.
     fn copy_application_records(&mut self, source: &Store, topic: Topic) -> Result<(), StoreError> {
-        let owner = RecordOwner::Topic(topic);
+        let owner = AttributeOwner::Topic(topic);
         for (name, value) in source.list_records(owner, &[]).unwrap_or_default() {
             if matches!(topic, Topic::Group(_)) && !Store::is_deletion_record(&name) {
-                self.store.put_record(owner, &name, &value)?;
+                self.store.put_attribute(owner, &name, &value)?;
                 self.count_copied_bytes(value.len())?;
             }
         }

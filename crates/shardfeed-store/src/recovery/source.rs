@@ -32,7 +32,7 @@ pub(super) enum Candidate {
 pub(super) struct DamagedDatabase {
     pub(super) pages: Arc<PageReader>,
     pub(super) values: Values,
-    /// The keys that intact pages after the key copy span. One that they lack has been deleted.
+    /// The keys that intact pages after the value backup span. One that they lack has been deleted.
     pub(super) complete_ranges: Vec<RangeInclusive<ValueKey>>,
     /// The flags of the table `authors`.
     pub(super) listed_users: Vec<(UserList, UserId)>,
@@ -146,7 +146,8 @@ impl DamagedDatabase {
         for page_number in (1..=pages.page_count).chain(pages.get_replaced_page_numbers()) {
             let is_replaced = page_number > pages.page_count;
             let filter = filter.as_ref().zip(pages.find_version(page_number));
-            let is_recent = filter.and_then(|(filter, version)| filter.is_after_key_copy(version));
+            let is_recent =
+                filter.and_then(|(filter, version)| filter.is_after_value_backup(version));
             let mut has_values = false;
             let rows = match is_replaced {
                 true => replaced_rows.list_missing_rows(page_number),
@@ -165,7 +166,7 @@ impl DamagedDatabase {
                         filter.is_deleted_after(version, namespace, key)
                     })
                 };
-                // The key copy has the lists too.
+                // The value backup has the lists too.
                 if let Row::Author { user_id, lists, .. } = &mut row {
                     lists.retain(|list| {
                         is_recent != Some(false)

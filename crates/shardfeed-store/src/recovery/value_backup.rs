@@ -15,7 +15,7 @@ use super::CommitRecord;
 use crate::attributes::decode_checked;
 use crate::database::{compute_checksum, verify_checksum};
 use crate::directory::replace_file;
-use crate::hosted::{read_hosted_key_copy, write_hosted_key_copy};
+use crate::hosted::{read_hosted_value_backup, write_hosted_value_backup};
 use crate::table::is_copied;
 use crate::wal::{PageVersion, Wal, WalMark, WalState};
 use crate::{Durability, Store, StoreError, iter_store_tables};
@@ -34,7 +34,7 @@ pub(super) type ValueKey = (String, Vec<u8>);
 pub(super) type Values = BTreeMap<ValueKey, Vec<u8>>;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum KeyCopyState {
+pub(crate) enum ValueBackupState {
     Current,
     Stale,
     IdentityStale,
@@ -43,29 +43,30 @@ pub(crate) enum KeyCopyState {
 impl Store {
     /// Updates the copy of the key-value table from which a damaged store is rebuilt. Call it
     /// when the node is idle; it does nothing if the copy is current or a write is uncommitted.
-    pub fn save_key_copy(&mut self) {
-        if self.key_copy != KeyCopyState::Current && !self.has_uncommitted_writes() {
+    pub fn save_value_backup(&mut self) {
+        if self.value_backup != ValueBackupState::Current && !self.has_uncommitted_writes() {
             let result = match self.get_directory() {
-                Some(directory) => self.write_key_copy(directory),
-                None if self.is_hosted => self.update_hosted_key_copy(),
+                Some(directory) => self.write_value_backup(directory),
+                None if self.is_hosted => self.update_hosted_value_backup(),
                 None => Ok(()),
             };
-            self.key_copy = match result {
+            self.value_backup = match result {
                 Ok(()) => {
                     self.commit_recorder.clear_deletions();
-                    KeyCopyState::Current
+                    ValueBackupState::Current
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot update {FILE_NAME}");
-                    KeyCopyState::Stale
+                    ValueBackupState::Stale
                 }
             };
         }
     }
 
-    /// Whether [`Store::save_key_copy`] may have a file to update.
-    pub fn is_key_copy_stale(&self) -> bool {
-        self.key_copy != KeyCopyState::Current && (self.directory.is_some() || self.is_hosted)
+    /// Whether [`Store::save_value_backup`] may have a file to update.
+    pub fn is_value_backup_stale(&self) -> bool {
+        self.value_backup != ValueBackupState::Current
+            && (self.directory.is_some() || self.is_hosted)
     }
 
     /// Whether there is a value at [`IDENTITY_KEY`].
@@ -75,18 +76,18 @@ impl Store {
             .is_some())
     }
 
-    pub(crate) fn invalidate_key_copy(&mut self, namespace: &str) {
+    pub(crate) fn invalidate_value_backup(&mut self, namespace: &str) {
         if namespace == IDENTITY_NAMESPACE {
-            self.key_copy = KeyCopyState::IdentityStale;
+            self.value_backup = ValueBackupState::IdentityStale;
             // The replaced value may be a recovery phrase.
             self.needs_checkpoint = true;
         } else if is_copied(namespace) {
-            self.key_copy = self.key_copy.max(KeyCopyState::Stale);
+            self.value_backup = self.value_backup.max(ValueBackupState::Stale);
         }
     }
 
-    pub(crate) fn write_key_copy(&self, directory: &Path) -> Result<(), StoreError> {
-        match self.encode_key_copy()? {
+    pub(crate) fn write_value_backup(&self, directory: &Path) -> Result<(), StoreError> {
+        match self.encode_value_backup()? {
             // Pages after the saved mark may have a value that was stored and deleted since.
             Some(mut content)
                 if self.commit_recorder.has_deletions()
@@ -101,18 +102,18 @@ impl Store {
     }
 
     /// Also replaces a copy that has the current values but no mark.
-    fn update_hosted_key_copy(&self) -> Result<(), StoreError> {
-        let Some(mut content) = self.encode_key_copy()? else {
+    fn update_hosted_value_backup(&self) -> Result<(), StoreError> {
+        let Some(mut content) = self.encode_value_backup()? else {
             return Ok(());
         };
         if !self.commit_recorder.has_deletions()
-            && read_hosted_key_copy()
+            && read_hosted_value_backup()
                 .is_some_and(|saved| saved.starts_with(&content) && saved.len() > content.len())
         {
             return Ok(());
         }
         content.extend(self.read_current_mark().iter().flatten());
-        write_hosted_key_copy(&content)
+        write_hosted_value_backup(&content)
     }
 
     fn read_current_mark(&self) -> Option<WalMark> {
@@ -120,7 +121,7 @@ impl Store {
     }
 
     /// Returns the content of the copy, or `None` if the store has no identity yet.
-    pub(crate) fn encode_key_copy(&self) -> Result<Option<Vec<u8>>, StoreError> {
+    pub(crate) fn encode_value_backup(&self) -> Result<Option<Vec<u8>>, StoreError> {
         // Encodes `Values` without building it: a mirror has several values for each of its groups.
         let (mut content, mut value_count, mut has_identity) = (Vec::new(), 0_u64, false);
         self.visit_values(|namespace, key, value| {
@@ -180,11 +181,14 @@ pub(super) fn salvage_values(
         values.retain(|(namespace, _), _| namespace != table.namespace);
     }
     if !are_complete || find_owner(&values).is_none() {
-        values = (read_key_copy(directory).unwrap_or_default().0.into_iter())
-            .filter(|(key, _)| !complete_ranges.iter().any(|range| range.contains(key)))
-            .filter(|((namespace, key), _)| !record.is_deleted(namespace, key))
-            .chain(values)
-            .collect();
+        values = (read_value_backup(directory)
+            .unwrap_or_default()
+            .0
+            .into_iter())
+        .filter(|(key, _)| !complete_ranges.iter().any(|range| range.contains(key)))
+        .filter(|((namespace, key), _)| !record.is_deleted(namespace, key))
+        .chain(values)
+        .collect();
     }
     if find_owner(&values).is_none() {
         let Some(directory) = directory else {
@@ -211,12 +215,13 @@ pub(super) fn find_owner(values: &Values) -> Option<UserId> {
 /// If a WAL has lost frames, any page may be an outdated version. This tells which of its values are.
 pub(super) struct ValueFilter<'a> {
     wal: &'a Wal,
-    key_copy_mark: Option<WalMark>,
+    value_backup_mark: Option<WalMark>,
     record: &'a CommitRecord,
 }
 
 impl<'a> ValueFilter<'a> {
-    /// Returns `None` if `wal` is intact. The key copy is that in `directory`, or else that of the hosted store.
+    /// Returns `None` if `wal` is intact. The value backup is that in `directory`, or else that of the
+    /// hosted store.
     pub(super) fn new(
         directory: Option<&Path>,
         wal: &'a Wal,
@@ -224,16 +229,16 @@ impl<'a> ValueFilter<'a> {
     ) -> Option<Self> {
         (wal.state == WalState::Damaged).then(|| Self {
             wal,
-            key_copy_mark: read_key_copy(directory).and_then(|(_, mark)| mark),
+            value_backup_mark: read_value_backup(directory).and_then(|(_, mark)| mark),
             record,
         })
     }
 
-    /// Returns whether `version` is as new as the key copy, or `None` if that has no mark.
-    pub(super) fn is_after_key_copy(&self, version: PageVersion) -> Option<bool> {
+    /// Returns whether `version` is as new as the value backup, or `None` if that has no mark.
+    pub(super) fn is_after_value_backup(&self, version: PageVersion) -> Option<bool> {
         Some(
             self.wal
-                .is_version_after(version, self.key_copy_mark.as_ref()?),
+                .is_version_after(version, self.value_backup_mark.as_ref()?),
         )
     }
 
@@ -249,20 +254,20 @@ impl<'a> ValueFilter<'a> {
     }
 }
 
-fn read_key_copy(directory: Option<&Path>) -> Option<(Values, Option<WalMark>)> {
+fn read_value_backup(directory: Option<&Path>) -> Option<(Values, Option<WalMark>)> {
     let content = match directory {
         Some(directory) => fs::read(directory.join(FILE_NAME)).ok()?,
-        None => read_hosted_key_copy()?,
+        None => read_hosted_value_backup()?,
     };
-    decode_key_copy(&content)
+    decode_value_backup(&content)
         .map(|values| (values, None))
         .or_else(|| {
             let (content, mark) = content.split_last_chunk()?;
-            Some((decode_key_copy(content)?, Some(*mark)))
+            Some((decode_value_backup(content)?, Some(*mark)))
         })
 }
 
-fn decode_key_copy(content: &[u8]) -> Option<Values> {
+fn decode_value_backup(content: &[u8]) -> Option<Values> {
     let (body, checksum) = content.split_last_chunk()?;
     let (version, values): (u8, _) = decode_value(body).ok()?;
     (version == FORMAT_VERSION && compute_checksum(&[body]).to_le_bytes() == *checksum)

@@ -14,7 +14,7 @@ use shardfeed_core::{Hash, LogId};
 use super::markers::{Marker, MarkerOwner, compute_branch_id};
 use super::runs::RunRow;
 use super::{Insertion, build_empty_head};
-use crate::{EntryRow, LogKey, LogRow, RecordOwner, Scope, Store, StoreError};
+use crate::{AttributeOwner, EntryRow, LogKey, LogRow, Scope, Store, StoreError};
 
 /// The number of branches that are kept and replicated for one forked log.
 pub const MAX_BRANCHES: usize = 8;
@@ -69,7 +69,7 @@ impl Store {
 
     /// Also returns the unlisted branch, if there is one.
     pub(super) fn load_branches(&self, log: &LogRow) -> Result<Vec<LogRow>, StoreError> {
-        let Some(bytes) = self.get_record(RecordOwner::Log(log.key), BRANCHES_RECORD)? else {
+        let Some(bytes) = self.get_attribute(AttributeOwner::Log(log.key), BRANCHES_RECORD)? else {
             return Ok(Vec::new());
         };
         let keys: Vec<LogKey> = decode_value(&bytes)?;
@@ -88,8 +88,8 @@ impl Store {
         log: &LogRow,
         keys: &[LogKey],
     ) -> Result<(), StoreError> {
-        self.put_record(
-            RecordOwner::Log(log.key),
+        self.put_attribute(
+            AttributeOwner::Log(log.key),
             BRANCHES_RECORD,
             &encode_value(&keys),
         )
@@ -113,7 +113,7 @@ impl Store {
         for branch in self.load_all_branches(log)? {
             self.delete_log(&branch)?;
         }
-        self.delete_record(RecordOwner::Log(log.key), BRANCHES_RECORD)
+        self.delete_attribute(AttributeOwner::Log(log.key), BRANCHES_RECORD)
             .map(drop)
     }
 

@@ -10,7 +10,7 @@ use shardfeed_core::{Hash, Topic};
 
 use super::markers::Marker;
 use super::tombstones::{PENDING_PREFIX, build_name, build_name_prefix};
-use crate::{LogKind, LogRow, RecordOwner, Store, StoreError};
+use crate::{AttributeOwner, LogKind, LogRow, Store, StoreError};
 
 /// A topic's record of a [`ProofStart`].
 const PROOF_PREFIX: u8 = b't';
@@ -77,7 +77,7 @@ impl Store {
         tombstone: &Tombstone,
     ) -> Result<Option<ProofStart>, StoreError> {
         let name = build_name(PROOF_PREFIX, log, tombstone);
-        let record = self.get_record(RecordOwner::Topic(log.topic), &name)?;
+        let record = self.get_attribute(AttributeOwner::Topic(log.topic), &name)?;
         Ok(record.map(|bytes| Record::from_bytes(&bytes)).transpose()?)
     }
 
@@ -96,7 +96,7 @@ impl Store {
     /// Lists the starts of the proofs that name an entry of `log`.
     pub(super) fn list_proof_starts(&self, log: &LogRow) -> Result<Vec<ProofStart>, StoreError> {
         let prefix = build_name_prefix(PROOF_PREFIX, log, &log.head.log_id);
-        (self.list_records(RecordOwner::Topic(log.topic), &prefix)?)
+        (self.list_records(AttributeOwner::Topic(log.topic), &prefix)?)
             .iter()
             .map(|(_, bytes)| Ok(Record::from_bytes(bytes)?))
             .collect()
@@ -116,7 +116,7 @@ impl Store {
             return Ok(None);
         };
         if let Some(name) = signed_hash.as_ref().map(build_digests_name) {
-            let Some(bytes) = self.get_record(RecordOwner::Topic(log.topic), &name)? else {
+            let Some(bytes) = self.get_attribute(AttributeOwner::Topic(log.topic), &name)? else {
                 return Ok(None);
             };
             let mut reader = Reader::new(&bytes);
@@ -161,12 +161,12 @@ impl Store {
             entry.compute_digest().encode(&mut bytes);
         }
         let (owner, name) = (
-            RecordOwner::Topic(topic),
+            AttributeOwner::Topic(topic),
             build_digests_name(&run.head().hash),
         );
-        match self.get_record(owner, &name)? {
+        match self.get_attribute(owner, &name)? {
             Some(stored) if stored.len() >= bytes.len() => Ok(()),
-            _ => self.put_record(owner, &name, &bytes),
+            _ => self.put_attribute(owner, &name, &bytes),
         }
     }
 
@@ -180,7 +180,7 @@ impl Store {
         let is_new = self.read_proof_start(log, tombstone)?.is_none();
         if is_new {
             let name = build_name(PROOF_PREFIX, log, tombstone);
-            self.put_record(RecordOwner::Topic(log.topic), &name, &start.to_bytes())?;
+            self.put_attribute(AttributeOwner::Topic(log.topic), &name, &start.to_bytes())?;
         }
         Ok(is_new)
     }
@@ -193,8 +193,8 @@ impl Store {
             }
         }
         for prefix in DELETION_PREFIXES {
-            for (name, _) in self.list_records(RecordOwner::Topic(topic), &[prefix])? {
-                self.delete_record(RecordOwner::Topic(topic), &name)?;
+            for (name, _) in self.list_records(AttributeOwner::Topic(topic), &[prefix])? {
+                self.delete_attribute(AttributeOwner::Topic(topic), &name)?;
             }
         }
         Ok(())

@@ -14,7 +14,7 @@ use shardfeed_core::{DeviceId, Hash, Topic, UserId};
 
 use super::Insertion;
 use super::markers::{Marker, MarkerOwner, compute_fork_id, compute_status_id};
-use crate::{RecordOwner, Store, StoreError};
+use crate::{AttributeOwner, Store, StoreError};
 
 const CERTIFICATE_PREFIX: &[u8] = b"d";
 /// The number of live devices whose certificates accompany a root head.
@@ -149,7 +149,7 @@ impl Store {
         user_id: &UserId,
     ) -> Result<Vec<VerifiedCertificate>, StoreError> {
         self.list_records(
-            RecordOwner::Topic(Topic::User(*user_id)),
+            AttributeOwner::Topic(Topic::User(*user_id)),
             CERTIFICATE_PREFIX,
         )?
         .iter()
@@ -234,8 +234,8 @@ impl Store {
         user_id: &UserId,
         device_id: &DeviceId,
     ) -> Result<Option<VerifiedCertificate>, StoreError> {
-        self.get_record(
-            RecordOwner::Topic(Topic::User(*user_id)),
+        self.get_attribute(
+            AttributeOwner::Topic(Topic::User(*user_id)),
             &build_certificate_name(device_id),
         )?
         .map(|bytes| trust_certificate(Record::from_bytes(&bytes)?))
@@ -347,8 +347,8 @@ impl Store {
             self.retain_superseded_removal(tracked, certificate, origin)?;
         }
         let bytes = DeviceCertificate::from(certificate).to_bytes();
-        self.put_record(
-            RecordOwner::Topic(Topic::User(user_id)),
+        self.put_attribute(
+            AttributeOwner::Topic(Topic::User(user_id)),
             &build_certificate_name(&device_id),
             &bytes,
         )?;

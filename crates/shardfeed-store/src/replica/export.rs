@@ -17,7 +17,7 @@ use super::export_plan::compute_certificate_key;
 use super::markers::Marker;
 use super::root_head::split_rank;
 use super::shards::decode_shard_entry;
-use crate::{EntryRow, LogKind, LogRow, RecordOwner, Store, StoreError};
+use crate::{AttributeOwner, EntryRow, LogKind, LogRow, Store, StoreError};
 
 /// Covers the fields of an explicit run, and the seal of a content block.
 const RUN_OVERHEAD_BYTES_MAX: usize = 192;
@@ -232,7 +232,7 @@ impl Exporter<'_> {
             Marker::SupersededRemoval(name) => {
                 if let Some(bytes) = self
                     .store
-                    .get_record(RecordOwner::Topic(row.topic), &name)?
+                    .get_attribute(AttributeOwner::Topic(row.topic), &name)?
                 {
                     self.writer.write_certificate(Record::from_bytes(&bytes)?);
                 }
@@ -240,7 +240,7 @@ impl Exporter<'_> {
             Marker::BranchCertificate(name) => {
                 if let Some(bytes) = self
                     .store
-                    .get_record(RecordOwner::Topic(row.topic), &name)?
+                    .get_attribute(AttributeOwner::Topic(row.topic), &name)?
                 {
                     self.writer
                         .write_branch_certificate(&Record::from_bytes(&bytes)?);

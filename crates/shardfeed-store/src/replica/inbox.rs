@@ -16,7 +16,7 @@ use shardfeed_core::{Hash, LogId, Topic, UserId};
 
 use super::markers::{Marker, MarkerOwner};
 use super::{Insertion, build_empty_head};
-use crate::{LogKind, LogRow, NewLog, RecordOwner, Scope, Store, StoreError};
+use crate::{AttributeOwner, LogKind, LogRow, NewLog, Scope, Store, StoreError};
 
 /// The number of invitations, and that of inbox messages, that an inbox keeps.
 pub const MAX_INBOX_ENVELOPES: usize = 256;
@@ -297,7 +297,7 @@ impl Store {
         };
         let row = self.insert_log(new_log, origin)?;
         if let Some(sender) = sender {
-            self.put_record(RecordOwner::Log(row.key), SENDER_RECORD, &sender)?;
+            self.put_attribute(AttributeOwner::Log(row.key), SENDER_RECORD, &sender)?;
         }
         Ok(Insertion::Stored)
     }
@@ -322,7 +322,7 @@ impl Store {
         };
         let mut flooded = Vec::new();
         for row in rows {
-            let stored = self.get_record(RecordOwner::Log(row.key), SENDER_RECORD)?;
+            let stored = self.get_attribute(AttributeOwner::Log(row.key), SENDER_RECORD)?;
             flooded.extend((stored.as_deref() == Some(&sender)).then_some(row));
         }
         if flooded.len() <= rows.len() / 2 || priority >= self.get_max_priority(recipient)? {

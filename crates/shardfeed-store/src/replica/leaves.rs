@@ -14,7 +14,7 @@ use shardfeed_core::{DeviceId, GroupId, Secret, Topic, UserId};
 use super::devices::build_certificate_name;
 use super::log_identity::compute_log_kind;
 use super::{Insertion, build_empty_head};
-use crate::{LogKind, LogRow, NewLog, RecordOwner, Scope, Store, StoreError};
+use crate::{AttributeOwner, LogKind, LogRow, NewLog, Scope, Store, StoreError};
 
 crate::define_tables! {
     /// Not a record of the topic, so that the keys survive the rebuild of a damaged store.
@@ -218,10 +218,10 @@ impl Store {
         offered: Option<&VerifiedCertificate>,
     ) -> Result<bool, StoreError> {
         let (owner, name) = (
-            RecordOwner::Author(*user_id),
+            AttributeOwner::Author(*user_id),
             build_certificate_name(&device_id),
         );
-        if self.get_record(owner, &name)?.is_some() {
+        if self.get_attribute(owner, &name)?.is_some() {
             return Ok(true);
         }
         let offered = offered.filter(|certificate| {
@@ -237,7 +237,7 @@ impl Store {
                 None => return Ok(false),
             },
         };
-        self.put_record(owner, &name, &certificate.to_bytes())
+        self.put_attribute(owner, &name, &certificate.to_bytes())
             .map(|()| true)
     }
 
@@ -247,8 +247,8 @@ impl Store {
         user_id: &UserId,
         device_id: &DeviceId,
     ) -> Result<Option<DeviceCertificate>, StoreError> {
-        let record = self.get_record(
-            RecordOwner::Author(*user_id),
+        let record = self.get_attribute(
+            AttributeOwner::Author(*user_id),
             &build_certificate_name(device_id),
         )?;
         Ok(record.map(|bytes| Record::from_bytes(&bytes)).transpose()?)

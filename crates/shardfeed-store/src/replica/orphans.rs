@@ -14,7 +14,7 @@ use shardfeed_core::tree::Record;
 use super::build_empty_head;
 use super::markers::{Marker, MarkerOwner};
 use super::tombstones::{PENDING_PREFIX, parse_proof, parse_tombstone};
-use crate::{EntryRow, LogKey, LogRow, RecordOwner, Store, StoreError};
+use crate::{AttributeOwner, EntryRow, LogKey, LogRow, Store, StoreError};
 
 /// Starts the names of the topic's records that list the markers of the orphans of `log`. They count as
 /// pending tombstones, so a topic without any costs no further query.
@@ -59,14 +59,14 @@ impl Store {
             &marker_id.0,
         ]
         .concat();
-        self.put_record(RecordOwner::Topic(log.topic), &name, &[])
+        self.put_attribute(AttributeOwner::Topic(log.topic), &name, &[])
     }
 
     /// Lists the orphans of `log`: each marker's key, and the tombstone with the marker's id as its hash.
     pub fn list_orphans(&self, log: &LogRow) -> Result<Vec<(LogKey, EntryRow)>, StoreError> {
         let mut orphans = Vec::new();
         for (name, _) in
-            self.list_records(RecordOwner::Topic(log.topic), &build_name_prefix(log))?
+            self.list_records(AttributeOwner::Topic(log.topic), &build_name_prefix(log))?
         {
             if let Some(marker_id) = name.last_chunk()
                 && let Some(row) = self.get_log(&log.topic, &LogId(*marker_id))?
@@ -113,7 +113,7 @@ impl Store {
         if self.topic_without_pending_tombstones == Some(log.topic) {
             return Ok(());
         }
-        let (owner, prefix) = (RecordOwner::Topic(log.topic), build_name_prefix(log));
+        let (owner, prefix) = (AttributeOwner::Topic(log.topic), build_name_prefix(log));
         for (name, _) in self.list_records(owner, &prefix)? {
             let Some((rest, marker_id)) = name.split_last_chunk() else {
                 continue;
@@ -130,7 +130,7 @@ impl Store {
                 }
                 self.delete_log(&row)?;
             }
-            self.delete_record(owner, &name)?;
+            self.delete_attribute(owner, &name)?;
         }
         Ok(())
     }

@@ -4,7 +4,7 @@ use shardfeed_core::{Selection, Subscription, Topic};
 
 use super::leaves::ANNOUNCEMENT_KEYS;
 use crate::maintenance::SLICE_ENTRY_COUNT;
-use crate::{LogKind, RecordOwner, ScopeFilter, Store, StoreError};
+use crate::{AttributeOwner, LogKind, ScopeFilter, Store, StoreError};
 
 impl Store {
     /// Deletes the logs of `topic` that `selection` does not cover. `None` deletes the whole topic,
@@ -50,8 +50,8 @@ impl Store {
             if let Topic::User(user_id) = topic {
                 self.delete_displaced_heads(*user_id)?;
             }
-            for (name, _) in self.list_records(RecordOwner::Topic(*topic), &[])? {
-                self.delete_record(RecordOwner::Topic(*topic), &name)?;
+            for (name, _) in self.list_records(AttributeOwner::Topic(*topic), &[])? {
+                self.delete_attribute(AttributeOwner::Topic(*topic), &name)?;
             }
         }
         Ok(())

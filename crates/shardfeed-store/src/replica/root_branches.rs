@@ -11,7 +11,7 @@ use shardfeed_core::{DeviceId, LogId, Topic, UserId};
 use super::Insertion;
 use super::devices::{compute_status_head, get_partition, prove_link, trust_certificate};
 use super::markers::{Marker, MarkerOwner};
-use crate::{RecordOwner, Store, StoreError};
+use crate::{AttributeOwner, Store, StoreError};
 
 /// The device id and the signer's id follow it in a record's name.
 const RECORD_PREFIX: &[u8] = b"losing";
@@ -28,7 +28,7 @@ impl Store {
     ) -> Result<Vec<VerifiedCertificate>, StoreError> {
         let mut prefix = RECORD_PREFIX.to_vec();
         prefix.extend(device_id.iter().flat_map(|device_id| device_id.0));
-        self.list_records(RecordOwner::Topic(Topic::User(*user_id)), &prefix)?
+        self.list_records(AttributeOwner::Topic(Topic::User(*user_id)), &prefix)?
             .iter()
             .map(|(_, bytes)| trust_certificate(Record::from_bytes(bytes)?))
             .collect()
@@ -77,7 +77,7 @@ impl Store {
             self.advance_marker(MarkerOwner::for_whole_root(user_id), head, &marker, origin)?;
         if is_new {
             let bytes = DeviceCertificate::from(certificate).to_bytes();
-            self.put_record(RecordOwner::Topic(Topic::User(user_id)), &name, &bytes)?;
+            self.put_attribute(AttributeOwner::Topic(Topic::User(user_id)), &name, &bytes)?;
             if self.is_device_tracked(&user_id, &device_id)? {
                 self.merge_certificate(certificate, origin)?;
             }

@@ -13,7 +13,7 @@ use super::Insertion;
 use super::import::ImportError;
 use super::markers::{Marker, MarkerOwner};
 use super::root_head::{find_ancestor, find_root_conflict, verify_history};
-use crate::{RecordOwner, Store, StoreError};
+use crate::{AttributeOwner, Store, StoreError};
 
 crate::define_tables! {
     /// Its keys are the users that have such records.
@@ -44,8 +44,8 @@ fn build_record_name(source: HeadSource, rank: u64) -> Vec<u8> {
     [&build_record_prefix(source)[..], &rank.to_be_bytes()].concat()
 }
 
-fn get_owner(user_id: UserId) -> RecordOwner {
-    RecordOwner::Topic(Topic::User(user_id))
+fn get_owner(user_id: UserId) -> AttributeOwner {
+    AttributeOwner::Topic(Topic::User(user_id))
 }
 
 fn decode_head(bytes: &[u8]) -> Result<VerifiedRootEntry, StoreError> {
@@ -241,7 +241,7 @@ impl Store {
     ) -> Result<Option<(Vec<u8>, VerifiedRootEntry)>, StoreError> {
         for source in [HeadSource::Local, HeadSource::Peer] {
             let name = build_record_name(source, entry.rank());
-            if let Some(bytes) = self.get_record(get_owner(entry.user_id), &name)? {
+            if let Some(bytes) = self.get_attribute(get_owner(entry.user_id), &name)? {
                 return Ok(Some((name, decode_head(&bytes)?)));
             }
         }
@@ -263,12 +263,12 @@ impl Store {
             return Ok(());
         }
         let name = build_record_name(source, entry.rank());
-        self.put_record(get_owner(user_id), &name, &entry.to_bytes())?;
+        self.put_attribute(get_owner(user_id), &name, &entry.to_bytes())?;
         self.put_row(DISPLACED_USERS, &user_id, &user_id)
     }
 
     fn delete_displaced_head(&mut self, user_id: UserId, name: &[u8]) -> Result<(), StoreError> {
-        self.delete_record(get_owner(user_id), name)?;
+        self.delete_attribute(get_owner(user_id), name)?;
         if !self.has_record_with_prefix(get_owner(user_id), RECORD_PREFIX)? {
             self.delete_row(DISPLACED_USERS, &user_id)?;
         }

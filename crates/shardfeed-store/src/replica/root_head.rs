@@ -10,7 +10,7 @@ use shardfeed_core::tree::{
 use shardfeed_core::{Hash, Topic, UserId};
 
 use super::markers::{Marker, MarkerOwner, compute_root_head_id};
-use crate::{LogRow, RecordOwner, Store, StoreError};
+use crate::{AttributeOwner, LogRow, Store, StoreError};
 
 /// Holds a head's sequence and hash, and its [`RecentHistory`].
 const HISTORY_RECORD: &[u8] = b"hashes";
@@ -196,17 +196,18 @@ impl Store {
         let record = (history.truncate_history(&**entry, MAX_SAVED_HASH_COUNT))
             .map(|history| ((entry.sequence, entry.hash()), history));
         if let Some(record) = record.filter(|record| Some(record) != saved.as_ref()) {
-            let owner = RecordOwner::Topic(Topic::User(entry.user_id));
+            let owner = AttributeOwner::Topic(Topic::User(entry.user_id));
             if saved.is_none() {
-                self.delete_record(owner, LEGACY_HISTORY_RECORD)?;
+                self.delete_attribute(owner, LEGACY_HISTORY_RECORD)?;
             }
-            self.put_record(owner, HISTORY_RECORD, &encode_value(&record))?;
+            self.put_attribute(owner, HISTORY_RECORD, &encode_value(&record))?;
         }
         Ok(())
     }
 
     fn read_history_record(&self, user_id: &UserId) -> Result<Option<HistoryRecord>, StoreError> {
-        let bytes = self.get_record(RecordOwner::Topic(Topic::User(*user_id)), HISTORY_RECORD)?;
+        let bytes =
+            self.get_attribute(AttributeOwner::Topic(Topic::User(*user_id)), HISTORY_RECORD)?;
         Ok(bytes.map(|bytes| decode_value(&bytes)).transpose()?)
     }
 
@@ -214,10 +215,10 @@ impl Store {
         &self,
         head: &VerifiedRootEntry,
     ) -> Result<Option<RecentHistory>, StoreError> {
-        let owner = RecordOwner::Topic(Topic::User(head.user_id));
+        let owner = AttributeOwner::Topic(Topic::User(head.user_id));
         let (head_hash, recent) = match self.read_history_record(&head.user_id)? {
             Some(((_, head_hash), recent)) => (head_hash, recent),
-            None => match self.get_record(owner, LEGACY_HISTORY_RECORD)? {
+            None => match self.get_attribute(owner, LEGACY_HISTORY_RECORD)? {
                 Some(bytes) => decode_value(&bytes)?,
                 None => return Ok(None),
             },

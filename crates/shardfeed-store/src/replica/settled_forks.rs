@@ -13,7 +13,7 @@ use shardfeed_core::tree::{Cutoff, Record};
 
 use super::branches::MAX_BRANCHES;
 use super::markers::compute_branch_id;
-use crate::{LogRow, RecordOwner, Scope, Store, StoreError};
+use crate::{AttributeOwner, LogRow, Scope, Store, StoreError};
 
 /// Holds the ids of a log's overruled branches.
 const OVERRULED_RECORD: &[u8] = b"overruled";
@@ -27,15 +27,15 @@ impl Store {
         log: &mut LogRow,
         head: Option<Head>,
     ) -> Result<(), StoreError> {
-        let (owner, cutoff) = (RecordOwner::Log(log.key), Cutoff::from_heads(head).pop());
+        let (owner, cutoff) = (AttributeOwner::Log(log.key), Cutoff::from_heads(head).pop());
         if cutoff.is_none() && log.visible_limit.is_none()
             || self.read_message_cutoff(log)? == cutoff
         {
             return Ok(());
         }
         match cutoff {
-            Some(cutoff) => self.put_record(owner, CUTOFF_RECORD, &cutoff.to_bytes())?,
-            None => _ = self.delete_record(owner, CUTOFF_RECORD)?,
+            Some(cutoff) => self.put_attribute(owner, CUTOFF_RECORD, &cutoff.to_bytes())?,
+            None => _ = self.delete_attribute(owner, CUTOFF_RECORD)?,
         }
         self.limit_branches(log)?;
         self.settle_fork(log)
@@ -45,13 +45,14 @@ impl Store {
         &self,
         log: &LogRow,
     ) -> Result<Option<Cutoff>, StoreError> {
-        let record = self.get_record(RecordOwner::Log(log.key), CUTOFF_RECORD)?;
+        let record = self.get_attribute(AttributeOwner::Log(log.key), CUTOFF_RECORD)?;
         Ok(record.map(|bytes| Cutoff::from_bytes(&bytes)).transpose()?)
     }
 
     /// Lists the branches of `log` that contradict its cut-off.
     pub fn list_overruled_branches(&self, log: &LogRow) -> Result<Vec<LogRow>, StoreError> {
-        let Some(bytes) = self.get_record(RecordOwner::Log(log.key), OVERRULED_RECORD)? else {
+        let Some(bytes) = self.get_attribute(AttributeOwner::Log(log.key), OVERRULED_RECORD)?
+        else {
             return Ok(Vec::new());
         };
         let log_ids: Vec<LogId> = decode_value(&bytes)?;
@@ -131,8 +132,8 @@ impl Store {
             self.mark_branch_orphans(log, branch, origin)?;
         }
         let log_ids = Vec::from_iter(overruled.iter().map(|branch| branch.head.log_id));
-        self.put_record(
-            RecordOwner::Log(log.key),
+        self.put_attribute(
+            AttributeOwner::Log(log.key),
             OVERRULED_RECORD,
             &encode_value(&log_ids),
         )

@@ -5,7 +5,7 @@
 use shardfeed_core::tree::VerifiedCertificate;
 use shardfeed_core::{DeviceId, Topic, UserId};
 
-use crate::{RecordOwner, Store, StoreError};
+use crate::{AttributeOwner, Store, StoreError};
 
 /// The signer's id and the device's id follow it in a record's name.
 const SIGNER_PREFIX: &[u8] = b"certified by";
@@ -16,9 +16,9 @@ impl Store {
         &mut self,
         certificate: &VerifiedCertificate,
     ) -> Result<(), StoreError> {
-        let owner = RecordOwner::Topic(Topic::User(certificate.root_entry().user_id));
+        let owner = AttributeOwner::Topic(Topic::User(certificate.root_entry().user_id));
         if self.has_record_with_prefix(owner, SIGNER_PREFIX)? {
-            self.put_record(owner, &build_record_name(certificate), &[])?;
+            self.put_attribute(owner, &build_record_name(certificate), &[])?;
         }
         Ok(())
     }
@@ -29,7 +29,7 @@ impl Store {
         user_id: &UserId,
         signer: DeviceId,
     ) -> Result<Vec<DeviceId>, StoreError> {
-        let owner = RecordOwner::Topic(Topic::User(*user_id));
+        let owner = AttributeOwner::Topic(Topic::User(*user_id));
         if !self.has_record_with_prefix(owner, SIGNER_PREFIX)? {
             for tracked in self.list_tracked_certificates(user_id)? {
                 for certificate in self
@@ -37,7 +37,7 @@ impl Store {
                     .iter()
                     .chain([&tracked])
                 {
-                    self.put_record(owner, &build_record_name(certificate), &[])?;
+                    self.put_attribute(owner, &build_record_name(certificate), &[])?;
                 }
             }
         }

@@ -10,7 +10,7 @@ use shardfeed_core::{LogId, Topic};
 
 use super::devices::{compute_status_head, get_partition, is_revocation, trust_certificate};
 use super::markers::{Marker, MarkerOwner};
-use crate::{RecordOwner, Store, StoreError};
+use crate::{AttributeOwner, Store, StoreError};
 
 /// The device id and the signer's id follow it in a record's name.
 const REMOVAL_PREFIX: &[u8] = b"removal";
@@ -47,7 +47,7 @@ impl Store {
         let is_new = self.advance_marker(MarkerOwner::for_user(user_id), head, &marker, origin)?;
         if is_new {
             let bytes = DeviceCertificate::from(weaker).to_bytes();
-            self.put_record(RecordOwner::Topic(Topic::User(user_id)), &name, &bytes)?;
+            self.put_attribute(AttributeOwner::Topic(Topic::User(user_id)), &name, &bytes)?;
             self.update_signer_index(weaker)?;
         }
         Ok(is_new)
@@ -102,9 +102,12 @@ impl Store {
     ) -> Result<Vec<VerifiedCertificate>, StoreError> {
         let authority = certificate.authority();
         let prefix = [REMOVAL_PREFIX, &authority.device_id.0].concat();
-        self.list_records(RecordOwner::Topic(Topic::User(authority.user_id)), &prefix)?
-            .iter()
-            .map(|(_, bytes)| trust_certificate(Record::from_bytes(bytes)?))
-            .collect()
+        self.list_records(
+            AttributeOwner::Topic(Topic::User(authority.user_id)),
+            &prefix,
+        )?
+        .iter()
+        .map(|(_, bytes)| trust_certificate(Record::from_bytes(bytes)?))
+        .collect()
     }
 }

@@ -15,7 +15,7 @@ use shardfeed_core::tree::Record;
 use super::Insertion;
 use super::deletion_proofs::ProofStart;
 use super::runs::RunRow;
-use crate::{EntryRow, LogKind, LogRow, RecordOwner, Store, StoreError};
+use crate::{AttributeOwner, EntryRow, LogKind, LogRow, Store, StoreError};
 
 /// A topic's record of a tombstone whose target is not in the prefix of its log.
 pub(super) const PENDING_PREFIX: u8 = b'p';
@@ -73,7 +73,7 @@ impl Store {
             run,
             &Vec::from_iter(tombstone_rows.map(|row| row.sequence)),
         )?;
-        let owner = RecordOwner::Topic(log.topic);
+        let owner = AttributeOwner::Topic(log.topic);
         if self.topic_without_pending_tombstones == Some(log.topic)
             || !self.has_record_with_prefix(owner, &[PENDING_PREFIX])?
         {
@@ -89,7 +89,7 @@ impl Store {
                 break;
             }
             if tombstone.sequence >= run.first_sequence && self.erase_content(log, &tombstone)? {
-                self.delete_record(owner, &name)?;
+                self.delete_attribute(owner, &name)?;
             }
         }
         Ok(())
@@ -170,7 +170,7 @@ impl Store {
             return self.apply_tombstone(log, sequence, tombstone);
         }
         let name = [SUSPENDED_PREFIX, &sequence.to_be_bytes()].concat();
-        self.put_record(RecordOwner::Log(log.key), &name, &tombstone.to_bytes())
+        self.put_attribute(AttributeOwner::Log(log.key), &name, &tombstone.to_bytes())
     }
 
     /// A member's witness extends the visible limit, but must not let a revoked device erase messages.
@@ -185,7 +185,7 @@ impl Store {
         for (name, sequence, tombstone) in self.list_suspended_tombstones(log)? {
             if self.is_tombstone_in_force(log, sequence)? {
                 self.apply_tombstone(log, sequence, &tombstone)?;
-                self.delete_record(RecordOwner::Log(log.key), &name)?;
+                self.delete_attribute(AttributeOwner::Log(log.key), &name)?;
             }
         }
         Ok(())
@@ -195,7 +195,7 @@ impl Store {
     pub fn apply_late_tombstones(&mut self, log: &LogRow) -> Result<(), StoreError> {
         for (name, _, tombstone) in self.list_suspended_tombstones(log)? {
             self.erase_target(log, &tombstone)?;
-            self.delete_record(RecordOwner::Log(log.key), &name)?;
+            self.delete_attribute(AttributeOwner::Log(log.key), &name)?;
         }
         Ok(())
     }
@@ -206,7 +206,7 @@ impl Store {
         log: &LogRow,
     ) -> Result<Vec<(Vec<u8>, u64, Tombstone)>, StoreError> {
         let mut tombstones = Vec::new();
-        for (name, bytes) in self.list_records(RecordOwner::Log(log.key), SUSPENDED_PREFIX)? {
+        for (name, bytes) in self.list_records(AttributeOwner::Log(log.key), SUSPENDED_PREFIX)? {
             if let Some(sequence) = name.last_chunk().copied().map(u64::from_be_bytes) {
                 tombstones.push((name, sequence, Tombstone::from_bytes(&bytes)?));
             }
@@ -239,7 +239,11 @@ impl Store {
             Some(target) if self.erase_content(&target, tombstone)? => Ok(()),
             _ => {
                 self.topic_without_pending_tombstones = None;
-                self.put_record(RecordOwner::Topic(log.topic), &name, &tombstone.to_bytes())
+                self.put_attribute(
+                    AttributeOwner::Topic(log.topic),
+                    &name,
+                    &tombstone.to_bytes(),
+                )
             }
         }
     }

@@ -8,7 +8,7 @@ use shardfeed_core::{DeviceId, Topic, UserId};
 
 use super::leaves::compute_leaf_scope;
 use super::shards::compute_shard_scope;
-use crate::{LogKey, LogKind, LogRow, NewLog, RecordOwner, Store, StoreError};
+use crate::{AttributeOwner, LogKey, LogKind, LogRow, NewLog, Store, StoreError};
 
 fn build_record_name(device_id: &DeviceId) -> Vec<u8> {
     [b"w".as_slice(), &device_id.0].concat()
@@ -30,8 +30,8 @@ impl Store {
         let log = self.insert_log(new_log, origin)?;
         let mut keys = self.list_withheld_logs(&log.author, device_id)?;
         keys.push(log.key);
-        self.put_record(
-            RecordOwner::Author(log.author),
+        self.put_attribute(
+            AttributeOwner::Author(log.author),
             &build_record_name(device_id),
             &encode_value(&keys),
         )?;
@@ -43,8 +43,10 @@ impl Store {
         user_id: &UserId,
         device_id: &DeviceId,
     ) -> Result<Vec<LogKey>, StoreError> {
-        let record =
-            self.get_record(RecordOwner::Author(*user_id), &build_record_name(device_id))?;
+        let record = self.get_attribute(
+            AttributeOwner::Author(*user_id),
+            &build_record_name(device_id),
+        )?;
         Ok(record.map_or(Ok(Vec::new()), |bytes| decode_value(&bytes))?)
     }
 
@@ -74,8 +76,8 @@ impl Store {
             }
             self.set_scope(&mut log, scope, Origin::Local)?;
         }
-        let owner = RecordOwner::Author(authority.user_id);
-        self.delete_record(owner, &build_record_name(&authority.device_id))
+        let owner = AttributeOwner::Author(authority.user_id);
+        self.delete_attribute(owner, &build_record_name(&authority.device_id))
             .map(drop)
     }
 }

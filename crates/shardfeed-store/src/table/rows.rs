@@ -105,7 +105,7 @@ impl Store {
             }
         }
         for namespace in namespaces {
-            self.invalidate_key_copy(&namespace);
+            self.invalidate_value_backup(&namespace);
             self.database
                 .execute("DELETE FROM key_values WHERE namespace = ?", [namespace])?;
         }
@@ -132,7 +132,7 @@ impl Store {
     }
 
     fn delete_stored_key(&mut self, table: TableInfo, key: &[u8]) -> Result<bool, StoreError> {
-        self.invalidate_key_copy(table.namespace);
+        self.invalidate_value_backup(table.namespace);
         let sql = "DELETE FROM key_values WHERE namespace = ? AND name = ?";
         let has_existed = self.database.execute(sql, (table.namespace, key))? > 0;
         if has_existed {

@@ -441,7 +441,7 @@ impl EgressScheduler {
             } else {
                 100
             };
-            let has_room = link.get_queued_bytes(Priority::CatchUp)
+            let has_capacity = link.get_queued_bytes(Priority::CatchUp)
                 <= self.config.max_unscheduled_bytes
                 && link.window.is_below(backlog_percent, now, &self.config);
             // Where the link is the bottleneck, the producer that has had more than its share waits for
@@ -453,7 +453,7 @@ impl EgressScheduler {
                 && self.scheduler.count_items(behind_class)
                     <= usize::from(self.scheduler.contains(behind_class, id));
             let producing = PRODUCERS.into_iter().filter(|producer| {
-                has_room
+                has_capacity
                     && scheduled.is_turn_requested[*producer as usize]
                     && (*producer == behind || !is_behind_next)
             });

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use shardfeed_core::codec::{decode_value, encode_value};
 use shardfeed_core::group::Author;
 use shardfeed_core::{BlobId, GroupId, LogId, PeerKey, Topic, UserId};
-use shardfeed_store::{ContentEntry, EntryCursor, RecordOwner, Store, StoreError};
+use shardfeed_store::{AttributeOwner, ContentEntry, EntryCursor, Store, StoreError};
 
 use crate::app::Action;
 use crate::app::feed::Content;
@@ -105,7 +105,7 @@ impl Reference {
 /// Restores a mirror's references from their second copies, after `store` was rebuilt.
 pub(in crate::app) fn restore_mirrored_references(store: &mut Store) -> Result<()> {
     for group_id in store.list_stored_groups()? {
-        let owner = RecordOwner::Topic(Topic::Group(group_id));
+        let owner = AttributeOwner::Topic(Topic::Group(group_id));
         for (_, value) in store.list_records(owner, COPY_RECORD_PREFIX)? {
             let reference: Reference = decode_value(&value).map_err(StoreError::from)?;
             reference.write_values(store)?;
@@ -194,9 +194,9 @@ impl App {
 
     pub(crate) fn save_reference(&mut self, reference: &Reference) -> Result<()> {
         if self.is_mirrored(reference) {
-            let owner = RecordOwner::Topic(reference.entry.topic);
+            let owner = AttributeOwner::Topic(reference.entry.topic);
             let name = reference.encode_copy_name();
-            (self.store).put_record(owner, &name, &encode_value(reference))?;
+            (self.store).put_attribute(owner, &name, &encode_value(reference))?;
         }
         reference.write_values(&mut self.store)
     }
@@ -235,8 +235,8 @@ impl App {
         }
         let key = reference.encode_key();
         self.store.delete_row(REFERENCES, &key)?;
-        (self.store).delete_record(
-            RecordOwner::Topic(entry.topic),
+        (self.store).delete_attribute(
+            AttributeOwner::Topic(entry.topic),
             &reference.encode_copy_name(),
         )?;
         let blob_key = [&reference.blob_id.0[..], &key].concat();

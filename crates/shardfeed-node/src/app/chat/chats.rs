@@ -105,7 +105,7 @@ impl App {
 
     /// Notes that another member's entry has arrived, unless it is part of the first sync.
     pub(in crate::app) fn record_arrival(&mut self, group_id: GroupId) -> Result<()> {
-        if self.get_record(group_id)?.has_synced && !self.is_file_mirror(group_id) {
+        if self.get_stored_group(group_id)?.has_synced && !self.is_file_mirror(group_id) {
             self.store
                 .put_row(CHAT_ARRIVALS, &group_id, &self.wall_clock_ms)?;
         }
@@ -167,7 +167,7 @@ impl App {
         self.get_listed_record(group_id)?;
         let group_ids = self.list_merged_groups(group_id);
         for &group_id in &group_ids {
-            if !self.get_record(group_id)?.has_ended() && !self.has_partner_left(group_id) {
+            if !self.get_stored_group(group_id)?.has_ended() && !self.has_partner_left(group_id) {
                 return Err(Reason::ChatNotEnded.to_error(format!(
                     "group {group_id} has not ended; leave it or decline the invitation first"
                 )));
@@ -175,7 +175,7 @@ impl App {
             self.require_decided_deletions(group_id)?;
         }
         for group_id in group_ids {
-            match self.get_record(group_id)?.state {
+            match self.get_stored_group(group_id)?.state {
                 GroupState::Left if self.is_chat_deletion_pending(group_id)? => {}
                 GroupState::Left => self.delete_left_chat(group_id)?,
                 GroupState::Member if self.has_other_live_device() => {
@@ -184,7 +184,7 @@ impl App {
                 _ => {
                     self.leave_single_group(group_id)?;
                     // The settings may already hold a later invitation.
-                    if self.get_record(group_id)?.state == GroupState::Left {
+                    if self.get_stored_group(group_id)?.state == GroupState::Left {
                         self.delete_left_chat(group_id)?;
                     }
                 }

@@ -5,7 +5,7 @@ use shardfeed_core::tree::LeafSpec;
 use shardfeed_core::{GroupId, Secret, UserId};
 
 use crate::app::App;
-use crate::app::membership::GroupRecord;
+use crate::app::membership::StoredGroup;
 use crate::{Error, Result};
 
 impl App {
@@ -20,16 +20,16 @@ impl App {
         self.recompute_outdated_group_state(group_id)?;
         self.confirm_restart(group_id)?;
         self.poll_unverified_mirrors(group_id)?;
-        let seal_content = |record: &GroupRecord| -> Result<_> {
+        let seal_content = |record: &StoredGroup| -> Result<_> {
             record.require_role(Role::Member)?;
             Ok(record
                 .get_current_key()
                 .and_then(|key| key.seal_content(&record.membership.user_id, content)))
         };
-        let mut body = seal_content(self.get_record(group_id)?)?;
+        let mut body = seal_content(self.get_stored_group(group_id)?)?;
         if body.is_none() {
             self.start_epoch(group_id)?;
-            body = seal_content(self.get_record(group_id)?)?;
+            body = seal_content(self.get_stored_group(group_id)?)?;
         }
         let body = body.ok_or_else(|| {
             Error::Forbidden(format!(
@@ -46,13 +46,16 @@ impl App {
         author: UserId,
         body: &[u8],
     ) -> Result<Option<Vec<u8>>> {
-        Ok(self.get_record(group_id)?.keys.open_content(&author, body))
+        Ok(self
+            .get_stored_group(group_id)?
+            .keys
+            .open_content(&author, body))
     }
 
     /// Returns the key for file transfers, or `None` while a member lacks the current epoch.
     pub(crate) fn derive_file_key(&mut self, group_id: GroupId) -> Result<Option<Secret>> {
         self.recompute_outdated_group_state(group_id)?;
-        let record = self.get_record(group_id)?;
+        let record = self.get_stored_group(group_id)?;
         record.require_role(Role::Member)?;
         Ok(record
             .get_current_key()
@@ -72,7 +75,7 @@ impl App {
             && self.is_device_linked()
             && !self.is_own_devices_group(group_id)
             && self
-                .get_record(group_id)?
+                .get_stored_group(group_id)?
                 .require_role(Role::Member)
                 .is_ok()
         {
@@ -89,7 +92,7 @@ impl App {
     }
 
     pub(in crate::app) fn get_message_log_spec(&self, group_id: GroupId) -> Result<LeafSpec> {
-        let record = self.get_record(group_id)?;
+        let record = self.get_stored_group(group_id)?;
         Ok(
             LeafSpec::for_group(group_id, &record.descriptor.derive_announcement_key())
                 .with_instance(record.membership.admission),

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use shardfeed_core::LogId;
 use shardfeed_core::codec::{decode_value, encode_value};
 use shardfeed_core::group::{Change, Membership, OperationGraph, Roster};
-use shardfeed_store::{LogKind, LogRow, RecordOwner, Store, StoreError};
+use shardfeed_store::{AttributeOwner, LogKind, LogRow, Store, StoreError};
 
 use crate::Result;
 
@@ -53,10 +53,12 @@ impl DepartureCutOffs {
         let cut_off = (self.0.get(author))
             .map(|sequences| sequences.get(&log.head.log_id).copied().unwrap_or(0));
         if read_cut_off(store, log)? != cut_off {
-            let owner = RecordOwner::Log(log.key);
+            let owner = AttributeOwner::Log(log.key);
             match cut_off {
-                Some(sequence) => store.put_record(owner, RECORD_NAME, &encode_value(&sequence))?,
-                None => drop(store.delete_record(owner, RECORD_NAME)?),
+                Some(sequence) => {
+                    store.put_attribute(owner, RECORD_NAME, &encode_value(&sequence))?
+                }
+                None => drop(store.delete_attribute(owner, RECORD_NAME)?),
             }
         }
         Ok(())
@@ -64,7 +66,7 @@ impl DepartureCutOffs {
 }
 
 fn read_cut_off(store: &Store, log: &LogRow) -> Result<Option<u64>> {
-    let record = store.get_record(RecordOwner::Log(log.key), RECORD_NAME)?;
+    let record = store.get_attribute(AttributeOwner::Log(log.key), RECORD_NAME)?;
     let cut_off = record.map(|bytes| decode_value(&bytes)).transpose();
     Ok(cut_off.map_err(StoreError::from)?)
 }

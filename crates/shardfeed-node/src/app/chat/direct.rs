@@ -12,7 +12,7 @@ use shardfeed_core::log::{EntryKind, PayloadHeader};
 use shardfeed_core::{GroupId, Topic, UserId};
 use shardfeed_store::LogRow;
 
-use crate::app::membership::{GroupRecord, GroupState};
+use crate::app::membership::{GroupState, StoredGroup};
 use crate::{App, Event, Result};
 
 /// The other user's relation to a direct conversation.
@@ -28,7 +28,7 @@ pub enum PartnerState {
     Left,
 }
 
-impl GroupRecord {
+impl StoredGroup {
     /// Returns the other user, if this is one of this user's direct conversations.
     pub(in crate::app) fn get_partner(&self) -> Option<UserId> {
         let GroupKind::Direct(invitee) = self.descriptor.kind else {
@@ -57,7 +57,7 @@ impl App {
     ) -> Result<Option<GroupId>> {
         let mut group_ids = self.list_direct_groups(user_id);
         group_ids.retain(|group_id| {
-            self.get_record(*group_id)
+            self.get_stored_group(*group_id)
                 .is_ok_and(|record| !record.has_ended())
         });
         let Some(&group_id) = group_ids.first() else {
@@ -76,7 +76,7 @@ impl App {
     pub(in crate::app) fn awaits_unmirrored_admission(&self, partner: UserId) -> bool {
         let group_ids = self.list_direct_groups(partner).into_iter();
         let mut groups = group_ids
-            .filter_map(|group_id| Some((group_id, self.get_record(group_id).ok()?)))
+            .filter_map(|group_id| Some((group_id, self.get_stored_group(group_id).ok()?)))
             .filter(|(_, record)| !record.has_ended())
             .peekable();
         groups.peek().is_some()
@@ -88,7 +88,7 @@ impl App {
 
     /// Offers the invitation to a partner that has not answered. The device that issued it may have been revoked.
     fn offer_to_pending_partner(&mut self, group_id: GroupId) -> Result<()> {
-        let record = self.get_record(group_id)?;
+        let record = self.get_stored_group(group_id)?;
         if let Some(partner) = record.get_partner()
             && record.require_role(Role::Admin).is_ok()
             && self.get_details(group_id)?.partner_state == PartnerState::Invited
@@ -99,7 +99,7 @@ impl App {
             && self.is_device_linked()
             && !self.store.is_blocked(&partner)?
             && let Standing::Active(invitee, _) = self
-                .load_ledger(group_id)?
+                .load_membership_history(group_id)?
                 .roster
                 .get_user_standing(&partner)
             && !self.has_any_log(group_id, invitee)?
@@ -111,18 +111,21 @@ impl App {
 
     /// Invites the other user to each group of the conversation `group_id` that it is no longer in.
     pub(in crate::app) fn invite_partner_again(&mut self, group_id: GroupId) -> Result<()> {
-        let Some(partner) = self.get_record(group_id)?.get_partner() else {
+        let Some(partner) = self.get_stored_group(group_id)?.get_partner() else {
             return Ok(());
         };
-        for twin_id in self.list_direct_groups(partner) {
-            if self.get_record(twin_id)?.require_role(Role::Admin).is_ok()
+        for duplicate_chat_id in self.list_direct_groups(partner) {
+            if self
+                .get_stored_group(duplicate_chat_id)?
+                .require_role(Role::Admin)
+                .is_ok()
                 && !self.store.is_blocked(&partner)?
                 && let Standing::Removed(_) = self
-                    .load_ledger(twin_id)?
+                    .load_membership_history(duplicate_chat_id)?
                     .roster
                     .get_user_standing(&partner)
             {
-                self.invite_in_role(twin_id, partner, Role::Member)?;
+                self.invite_in_role(duplicate_chat_id, partner, Role::Member)?;
             }
         }
         Ok(())
@@ -132,10 +135,10 @@ impl App {
     /// of the conversation, or has not answered.
     pub(crate) fn extend_direct_group(&mut self, group_id: GroupId) -> Result<()> {
         self.offer_to_pending_partner(group_id)?;
-        self.update_twin_mirrors(group_id)?;
+        self.update_duplicate_chat_mirrors(group_id)?;
         if self.has_partner_left(group_id)
-            && (self.list_active_twins(group_id).into_iter())
-                .any(|twin_id| !self.has_partner_left(twin_id))
+            && (self.list_active_duplicate_chats(group_id).into_iter())
+                .any(|duplicate_chat_id| !self.has_partner_left(duplicate_chat_id))
         {
             self.invite_partner_again(group_id)?;
         }
@@ -143,20 +146,23 @@ impl App {
     }
 
     /// Lists the other groups of the conversation `group_id` that this user has accepted and not left.
-    pub(in crate::app) fn list_active_twins(&self, group_id: GroupId) -> Vec<GroupId> {
-        let mut twin_ids = self.list_merged_groups(group_id);
-        twin_ids
-            .retain(|id| *id != group_id && self.get_record(*id).is_ok_and(GroupRecord::is_active));
-        twin_ids
+    pub(in crate::app) fn list_active_duplicate_chats(&self, group_id: GroupId) -> Vec<GroupId> {
+        let mut duplicate_chat_ids = self.list_merged_groups(group_id);
+        duplicate_chat_ids.retain(|id| {
+            *id != group_id && self.get_stored_group(*id).is_ok_and(StoredGroup::is_active)
+        });
+        duplicate_chat_ids
     }
 
     /// Lists the groups whose rosters describe the conversation `group_id`. One that either user has
     /// left is omitted if both are in another, because its mirrors get no new message.
-    pub(in crate::app) fn list_shown_twins(&self, group_id: GroupId) -> Vec<GroupId> {
-        let mut group_ids = [vec![group_id], self.list_active_twins(group_id)].concat();
+    pub(in crate::app) fn list_shown_duplicate_chats(&self, group_id: GroupId) -> Vec<GroupId> {
+        let mut group_ids = [vec![group_id], self.list_active_duplicate_chats(group_id)].concat();
         let is_in_use = |id: &GroupId| {
             !self.has_partner_left(*id)
-                && self.get_record(*id).is_ok_and(|record| !record.has_ended())
+                && self
+                    .get_stored_group(*id)
+                    .is_ok_and(|record| !record.has_ended())
         };
         if group_ids.iter().any(is_in_use) {
             group_ids.retain(is_in_use);
@@ -164,14 +170,16 @@ impl App {
         group_ids
     }
 
-    /// Lists the mirrors of [`Self::list_shown_twins`], ordered by user id.
+    /// Lists the mirrors of [`Self::list_shown_duplicate_chats`], ordered by user id.
     pub(in crate::app) fn list_shown_mirror_ids(&self, group_id: GroupId) -> Result<Vec<UserId>> {
-        self.collect_mirror_ids(self.list_shown_twins(group_id))
+        self.collect_mirror_ids(self.list_shown_duplicate_chats(group_id))
     }
 
     /// Lists the mirrors of every active group of the conversation `group_id`, ordered by user id.
     pub(in crate::app) fn list_merged_mirror_ids(&self, group_id: GroupId) -> Result<Vec<UserId>> {
-        self.collect_mirror_ids([vec![group_id], self.list_active_twins(group_id)].concat())
+        self.collect_mirror_ids(
+            [vec![group_id], self.list_active_duplicate_chats(group_id)].concat(),
+        )
     }
 
     fn collect_mirror_ids(&self, group_ids: Vec<GroupId>) -> Result<Vec<UserId>> {
@@ -202,9 +210,9 @@ impl App {
     /// Lists the groups that form one conversation with `group_id`, the listed one first.
     pub(crate) fn list_merged_groups(&self, group_id: GroupId) -> Vec<GroupId> {
         let partner = self
-            .get_record(group_id)
+            .get_stored_group(group_id)
             .ok()
-            .and_then(GroupRecord::get_partner);
+            .and_then(StoredGroup::get_partner);
         let mut group_ids =
             partner.map_or_else(Vec::new, |partner| self.list_direct_groups(partner));
         if !group_ids.contains(&group_id) {
@@ -215,11 +223,13 @@ impl App {
 
     /// Whether the membership has ended, and this device keeps the deleted messages for their handover.
     fn awaits_erasure(&self, group_id: GroupId) -> bool {
-        self.get_record(group_id).is_ok_and(GroupRecord::has_ended) && self.awaits_purge(group_id)
+        self.get_stored_group(group_id)
+            .is_ok_and(StoredGroup::has_ended)
+            && self.awaits_purge(group_id)
     }
 
     /// Whether `group_id` is a deleted part of a conversation of which the user keeps another part.
-    pub(in crate::app) fn is_deleted_twin(&self, group_id: GroupId) -> bool {
+    pub(in crate::app) fn is_deleted_duplicate_chat(&self, group_id: GroupId) -> bool {
         self.awaits_erasure(group_id) && !self.awaits_erasure(self.list_merged_groups(group_id)[0])
     }
 
@@ -233,7 +243,7 @@ impl App {
 
     /// Repeats `event` for each other id of the conversation that it names. A query for any of them,
     /// also for that of a deleted chat, covers the whole conversation.
-    pub(crate) fn list_twin_events(&self, event: &Event) -> Vec<Event> {
+    pub(crate) fn list_duplicate_chat_events(&self, event: &Event) -> Vec<Event> {
         let (Event::Group { group_id }
         | Event::Entries {
             group_id: Some(group_id),
@@ -243,15 +253,15 @@ impl App {
             return Vec::new();
         };
         let Some(partner) = self
-            .get_record(group_id)
+            .get_stored_group(group_id)
             .ok()
-            .and_then(GroupRecord::get_partner)
+            .and_then(StoredGroup::get_partner)
         else {
             return Vec::new();
         };
         (self.groups.registry.iter())
-            .filter(|(twin_id, record)| {
-                *twin_id != group_id && record.get_partner() == Some(partner)
+            .filter(|(duplicate_chat_id, record)| {
+                *duplicate_chat_id != group_id && record.get_partner() == Some(partner)
             })
             .map(|(group_id, _)| match *event {
                 Event::Entries { author, .. } => Event::Entries {
@@ -271,13 +281,13 @@ impl App {
     /// Updates the other user's state, and accepts that user's invitations to a conversation in
     /// which this user already takes part.
     pub(in crate::app) fn update_direct_group(&mut self, group_id: GroupId) -> Result<()> {
-        let record = self.get_record(group_id)?;
+        let record = self.get_stored_group(group_id)?;
         let Some(partner) = record.get_partner() else {
             return Ok(());
         };
         let is_member = record.state == GroupState::Member;
         let state = match self
-            .load_ledger(group_id)?
+            .load_membership_history(group_id)?
             .roster
             .get_user_standing(&partner)
         {
@@ -294,9 +304,9 @@ impl App {
             self.clear_unshared_mark(group_id)?;
         }
         let group_ids = self.list_direct_groups(partner);
-        let find_group = |predicate: &dyn Fn(GroupId, &GroupRecord) -> bool| {
+        let find_group = |predicate: &dyn Fn(GroupId, &StoredGroup) -> bool| {
             group_ids.iter().copied().find(|id| {
-                self.get_record(*id)
+                self.get_stored_group(*id)
                     .is_ok_and(|record| predicate(*id, record))
             })
         };
@@ -307,7 +317,7 @@ impl App {
         {
             self.join_group(invitation_id)?;
         }
-        self.update_twin_mirrors(group_id)?;
+        self.update_duplicate_chat_mirrors(group_id)?;
         for &left_id in &group_ids {
             if self.has_undelivered_write(left_id, partner)? {
                 return self.invite_partner_again(left_id);
@@ -320,19 +330,19 @@ impl App {
     /// a group with which `partner` restarted the conversation. Logical clocks decide only for a
     /// departure without a recorded state.
     fn has_undelivered_write(&mut self, group_id: GroupId, partner: UserId) -> Result<bool> {
-        let twin_ids = self.list_active_twins(group_id);
-        if twin_ids.is_empty()
+        let duplicate_chat_ids = self.list_active_duplicate_chats(group_id);
+        if duplicate_chat_ids.is_empty()
             || !self.has_partner_left(group_id)
-            || self.get_record(group_id)?.state != GroupState::Member
+            || self.get_stored_group(group_id)?.state != GroupState::Member
             || !self.is_device_linked()
         {
             return Ok(false);
         }
-        let ledger = self.load_ledger(group_id)?;
-        let Standing::Removed(membership) = ledger.roster.get_user_standing(&partner) else {
+        let history = self.load_membership_history(group_id)?;
+        let Standing::Removed(membership) = history.roster.get_user_standing(&partner) else {
             return Ok(false);
         };
-        let Some(departure_clock) = (ledger.iter_departures())
+        let Some(departure_clock) = (history.iter_departures())
             .filter(|departure| departure.source.author.membership == membership)
             .map(|departure| departure.source.header.logical_clock)
             .min()
@@ -352,22 +362,25 @@ impl App {
         if !has_unseen_message {
             return Ok(false);
         }
-        for twin_id in twin_ids {
-            let record = self.get_record(twin_id)?;
+        for duplicate_chat_id in duplicate_chat_ids {
+            let record = self.get_stored_group(duplicate_chat_id)?;
             if (record.state, record.descriptor.founder) != (GroupState::Member, partner)
-                || self.has_partner_left(twin_id)
+                || self.has_partner_left(duplicate_chat_id)
             {
                 continue;
             }
             let is_restart = if states.is_empty() {
-                (self.load_ledger(twin_id)?.graph.iter())
-                    .map(|operation| &operation.source)
-                    .filter(|source| source.author.membership.user_id == partner)
-                    .map(|source| source.header.logical_clock)
-                    .min()
+                (self
+                    .load_membership_history(duplicate_chat_id)?
+                    .graph
+                    .iter())
+                .map(|operation| &operation.source)
+                .filter(|source| source.author.membership.user_id == partner)
+                .map(|source| source.header.logical_clock)
+                .min()
                     >= Some(departure_clock)
             } else {
-                !(states.iter()).any(|state| state.has_ended(group_id, twin_id))
+                !(states.iter()).any(|state| state.has_ended(group_id, duplicate_chat_id))
             };
             if is_restart {
                 return Ok(true);

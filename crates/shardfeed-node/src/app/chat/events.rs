@@ -75,16 +75,16 @@ impl App {
             return Ok(Vec::new());
         }
         self.get_listed_record(group_id)?;
-        let ledger = self.load_ledger(group_id)?;
+        let history = self.load_membership_history(group_id)?;
         let (mut events, mut reported) = (Vec::new(), BTreeSet::new());
-        for operation in ledger.roster.iter_valid_operations(&ledger.graph) {
+        for operation in history.roster.iter_valid_operations(&history.graph) {
             let mut changes = self.classify_operation(group_id, operation)?;
-            if ledger.final_departure_id == Some(operation.source.id) {
+            if history.final_departure_id == Some(operation.source.id) {
                 changes.push((GroupEventKind::Ended, operation.source.author.membership));
             }
             for (kind, membership) in changes {
                 let is_repeatable = kind >= GroupEventKind::Appointed;
-                if ledger.roster.get_role(&membership) < Some(Role::Member)
+                if history.roster.get_role(&membership) < Some(Role::Member)
                     || !(is_repeatable || reported.insert((kind, membership)))
                 {
                     continue;
@@ -123,7 +123,7 @@ impl App {
         group_id: GroupId,
         operation: &VerifiedOperation,
     ) -> Result<Vec<(GroupEventKind, Membership)>> {
-        let (mut events, record) = (Vec::new(), self.get_record(group_id)?);
+        let (mut events, record) = (Vec::new(), self.get_stored_group(group_id)?);
         for &invitee in operation.change.get_invitees() {
             events.extend(
                 self.has_joined(group_id, invitee)?
@@ -176,6 +176,6 @@ impl App {
                 return Ok(true);
             }
         }
-        Ok(membership == self.get_record(group_id)?.descriptor.founder.into())
+        Ok(membership == self.get_stored_group(group_id)?.descriptor.founder.into())
     }
 }

@@ -22,7 +22,7 @@ impl App {
     /// Fails unless this node is a member or a mirror. Returns `None` while it lacks the epoch.
     pub(crate) fn derive_file_keys(&mut self, group_id: GroupId) -> Result<Option<FileKeys>> {
         self.recompute_outdated_group_state(group_id)?;
-        let record = self.get_record(group_id)?;
+        let record = self.get_stored_group(group_id)?;
         record.require_role(Role::Mirror)?;
         Ok(record.get_current_key().map(|key| FileKeys {
             member_key: key.derive_file_key(),
@@ -49,7 +49,7 @@ impl App {
         item: &ContentEntry,
         blob_id: BlobId,
     ) -> Option<BlobSeal> {
-        let keys = &self.get_record(item.log.get_group_id()?).ok()?.keys;
+        let keys = &self.get_stored_group(item.log.get_group_id()?).ok()?.keys;
         let (_, body) = PayloadHeader::split_payload(&item.entry.payload).ok()?;
         let (_, key) = keys
             .iter()
@@ -71,7 +71,7 @@ impl App {
 
     /// Returns a value that changes with the group's roster.
     pub(crate) fn get_roster_fingerprint(&self, group_id: GroupId) -> Option<Hash> {
-        Some(self.get_record(group_id).ok()?.membership_fingerprint)
+        Some(self.get_stored_group(group_id).ok()?.membership_fingerprint)
     }
 
     /// Returns the name under which this member confirms a file of the group.
@@ -89,7 +89,10 @@ impl App {
         Ok(match keeper {
             _ if !self.groups.registry.contains(&group_id) => true,
             Keeper::Mirror(user_id) => self.list_mirror_ids(group_id)?.contains(&user_id),
-            Keeper::Member(author) => self.load_ledger(group_id)?.roster.may_hold_keys(&author),
+            Keeper::Member(author) => self
+                .load_membership_history(group_id)?
+                .roster
+                .may_hold_keys(&author),
             Keeper::Device | Keeper::Relay(_) => true,
         })
     }
@@ -97,7 +100,7 @@ impl App {
     /// Counts the epochs whose messages this device can read.
     pub(crate) fn count_readable_epochs(&self, group_id: GroupId) -> usize {
         let keys = self
-            .get_record(group_id)
+            .get_stored_group(group_id)
             .into_iter()
             .flat_map(|record| record.keys.iter());
         keys.filter(|(_, key)| key.can_read()).count()
@@ -105,14 +108,14 @@ impl App {
 
     /// Whether this node is a mirror of the group.
     pub(crate) fn is_file_mirror(&self, group_id: GroupId) -> bool {
-        self.get_record(group_id)
+        self.get_stored_group(group_id)
             .is_ok_and(|record| record.role == Role::Mirror)
     }
 
     /// Whether the user left the group and its messages are deleted.
     pub(crate) fn is_group_purged(&self, group_id: GroupId) -> Result<bool> {
         Ok(self
-            .get_record(group_id)
+            .get_stored_group(group_id)
             .is_ok_and(|record| record.state == GroupState::Left)
             && self
                 .store

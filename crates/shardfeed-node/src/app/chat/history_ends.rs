@@ -5,27 +5,27 @@ use shardfeed_core::group::Membership;
 use shardfeed_store::Store;
 
 use crate::Result;
-use crate::app::membership::Ledger;
+use crate::app::membership::MembershipHistory;
 
 shardfeed_store::define_tables! {
     /// Maps a group to this user's admission and the logical clock of its addition.
     const HISTORY_ENDS: Table<GroupId, (u32, u64)> = ("volatile/history ends", Derived, User);
 }
 
-/// Saves the logical clock at which `membership` was added, once `ledger` has that operation. It is
+/// Saves the logical clock at which `membership` was added, once `history` has that operation. It is
 /// at most `now_ms`, so that an inviter's fast clock hides no later message.
 pub(in crate::app) fn save_history_end(
     store: &mut Store,
     group_id: GroupId,
     membership: Membership,
-    ledger: &Ledger,
+    history: &MembershipHistory,
     now_ms: u64,
 ) -> Result<()> {
     let saved = store.get_row(HISTORY_ENDS, &group_id)?;
     if saved.is_some_and(|(admission, _)| admission == membership.admission) {
         return Ok(());
     }
-    let addition_clock = (ledger.roster.iter_valid_operations(&ledger.graph))
+    let addition_clock = (history.roster.iter_valid_operations(&history.graph))
         .filter(|operation| operation.change.get_invitees().contains(&membership))
         .map(|operation| operation.source.header.logical_clock)
         .min();

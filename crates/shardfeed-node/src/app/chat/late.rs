@@ -19,7 +19,7 @@ use shardfeed_core::{GroupId, LogId, Topic};
 use shardfeed_store::{LogKind, LogRow, Store};
 
 use crate::app::Timer;
-use crate::app::membership::{GroupState, Ledger, MAX_CUT_OFFS, is_device_revoked};
+use crate::app::membership::{GroupState, MAX_CUT_OFFS, MembershipHistory, is_device_revoked};
 use crate::{App, Result};
 
 shardfeed_store::define_tables! {
@@ -27,8 +27,8 @@ shardfeed_store::define_tables! {
     const ACCEPTED_PREFIXES: Table<LogId, u64> = ("accepted prefixes/v1", Copied, User);
     /// The groups in which this device has accepted more than any witness names.
     const PENDING_WITNESSES: Table<GroupId, GroupId> = ("pending witnesses/v1", Copied, User);
-    /// Set once [`App::migrate_leaver_messages`] has run.
-    const LEAVER_MIGRATION: Table<(), ()> = ("leaver message migration/v1", Copied, User);
+    /// Set once [`App::migrate_departed_member_messages`] has run.
+    const DEPARTED_MEMBER_MIGRATION: Table<(), ()> = ("leaver message migration/v1", Copied, User);
 }
 
 /// A witness waits a random time of up to this much per member, so that few members write one.
@@ -44,13 +44,13 @@ struct LatePrefixes {
 
 fn find_late_prefixes(
     store: &Store,
-    ledger: &Ledger,
+    history: &MembershipHistory,
     author: &Author,
     log: &LogRow,
 ) -> Result<Option<LatePrefixes>> {
-    let roster = &ledger.roster;
+    let roster = &history.roster;
     let moderation = roster.get_moderation();
-    let removal_cut_off = match ledger.get_message_visibility(author, &log.head.log_id) {
+    let removal_cut_off = match history.get_message_visibility(author, &log.head.log_id) {
         Visibility::Visible => None,
         Visibility::Until(cut_off) => Some(measure_prefix(store, log, &cut_off)?),
         Visibility::Hidden => Some(0),
@@ -141,12 +141,12 @@ impl App {
     pub(super) fn accept_late_entries(
         &mut self,
         group_id: GroupId,
-        ledger: &Ledger,
+        history: &MembershipHistory,
         author: &Author,
         log: &LogRow,
     ) -> Result<Option<u64>> {
-        let (roster, key) = (&ledger.roster, log.head.log_id);
-        let Some(prefixes) = find_late_prefixes(&self.store, ledger, author, log)? else {
+        let (roster, key) = (&history.roster, log.head.log_id);
+        let Some(prefixes) = find_late_prefixes(&self.store, history, author, log)? else {
             if self.store.get_late_cut_off(log)?.is_some() {
                 self.store.set_late_cut_off(log, None)?;
                 self.store.delete_row(ACCEPTED_PREFIXES, &key)?;
@@ -171,7 +171,7 @@ impl App {
             && self.may_witness(group_id, roster)?
             && !is_dismissed_author(
                 roster,
-                &self.get_record(group_id)?.membership,
+                &self.get_stored_group(group_id)?.membership,
                 &author.membership,
             )
         {
@@ -182,23 +182,26 @@ impl App {
         Ok(Some(accepted))
     }
 
-    /// Accepts the stored messages of leavers that only a restriction on posting hides. The receiver of a
-    /// handover witnesses those, but did not up to release 0.3.0.
-    pub(in crate::app) fn migrate_leaver_messages(&mut self) -> Result<()> {
-        if self.store.has_row(LEAVER_MIGRATION, &())? || self.store.is_disk_nearly_full() {
+    /// Accepts the stored messages of departed members that only a restriction on posting hides. The
+    /// receiver of a handover witnesses those, but did not up to release 0.3.0.
+    pub(in crate::app) fn migrate_departed_member_messages(&mut self) -> Result<()> {
+        if self.store.has_row(DEPARTED_MEMBER_MIGRATION, &())? || self.store.is_disk_nearly_full() {
             return Ok(());
         }
         for group_id in self.groups.registry.list_ids() {
             if !self.get_details(group_id)?.only_admins_post
-                || (self.get_record(group_id)?.require_role(Role::Member)).is_err()
+                || (self.get_stored_group(group_id)?.require_role(Role::Member)).is_err()
             {
                 continue;
             }
-            let (ledger, topic) = (self.load_ledger(group_id)?, Topic::Group(group_id));
-            let (roster, mut has_accepted) = (&ledger.roster, false);
+            let (history, topic) = (
+                self.load_membership_history(group_id)?,
+                Topic::Group(group_id),
+            );
+            let (roster, mut has_accepted) = (&history.roster, false);
             for log in self.store.list_logs_of_kind(&topic, LogKind::Group)? {
                 let (author, log_id) = (self.get_log_author(&log)?, log.head.log_id);
-                if ledger.has_left(author.membership)
+                if history.has_left(author.membership)
                     && roster.get_user_standing(&log.author) == Standing::Removed(author.membership)
                     && roster.get_visibility(&author, &log_id) == Visibility::Visible
                     && !is_device_revoked(roster, &author)
@@ -213,13 +216,16 @@ impl App {
                 self.update_group_visibility(group_id)?;
             }
         }
-        Ok(self.store.put_row(LEAVER_MIGRATION, &(), &())?)
+        Ok(self.store.put_row(DEPARTED_MEMBER_MIGRATION, &(), &())?)
     }
 
     /// Returns the last sequence of the message `log` that every member accepts, which it may lack.
     pub(crate) fn find_agreed_sequence(&mut self, group_id: GroupId, log: &LogRow) -> Result<u64> {
-        let (author, ledger) = (self.get_log_author(log)?, self.load_ledger(group_id)?);
-        let prefixes = find_late_prefixes(&self.store, &ledger, &author, log)?;
+        let (author, history) = (
+            self.get_log_author(log)?,
+            self.load_membership_history(group_id)?,
+        );
+        let prefixes = find_late_prefixes(&self.store, &history, &author, log)?;
         Ok(prefixes.map_or(u64::MAX, |prefixes| prefixes.agreed))
     }
 
@@ -251,7 +257,7 @@ impl App {
 
     pub(in crate::app) fn may_witness(&self, group_id: GroupId, roster: &Roster) -> Result<bool> {
         let author = self.get_own_author(group_id)?;
-        Ok(self.get_record(group_id)?.state == GroupState::Member
+        Ok(self.get_stored_group(group_id)?.state == GroupState::Member
             && roster.may_hold_keys(&author)
             && roster.get_moderation().may_witness(&author))
     }
@@ -262,7 +268,7 @@ impl App {
             && let Some((_, group_id)) = self.store.list_rows(PENDING_WITNESSES)?.pop()
         {
             let member_count = self
-                .get_record(group_id)
+                .get_stored_group(group_id)
                 .map_or(0, |record| record.member_count);
             let limit = (WITNESS_JITTER_PER_MEMBER * member_count as u32).min(WITNESS_JITTER_MAX);
             let delay = limit.mul_f64(self.rng.random());
@@ -275,20 +281,24 @@ impl App {
     pub(in crate::app) fn append_pending_witnesses(&mut self) -> Result<()> {
         for (key, group_id) in self.store.list_rows(PENDING_WITNESSES)? {
             self.store.delete_row(PENDING_WITNESSES, &key)?;
-            if self.get_record(group_id).is_err() || self.require_active_device().is_err() {
+            if self.get_stored_group(group_id).is_err() || self.require_active_device().is_err() {
                 continue;
             }
-            let ledger = self.load_ledger(group_id)?;
-            let prefixes = self.list_unwitnessed_prefixes(group_id, &ledger)?;
-            if !prefixes.is_empty() && self.may_witness(group_id, &ledger.roster)? {
+            let history = self.load_membership_history(group_id)?;
+            let prefixes = self.list_unwitnessed_prefixes(group_id, &history)?;
+            if !prefixes.is_empty() && self.may_witness(group_id, &history.roster)? {
                 self.append_operation(group_id, OperationBody::Witness(prefixes))?;
             }
         }
         Ok(())
     }
 
-    fn list_unwitnessed_prefixes(&self, group_id: GroupId, ledger: &Ledger) -> Result<Vec<CutOff>> {
-        let (own, mut unwitnessed) = (self.get_record(group_id)?.membership, Vec::new());
+    fn list_unwitnessed_prefixes(
+        &self,
+        group_id: GroupId,
+        history: &MembershipHistory,
+    ) -> Result<Vec<CutOff>> {
+        let (own, mut unwitnessed) = (self.get_stored_group(group_id)?.membership, Vec::new());
         for log in self
             .store
             .list_logs_of_kind(&Topic::Group(group_id), LogKind::Group)?
@@ -299,8 +309,8 @@ impl App {
                     .store
                     .get_entry(log.key, accepted.min(log.head.sequence))?
                 && let author = self.get_log_author(&log)?
-                && !is_dismissed_author(&ledger.roster, &own, &author.membership)
-                && let Some(prefixes) = find_late_prefixes(&self.store, ledger, &author, &log)?
+                && !is_dismissed_author(&history.roster, &own, &author.membership)
+                && let Some(prefixes) = find_late_prefixes(&self.store, history, &author, &log)?
                 && entry.sequence > prefixes.agreed
                 && unwitnessed.len() < MAX_CUT_OFFS
             {

@@ -64,7 +64,7 @@ impl App {
 
     /// Writes this user's name to the group unless it is there. It starts no epoch for that.
     pub(crate) fn announce_name(&mut self, group_id: GroupId, update: NameUpdate) -> Result<()> {
-        let record = self.get_record(group_id)?;
+        let record = self.get_stored_group(group_id)?;
         let can_write = record.require_role(Role::Member).is_ok()
             && record.get_current_key().is_some_and(|key| key.can_read());
         if !can_write

@@ -45,10 +45,14 @@ impl App {
         checked_sequence: u64,
     ) -> Result<()> {
         let author = self.get_log_author(log)?;
-        let ledger = self.load_ledger(group_id)?;
-        (ledger.get_departure_cut_offs()).save_cut_off(&mut self.store, &author.membership, log)?;
-        let roster = &ledger.roster;
-        let visibility = ledger.get_message_visibility(&author, &log.head.log_id);
+        let history = self.load_membership_history(group_id)?;
+        (history.get_departure_cut_offs()).save_cut_off(
+            &mut self.store,
+            &author.membership,
+            log,
+        )?;
+        let roster = &history.roster;
+        let visibility = history.get_message_visibility(&author, &log.head.log_id);
         let head = match visibility {
             Visibility::Until(CutOff {
                 log_id,
@@ -62,7 +66,7 @@ impl App {
             _ => None,
         };
         self.store.set_message_cutoff(log, head)?;
-        let mut limit = self.accept_late_entries(group_id, &ledger, &author, log)?;
+        let mut limit = self.accept_late_entries(group_id, &history, &author, log)?;
         if self.is_author_hidden(log)? {
             limit = Some(0);
         } else if let (Some(limit), Visibility::Visible) = (limit, visibility) {
@@ -111,8 +115,8 @@ impl App {
         let Some(group_id) = log.get_group_id() else {
             return Ok(false);
         };
-        let ledger = self.load_ledger(group_id)?;
-        let hidden = ledger.roster.get_moderation().get_hidden_content();
+        let history = self.load_membership_history(group_id)?;
+        let hidden = history.roster.get_moderation().get_hidden_content();
         Ok(hidden.contains(&HiddenContent::Author(log.author)))
     }
 
@@ -122,7 +126,7 @@ impl App {
             return Ok(false);
         };
         let membership = self.get_log_author(log)?.membership;
-        let roster = &self.load_ledger(group_id)?.roster;
+        let roster = &self.load_membership_history(group_id)?.roster;
         Ok(roster.get_role(&membership) == Some(Role::Member)
             && (roster.get_moderation().get_posting_deadline(&membership)).is_some())
     }
@@ -140,7 +144,7 @@ impl App {
             return Ok(None);
         }
         let (mut shared_changes, mut annotations) = (Vec::new(), Vec::new());
-        let (keys, mut unreadable_sequence) = (&self.get_record(group_id)?.keys, None);
+        let (keys, mut unreadable_sequence) = (&self.get_stored_group(group_id)?.keys, None);
         self.store.visit_entries(log.key, sequences, |entry| {
             if !entry.is_erased
                 && let Ok((header, body)) = PayloadHeader::split_payload(&entry.payload)

@@ -13,14 +13,16 @@ use shardfeed_core::{DeviceId, GroupId, Topic};
 use crate::Result;
 use crate::app::chat::NameUpdate;
 use crate::app::identity::DeviceState;
-use crate::app::membership::{GroupState, Ledger, get_membership_subscription, is_device_revoked};
+use crate::app::membership::{
+    GroupState, MembershipHistory, get_membership_subscription, is_device_revoked,
+};
 use crate::app::settings::RefusedPeers;
 use crate::app::{Action, App};
 
 /// The most bytes of membership entries that are kept from a non-member for a void addition.
 const MAX_VOID_ADDITION_BYTES: usize = 64 << 10;
 
-/// What a peer sent in a session, up to its verdict.
+/// What a peer sent in a session, up to its authorization result.
 pub(in crate::app) struct Transfer {
     pub(in crate::app) origin: Origin,
     /// Entries of membership logs.
@@ -39,15 +41,15 @@ impl App {
         peer: &Author,
         attestation: Box<Attestation>,
     ) -> Result<()> {
-        let ledger = self.load_ledger(group_id)?;
+        let history = self.load_membership_history(group_id)?;
         if let Statement::Invited(membership, role) = attestation.statement
             && membership == peer.membership
-            && membership == ledger.roster.get_next_membership(&membership.user_id)
-            && self.get_record(group_id)?.state == GroupState::Member
+            && membership == history.roster.get_next_membership(&membership.user_id)
+            && self.get_stored_group(group_id)?.state == GroupState::Member
             && let Ok(inviter) = attestation.verify_signer(&group_id)
             && let Ok(certificate) = attestation.proof.certificate.clone().verify()
-            && let Some(inviter_role) = ledger.roster.get_role(&inviter.membership)
-            && self.get_record(group_id)?.descriptor.allows_addition(
+            && let Some(inviter_role) = history.roster.get_role(&inviter.membership)
+            && self.get_stored_group(group_id)?.descriptor.allows_addition(
                 inviter_role,
                 &membership,
                 role,
@@ -55,17 +57,17 @@ impl App {
         {
             let has_authority = self.get_peer_standing(group_id, &inviter)?
                 == Standing::Active(inviter.membership, inviter_role)
-                && !attestation.is_signer_barred(&ledger.roster)
+                && !attestation.is_signer_barred(&history.roster)
                 && !self.store.is_certificate_void(&certificate)?;
             let body = OperationBody::Attest {
                 attestation,
                 cut_offs: Vec::new(),
             };
             if has_authority
-                || !ledger.is_unconfirmed(peer)
+                || !history.is_unconfirmed(peer)
                     && self
                         .preview_operation(group_id, body.clone())?
-                        .has_new_void_addition(&ledger)
+                        .has_new_void_addition(&history)
             {
                 self.append_operation(group_id, body)?;
                 self.recompute_group_state(group_id)?;
@@ -85,9 +87,9 @@ impl App {
         {
             return Ok(Standing::Revoked);
         }
-        let ledger = self.load_ledger(group_id)?;
+        let history = self.load_membership_history(group_id)?;
         Ok(
-            match ledger
+            match history
                 .roster
                 .get_device_standing(&peer.membership.user_id, &peer.device_id)
             {
@@ -97,9 +99,9 @@ impl App {
                     Standing::Unknown
                 }
                 Standing::Active(..)
-                    if self.is_reported_removed(group_id, peer, &ledger)?
-                        || self.has_deleted_removal(group_id, peer, &ledger)?
-                        || self.precedes_tombstone(group_id, &ledger)? =>
+                    if self.is_reported_removed(group_id, peer, &history)?
+                        || self.has_deleted_removal(group_id, peer, &history)?
+                        || self.precedes_tombstone(group_id, &history)? =>
                 {
                     Standing::Unknown
                 }
@@ -117,8 +119,8 @@ impl App {
         primary_id: DeviceId,
         authority: &Authority,
     ) -> Result<bool> {
-        let ledger = self.load_ledger(group_id)?;
-        let mut revocations = ledger.roster.iter_revocations(&authority.user_id);
+        let history = self.load_membership_history(group_id)?;
+        let mut revocations = history.roster.iter_revocations(&authority.user_id);
         let is_self_signed = primary_id == authority.device_id;
         let certificate = self.store.certify_device(&authority.user_id, primary_id)?;
         let status = certificate
@@ -142,7 +144,10 @@ impl App {
         group_id: GroupId,
         author: &Author,
     ) -> Result<Option<Role>> {
-        let may_hold_keys = self.load_ledger(group_id)?.roster.may_hold_keys(author);
+        let may_hold_keys = self
+            .load_membership_history(group_id)?
+            .roster
+            .may_hold_keys(author);
         Ok(match self.get_peer_standing(group_id, author)? {
             Standing::Active(membership, role)
                 if may_hold_keys && membership == author.membership =>
@@ -157,7 +162,7 @@ impl App {
     /// before nor afterwards, only batches that remove a member or name a new void addition are
     /// kept, so that a holder of the control key cannot fill the group with logs.
     ///
-    /// Returns the ledger with `batches`, kept or not.
+    /// Returns the membership history with `batches`, kept or not.
     pub(in crate::app) fn apply_transfer(
         &mut self,
         group_id: GroupId,
@@ -168,13 +173,13 @@ impl App {
             keys,
             is_handover,
         }: Transfer,
-    ) -> Result<Arc<Ledger>> {
-        let read_roster = |app: &mut Self| -> Result<(bool, Arc<Ledger>)> {
+    ) -> Result<Arc<MembershipHistory>> {
+        let read_roster = |app: &mut Self| -> Result<(bool, Arc<MembershipHistory>)> {
             let is_member = matches!(app.get_peer_standing(group_id, peer)?, Standing::Active(..));
-            Ok((is_member, app.load_ledger(group_id)?))
+            Ok((is_member, app.load_membership_history(group_id)?))
         };
         let (was_member, previous) = read_roster(self)?;
-        let (mut is_member, mut ledger) = (was_member, previous.clone());
+        let (mut is_member, mut history) = (was_member, previous.clone());
         if !batches.is_empty() {
             let subscription = get_membership_subscription(group_id);
             let savepoint = self.store.create_savepoint()?;
@@ -183,11 +188,11 @@ impl App {
                     .import_batch(&subscription, batch, origin)
                     .map(drop)
             });
-            let count_members = |ledger: &Ledger| ledger.roster.iter_members().count();
+            let count_members = |history: &MembershipHistory| history.roster.iter_members().count();
             // A removed admin must not be able to suspend everyone who could lift its suspensions.
             let user_id = self.get_user_id();
-            let is_suspended = |ledger: &Ledger| {
-                ledger
+            let is_suspended = |history: &MembershipHistory| {
+                history
                     .roster
                     .iter_suspensions()
                     .any(|suspension| suspension.membership.user_id == user_id)
@@ -195,10 +200,10 @@ impl App {
             let is_small = batches.iter().map(Vec::len).sum::<usize>() <= MAX_VOID_ADDITION_BYTES;
             // Only the invitees of the lost device can bring a restarted group's history back.
             let is_restarted = self.is_group_restarted(group_id)?;
-            // A leaver appends no device removal, so its roster cannot void what such a device adds.
+            // A departed member appends no device removal, so its roster cannot void what such a device adds.
             // One that never joined has nothing to hand over, and no roster without those additions.
             let mut removed_devices = BTreeSet::new();
-            if self.get_record(group_id)?.state == GroupState::Left
+            if self.get_stored_group(group_id)?.state == GroupState::Left
                 && !self.is_departure_adopted(group_id)?
             {
                 let devices = self.list_devices()?.into_iter().filter(|device| {
@@ -207,57 +212,57 @@ impl App {
                 });
                 removed_devices.extend(devices.map(|device| (user_id, device.device_id)));
             }
-            // The last leaver's other device may bring the additions that continue the group.
-            let record = self.get_record(group_id)?;
-            let is_departed_sibling = record.state == GroupState::Left
+            // The last departed member's other device may bring the additions that continue the group.
+            let record = self.get_stored_group(group_id)?;
+            let is_departed_own_device = record.state == GroupState::Left
                 && peer.membership == record.membership
                 && (previous.roster.iter_members()).all(|(_, role)| role == Role::Mirror);
-            let is_kept = |(is_member, ledger): &(bool, Arc<Ledger>)| {
+            let is_kept = |(is_member, history): &(bool, Arc<MembershipHistory>)| {
                 was_member
                     || (*is_member
-                        || is_small && ledger.has_new_void_addition(&previous)
-                        || is_handover && ledger.has_new_uncut_operation(&previous)
-                        || is_departed_sibling && count_members(ledger) > count_members(&previous)
+                        || is_small && history.has_new_void_addition(&previous)
+                        || is_handover && history.has_new_uncut_operation(&previous)
+                        || is_departed_own_device && count_members(history) > count_members(&previous)
                         // A revoked device can present an earlier certificate. Its handover takes only
                         // other users' operations.
-                        || count_members(ledger) < count_members(&previous)
-                            && (is_handover || !is_device_revoked(&ledger.roster, peer)))
-                        && (*is_member || !is_suspended(ledger))
-                        && !ledger.has_backdated_departure(&previous)
-                        && !ledger.has_new_addition_by(&previous, &removed_devices)
-                        && (is_restarted || !ledger.has_new_barred_addition(&previous))
+                        || count_members(history) < count_members(&previous)
+                            && (is_handover || !is_device_revoked(&history.roster, peer)))
+                        && (*is_member || !is_suspended(history))
+                        && !history.has_backdated_departure(&previous)
+                        && !history.has_new_addition_by(&previous, &removed_devices)
+                        && (is_restarted || !history.has_new_barred_addition(&previous))
             };
-            (is_member, ledger) = match imported
+            (is_member, history) = match imported
                 .map_err(Into::into)
                 .and_then(|()| read_roster(self))
             {
                 Ok(outcome) if is_kept(&outcome) => outcome,
                 result => {
                     self.store.rollback_savepoint(savepoint)?;
-                    return result.map(|(_, ledger)| ledger);
+                    return result.map(|(_, history)| history);
                 }
             };
             self.store.release_savepoint(savepoint)?;
         }
         let is_trusted = is_member
-            || was_member && !self.is_reported_removed(group_id, peer, &ledger)?
-            || self.depends_on_departed_inviter(group_id, peer, &ledger)?;
+            || was_member && !self.is_reported_removed(group_id, peer, &history)?
+            || self.depends_on_departed_inviter(group_id, peer, &history)?;
         if is_trusted {
-            self.reconsider_pending_decline(group_id, &ledger)?;
+            self.reconsider_pending_decline(group_id, &history)?;
             self.update_departure_wait(group_id)?;
         }
         let has_new_key = (is_trusted || is_handover) && self.insert_epoch_keys(group_id, keys)?;
         if is_trusted {
             self.append_pending_departure(group_id)?;
         }
-        if is_trusted && self.get_record(group_id)?.state == GroupState::Joining {
+        if is_trusted && self.get_stored_group(group_id)?.state == GroupState::Joining {
             self.complete_join(group_id)?;
         } else if has_new_key {
             self.recompute_group_state(group_id)?;
         } else {
             self.recompute_outdated_group_state(group_id)?;
         }
-        Ok(ledger)
+        Ok(history)
     }
 
     /// Whether this device is joining, `peer` is of the user that invited it and has left, and no
@@ -266,13 +271,13 @@ impl App {
         &self,
         group_id: GroupId,
         peer: &Author,
-        ledger: &Ledger,
+        history: &MembershipHistory,
     ) -> Result<bool> {
-        let (record, roster) = (self.get_record(group_id)?, &ledger.roster);
+        let (record, roster) = (self.get_stored_group(group_id)?, &history.roster);
         let inviter = (record.invitation.as_ref()).map(|invitation| invitation.get_signer());
         let mut is_dependent = record.state == GroupState::Joining
             && inviter == Some(peer.membership)
-            && ledger.has_left(peer.membership)
+            && history.has_left(peer.membership)
             && !roster.is_device_barred(peer)
             && roster.get_role(&record.membership) >= Some(Role::Member)
             && !roster.is_removed(&record.membership);
@@ -290,11 +295,11 @@ impl App {
         if self.would_resume_ended_admission(group_id)? {
             return self.recompute_group_state(group_id);
         }
-        let ledger = self.load_ledger(group_id)?;
-        self.update_record(group_id, |record| {
+        let history = self.load_membership_history(group_id)?;
+        self.update_stored_group(group_id, |record| {
             // The addition to a later admission may be void or lost. If the peer is only behind, the
             // device moves to that admission when the earlier one ends.
-            let (roster, membership) = (&ledger.roster, &record.membership);
+            let (roster, membership) = (&history.roster, &record.membership);
             let is_active = matches!(
                 roster.get_user_standing(&membership.user_id),
                 Standing::Active(..)
@@ -304,7 +309,7 @@ impl App {
             }
         })?;
         self.recompute_group_state(group_id)?;
-        if self.get_record(group_id)?.state == GroupState::Member {
+        if self.get_stored_group(group_id)?.state == GroupState::Member {
             self.delete_refusal_source(group_id)?;
             self.delete_tombstone(group_id)?;
             RefusedPeers::delete(&mut self.store, group_id)?;
@@ -322,14 +327,15 @@ impl App {
         group_id: GroupId,
         keys: Vec<EpochKey>,
     ) -> Result<bool> {
-        let ledger = self.load_ledger(group_id)?;
-        // A leaver may be the last one that can open a mirror's key package.
-        let needs_keys = self.get_record(group_id)?.is_active() || self.awaits_receipts(group_id);
-        self.update_record(group_id, |record| {
+        let history = self.load_membership_history(group_id)?;
+        // A departed member may be the last one that can open a mirror's key package.
+        let needs_keys =
+            self.get_stored_group(group_id)?.is_active() || self.awaits_receipts(group_id);
+        self.update_stored_group(group_id, |record| {
             let mut has_new_key = false;
             for key in keys {
                 let epoch_id = key.compute_epoch_id();
-                if ledger.roster.is_known_epoch(&epoch_id) && needs_keys {
+                if history.roster.is_known_epoch(&epoch_id) && needs_keys {
                     has_new_key |= record.keys.insert(key);
                     has_new_key |= record
                         .unconfirmed_keys

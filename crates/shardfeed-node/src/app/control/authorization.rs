@@ -11,18 +11,18 @@ use shardfeed_core::replica::{LogRequest, Replica};
 use shardfeed_core::tree::DeviceCertificate;
 use shardfeed_core::{DeviceId, GroupId, Topic, UserId};
 
-use super::message::{ControlMessage, Hello, Verdict, blind_id};
+use super::message::{AuthorizationResult, ControlMessage, Hello, blind_id};
 use super::session::ControlSession;
-use crate::app::membership::{GroupState, Ledger, get_membership_subscription};
+use crate::app::membership::{GroupState, MembershipHistory, get_membership_subscription};
 use crate::{App, Result};
 
 pub(in crate::app) const BATCH_TARGET_BYTES: usize = 32 * 1024;
 
-/// Lists who invited `peer`, directly or through users that `ledger` does not know. `additions` may
-/// hold operations that `ledger` lacks.
+/// Lists who invited `peer`, directly or through users that `history` does not know. `additions` may
+/// hold operations that `history` lacks.
 fn list_inviters(
     group_id: GroupId,
-    ledger: &Ledger,
+    history: &MembershipHistory,
     additions: &OperationGraph,
     peer: &Author,
     hello: &Hello,
@@ -33,7 +33,7 @@ fn list_inviters(
         .filter(|invitation| matches!(invitation.statement, Statement::Invited(invitee, _) if invitee.user_id == peer.membership.user_id))
         .and_then(|invitation| invitation.verify_signer(&group_id).ok());
     let inviters = additions.list_inviters(peer.membership, |inviter| {
-        ledger.roster.get_role(inviter).is_none()
+        history.roster.get_role(inviter).is_none()
     });
     inviter.into_iter().chain(inviters).collect()
 }
@@ -71,50 +71,53 @@ impl App {
     fn build_refusal(
         &mut self,
         group_id: GroupId,
-        ledger: &Ledger,
+        history: &MembershipHistory,
         merged_graph: &OperationGraph,
         peer: &Author,
         inviters: &[Author],
         is_missing: impl Fn(&VerifiedOperation) -> bool,
-    ) -> Result<Verdict> {
+    ) -> Result<AuthorizationResult> {
         for author in [peer].into_iter().chain(inviters) {
             if let Some(removal_proof) =
-                RemovalProof::build(&ledger.roster, &ledger.graph, author.membership)
+                RemovalProof::build(&history.roster, &history.graph, author.membership)
             {
                 let removal_proof = match author == peer {
                     true => self
                         .strengthen_removal_proof(
                             group_id,
-                            ledger,
+                            history,
                             merged_graph,
                             peer.membership,
-                            removal_proof.with_departure_cut_offs(&ledger.graph),
+                            removal_proof.with_departure_cut_offs(&history.graph),
                         )?
-                        .with_exclusion_cut_offs(&ledger.roster, &ledger.graph, peer.membership),
+                        .with_exclusion_cut_offs(&history.roster, &history.graph, peer.membership),
                     false => RemovalProof::build_filtered(
-                        &ledger.roster,
-                        &ledger.graph,
+                        &history.roster,
+                        &history.graph,
                         author.membership,
                         &is_missing,
                     )
                     .unwrap_or(removal_proof),
                 };
-                return Ok(Verdict::Removed(Box::new(removal_proof)));
+                return Ok(AuthorizationResult::Removed(Box::new(removal_proof)));
             }
         }
         let device_ids = Vec::from_iter(inviters.iter().map(|inviter| inviter.device_id));
-        let proof = self.find_revocation_proof(group_id, ledger, &device_ids)?;
-        Ok(proof.map_or(Verdict::Refused, Verdict::InviterRevoked))
+        let proof = self.find_revocation_proof(group_id, history, &device_ids)?;
+        Ok(proof.map_or(
+            AuthorizationResult::Refused,
+            AuthorizationResult::InviterRevoked,
+        ))
     }
 
     /// Returns the certificate in the first valid operation that bars one of `device_ids`.
     pub(super) fn find_revocation_proof(
         &self,
         group_id: GroupId,
-        ledger: &Ledger,
+        history: &MembershipHistory,
         device_ids: &[DeviceId],
     ) -> Result<Option<Box<DeviceCertificate>>> {
-        for operation in ledger.roster.iter_valid_operations(&ledger.graph) {
+        for operation in history.roster.iter_valid_operations(&history.graph) {
             if let Change::RevokeDevice(revocation) = &operation.change
                 && device_ids.contains(&revocation.device_id)
                 && let Some(log) = self
@@ -137,20 +140,20 @@ impl App {
     fn strengthen_removal_proof(
         &mut self,
         group_id: GroupId,
-        ledger: &Ledger,
+        history: &MembershipHistory,
         merged_graph: &OperationGraph,
         target: Membership,
         removal_proof: RemovalProof,
     ) -> Result<RemovalProof> {
         let (roster, remover, record) = (
-            &ledger.roster,
+            &history.roster,
             removal_proof.get_removal().get_signer(),
-            self.get_record(group_id)?,
+            self.get_stored_group(group_id)?,
         );
         let may_be_senior = if roster.was_admin(&target) {
             !roster.was_senior(&remover, &target)
         } else {
-            let mut changes = ledger.graph.iter().map(|operation| &operation.change);
+            let mut changes = history.graph.iter().map(|operation| &operation.change);
             changes.any(|change| matches!(change, Change::Appoint(admin) if *admin == target))
         };
         let is_senior = |other| roster.was_senior(&record.membership, other);
@@ -160,7 +163,7 @@ impl App {
             || !(may_be_senior && is_senior(&remover)
                 || removal_proof.is_truncated()
                 || may_be_overruled(merged_graph, remover.user_id, target.user_id)
-                || (removal_proof.verify_remover(&group_id, roster, &ledger.graph, target))
+                || (removal_proof.verify_remover(&group_id, roster, &history.graph, target))
                     .is_none())
         {
             return Ok(removal_proof);
@@ -168,29 +171,29 @@ impl App {
         let removal = self.sign_statement(group_id, Statement::Removed(target))?;
         Ok(RemovalProof::from_removal(
             roster,
-            &ledger.graph,
+            &history.graph,
             target,
             removal,
         ))
     }
 
-    /// Queues what `peer` may get, unless this side has already answered. `merged_ledger` includes
+    /// Queues what `peer` may get, unless this side has already answered. `merged_history` includes
     /// the operations that the peer sent.
-    pub(super) fn send_verdict(
+    pub(super) fn send_authorization_result(
         &mut self,
         session: &mut ControlSession,
         peer: &Author,
-        merged_ledger: Option<&Ledger>,
+        merged_history: Option<&MembershipHistory>,
     ) -> Result<()> {
         let Some(hello) = session.unanswered_hello.take() else {
             return Ok(());
         };
-        let ledger = self.load_ledger(session.group_id)?;
+        let history = self.load_membership_history(session.group_id)?;
         let standing = self.get_session_standing(session, peer)?;
         tracing::debug!(group_id = ?session.group_id, device_id = ?self.get_device_id(), ?peer, ?standing, "answering a control session");
-        let additions = &merged_ledger.unwrap_or(&ledger).graph;
-        let verdict = match standing {
-            Standing::Revoked => Verdict::Refused,
+        let additions = &merged_history.unwrap_or(&history).graph;
+        let authorization_result = match standing {
+            Standing::Revoked => AuthorizationResult::Refused,
             Standing::Active(_, role) => {
                 // A joiner would otherwise take this device's user for a member.
                 if hello.epochs.is_empty() {
@@ -199,75 +202,89 @@ impl App {
                 self.start_first_sync_timeout(session.group_id, &hello)?;
                 self.queue_membership_entries(session, &hello)?;
                 self.queue_key_packages(session, &hello, (peer, role))?;
-                Verdict::Accepted(self.list_missing_keys(session, &hello, &ledger.roster, role)?)
+                AuthorizationResult::Accepted(self.list_missing_keys(
+                    session,
+                    &hello,
+                    &history.roster,
+                    role,
+                )?)
             }
             // This device may never reach a member, so the user's other ones get the departure.
             Standing::Removed(left)
                 if left.user_id == self.get_user_id()
                     && session.has_sent_hello()
-                    && ledger.iter_departures().any(|departure| {
+                    && history.iter_departures().any(|departure| {
                         departure.source.author.membership == left
                             && !covers_operation(session, &hello, departure)
                     }) =>
             {
                 self.queue_membership_entries(session, &hello)?;
-                Verdict::Accepted(Vec::new())
+                AuthorizationResult::Accepted(Vec::new())
             }
             // A refusal may not convince a member, and no other device may hold the exclusion.
             Standing::Unknown
                 if session.has_sent_hello()
-                    && self.is_inviter_exclusion_missing(session, &hello, peer, &ledger)? =>
+                    && self.is_inviter_exclusion_missing(session, &hello, peer, &history)? =>
             {
                 self.queue_membership_entries(session, &hello)?;
-                Verdict::Accepted(Vec::new())
+                AuthorizationResult::Accepted(Vec::new())
             }
             // Another member or the revocation's cut-offs may yet show that the addition is valid.
             Standing::Unknown
-                if merged_ledger.is_some_and(|merged| merged.has_new_barred_addition(&ledger)) =>
+                if merged_history
+                    .is_some_and(|merged| merged.has_new_barred_addition(&history)) =>
             {
-                Verdict::Refused
+                AuthorizationResult::Refused
             }
             // No admin is left to confirm the peer, which continues with the users that only it accepts.
-            _ if (merged_ledger.unwrap_or(&ledger).roster)
-                .compute_fallback(&self.get_record(session.group_id)?.descriptor, additions)
+            _ if (merged_history.unwrap_or(&history).roster)
+                .compute_fallback(
+                    &self.get_stored_group(session.group_id)?.descriptor,
+                    additions,
+                )
                 .is_some_and(|fallback| fallback.may_hold_keys(peer)) =>
             {
-                Verdict::Refused
+                AuthorizationResult::Refused
             }
             _ => {
-                let inviters = list_inviters(session.group_id, &ledger, additions, peer, &hello);
+                let inviters = list_inviters(session.group_id, &history, additions, peer, &hello);
                 let is_missing =
                     |operation: &VerifiedOperation| !covers_operation(session, &hello, operation);
                 match self.build_refusal(
                     session.group_id,
-                    &ledger,
+                    &history,
                     additions,
                     peer,
                     &inviters,
                     is_missing,
                 )? {
-                    Verdict::Refused if merged_ledger.unwrap_or(&ledger).is_addition_void(peer) => {
-                        Verdict::Unconfirmed
+                    AuthorizationResult::Refused
+                        if merged_history.unwrap_or(&history).is_addition_void(peer) =>
+                    {
+                        AuthorizationResult::Unconfirmed
                     }
                     refusal => refusal,
                 }
             }
         };
-        session.has_refusal |= !matches!(verdict, Verdict::Accepted(_));
-        session.outgoing.push_back(ControlMessage::Verdict(verdict));
+        session.has_refusal |= !matches!(authorization_result, AuthorizationResult::Accepted(_));
+        session
+            .outgoing
+            .push_back(ControlMessage::AuthorizationResult(authorization_result));
         Ok(())
     }
 
     /// Whether `peer` is another device of this user that is a member in its own view, in an admission
-    /// that is void on `ledger`, and lacks this device's valid exclusion of an inviter.
+    /// that is void on `history`, and lacks this device's valid exclusion of an inviter.
     fn is_inviter_exclusion_missing(
         &self,
         session: &ControlSession,
         hello: &Hello,
         peer: &Author,
-        ledger: &Ledger,
+        history: &MembershipHistory,
     ) -> Result<bool> {
-        let (record, Ledger { roster, graph, .. }) = (self.get_record(session.group_id)?, ledger);
+        let (record, MembershipHistory { roster, graph, .. }) =
+            (self.get_stored_group(session.group_id)?, history);
         if !hello.is_member
             || record.state != GroupState::Joining
             || record.membership != peer.membership
@@ -276,8 +293,8 @@ impl App {
                 Standing::Removed(_)
             )
             || roster.is_device_barred(peer)
-            || !ledger.is_addition_void(peer)
-            || self.is_reported_removed(session.group_id, peer, ledger)?
+            || !history.is_addition_void(peer)
+            || self.is_reported_removed(session.group_id, peer, history)?
         {
             return Ok(false);
         }
@@ -341,7 +358,7 @@ impl App {
         let remote_epochs: BTreeMap<_, _> = hello.epochs.iter().copied().collect();
         let certificates = session.named_recipients.clone();
         // A mirror names the recipients only if the session's proofs showed a key that it lacks.
-        let record = self.get_record(session.group_id)?;
+        let record = self.get_stored_group(session.group_id)?;
         let has_later_epoch = record.keys.iter().any(|(epoch_id, _)| {
             !session.opening_epochs.contains(epoch_id)
                 && !remote_epochs.contains_key(&blind_id(&session.handshake_hash, &epoch_id.0))
@@ -360,7 +377,7 @@ impl App {
             self.list_key_packages(session.group_id, peer, certificates, |epoch_id| {
                 remote_epochs.get(&blind_id(&session.handshake_hash, &epoch_id.0)) == Some(&true)
             })?;
-        if self.get_record(session.group_id)?.role == Role::Mirror && peer.1 != Role::Mirror {
+        if self.get_stored_group(session.group_id)?.role == Role::Mirror && peer.1 != Role::Mirror {
             packages.extend(self.record_missing_secrets(session, peer.0, hello)?);
         }
         session
@@ -378,7 +395,7 @@ impl App {
     ) -> Result<Vec<EpochKey>> {
         let remote_epochs: BTreeMap<_, _> = hello.epochs.iter().copied().collect();
         let keys = self
-            .get_record(session.group_id)?
+            .get_stored_group(session.group_id)?
             .keys
             .iter()
             .filter_map(|(epoch_id, key)| {

@@ -11,7 +11,7 @@ use shardfeed_core::group::{EpochId, EpochKey, OperationGraph, Role, Roster};
 use shardfeed_core::{GroupId, Hash, Secret, Topic, UserId};
 use zeroize::Zeroizing;
 
-use crate::app::membership::{GroupRecord, GroupState};
+use crate::app::membership::{GroupState, StoredGroup};
 use crate::app::mirrors::KeyPackage;
 use crate::{App, Result};
 
@@ -64,7 +64,7 @@ impl App {
     }
 
     /// Returns the group whose key covers the private `topic`, if this device is a member.
-    fn find_member_group(&self, topic: &Topic) -> Option<(GroupId, &GroupRecord)> {
+    fn find_member_group(&self, topic: &Topic) -> Option<(GroupId, &StoredGroup)> {
         let group_id = match topic {
             Topic::Group(group_id) => *group_id,
             Topic::PrivateShards(user_id) if *user_id == self.get_user_id() => {
@@ -72,17 +72,17 @@ impl App {
             }
             _ => return None,
         };
-        let record = self.get_record(group_id).ok()?;
+        let record = self.get_stored_group(group_id).ok()?;
         (record.state == GroupState::Member).then_some((group_id, record))
     }
 
     /// Like [`Self::find_member_group`], and also returns a group that the user left until its handover ends.
-    fn find_exported_group(&self, topic: &Topic) -> Option<(GroupId, &GroupRecord)> {
+    fn find_exported_group(&self, topic: &Topic) -> Option<(GroupId, &StoredGroup)> {
         self.find_member_group(topic).or_else(|| {
             let Topic::Group(group_id) = *topic else {
                 return None;
             };
-            let record = self.get_record(group_id).ok()?;
+            let record = self.get_stored_group(group_id).ok()?;
             (record.state == GroupState::Left && self.awaits_receipts(group_id))
                 .then_some((group_id, record))
         })
@@ -104,9 +104,9 @@ impl App {
         let Topic::Group(group_id) = *topic else {
             return Ok(BTreeSet::new());
         };
-        let ledger = self.load_ledger(group_id)?;
-        let invitees = (ledger.graph.iter()).flat_map(|operation| operation.change.get_invitees());
-        let founder = self.get_record(group_id)?.descriptor.founder;
+        let history = self.load_membership_history(group_id)?;
+        let invitees = (history.graph.iter()).flat_map(|operation| operation.change.get_invitees());
+        let founder = self.get_stored_group(group_id)?.descriptor.founder;
         Ok(invitees
             .map(|invitee| invitee.user_id)
             .chain([founder])
@@ -131,7 +131,10 @@ impl App {
             true => self.seal_to_roster(group_id, &epoch_key)?,
             false => Vec::new(),
         };
-        let removal_digest = self.load_ledger(group_id)?.roster.get_removal_digest();
+        let removal_digest = self
+            .load_membership_history(group_id)?
+            .roster
+            .get_removal_digest();
         Ok(key.map(|key| BundleSeal {
             group_id,
             key,
@@ -145,7 +148,11 @@ impl App {
     /// Whether no party has been removed since `seal` was created.
     pub(crate) fn is_bundle_seal_safe(&mut self, seal: &BundleSeal) -> Result<bool> {
         Ok(self.can_export_topic(&Topic::Group(seal.group_id))
-            && self.load_ledger(seal.group_id)?.roster.get_removal_digest() == seal.removal_digest)
+            && self
+                .load_membership_history(seal.group_id)?
+                .roster
+                .get_removal_digest()
+                == seal.removal_digest)
     }
 
     /// Lists the epoch secrets of each mirrored group. A new device cannot get those from the mirror.
@@ -167,7 +174,7 @@ impl App {
 
     /// Returns the current key if the group has had another one, which a member may still be using.
     fn get_key_after_rekey(&self, group_id: GroupId) -> Result<Option<EpochKey>> {
-        let record = self.get_record(group_id)?;
+        let record = self.get_stored_group(group_id)?;
         Ok(record
             .get_current_key()
             .filter(|_| record.keys.iter().count() > 1)
@@ -197,11 +204,12 @@ impl App {
         Ok(sealed_keys)
     }
 
-    /// Seals every held epoch key under that of `seal`, if the group has been rekeyed. A leaver, or a mirror
-    /// after a departure, has no current key, but may be the only holder of the key of the last messages.
+    /// Seals every held epoch key under that of `seal`, if the group has been rekeyed. A departed
+    /// member, or a mirror after a departure, has no current key, but may be the only holder of the key
+    /// of the last messages.
     pub(crate) fn seal_epoch_keys(&self, seal: &BundleSeal) -> Result<Vec<Vec<u8>>> {
         let (group_id, current_key) = (seal.group_id, &seal.epoch_key);
-        let record = self.get_record(group_id)?;
+        let record = self.get_stored_group(group_id)?;
         if record.keys.iter().count() <= 1 || !record.uncopied_revocations.is_empty() {
             return Ok(Vec::new());
         }
@@ -237,13 +245,13 @@ impl App {
         group_id: GroupId,
         sync_key: &Secret,
     ) -> Result<Vec<(Vec<u8>, Hash)>> {
-        if self.get_record(group_id)?.keys.iter().count() <= 1 {
+        if self.get_stored_group(group_id)?.keys.iter().count() <= 1 {
             return Ok(Vec::new());
         }
         let packages = self.list_bundle_packages(group_id)?;
         let (epoch_ids, record) = (
             self.list_package_epochs(group_id)?,
-            self.get_record(group_id)?,
+            self.get_stored_group(group_id)?,
         );
         let is_drawn = (record.keys.iter()).all(|(_, key)| key.derive_sync_key() != *sync_key);
         let epoch_key = (epoch_ids.iter())
@@ -261,31 +269,33 @@ impl App {
     }
 
     /// Lists the epochs whose sync keys authenticate a bundle's packages: the safe ones, and those that
-    /// were safe before the departures that no operation follows. A leaver's bundle carries its departure.
+    /// were safe before the departures that no operation follows. A departed member's bundle carries
+    /// its departure.
     fn list_package_epochs(&mut self, group_id: GroupId) -> Result<Vec<EpochId>> {
-        let ledger = self.load_ledger(group_id)?;
-        let mut epoch_ids = ledger.roster.get_safe_epochs().to_vec();
+        let history = self.load_membership_history(group_id)?;
+        let mut epoch_ids = history.roster.get_safe_epochs().to_vec();
         let departure_ids = BTreeSet::from_iter(
-            (ledger
+            (history
                 .iter_departures()
                 .map(|departure| departure.source.id))
-            .filter(|id| ledger.roster.get_frontier().contains(id)),
+            .filter(|id| history.roster.get_frontier().contains(id)),
         );
         if !departure_ids.is_empty() {
             let mut graph = OperationGraph::default();
-            for operation in ledger.graph.iter() {
+            for operation in history.graph.iter() {
                 if !departure_ids.contains(&operation.source.id) {
                     graph.insert(operation.clone());
                 }
             }
-            let roster = Roster::compute(&self.get_record(group_id)?.descriptor, &graph);
+            let roster = Roster::compute(&self.get_stored_group(group_id)?.descriptor, &graph);
             epoch_ids.extend(roster.get_safe_epochs());
         }
         Ok(epoch_ids)
     }
 
     /// A member stores the keys in the encoded `package`. A mirror stores the package if it adds an
-    /// epoch. It replaces others only if no removed party, except the last leavers, can have made it.
+    /// epoch. It replaces others only if no removed party, except the last departed members, can have
+    /// made it.
     pub(crate) fn accept_bundle_package(
         &mut self,
         group_id: GroupId,

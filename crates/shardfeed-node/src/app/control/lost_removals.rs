@@ -28,8 +28,8 @@ shardfeed_store::define_tables! {
 
 /// Starts an envelope that holds a group id, and asks a former member to check its removal.
 const CHECK_REQUEST_TAG: u8 = 0x42;
-/// A removal check ends without a decision after this many verdicts by peers that may be behind.
-const MAX_INCONCLUSIVE_VERDICTS: u32 = 32;
+/// A removal check ends without a decision after this many authorization results by peers that may be behind.
+const MAX_INCONCLUSIVE_AUTHORIZATION_RESULTS: u32 = 32;
 
 /// The links to neighbours that come up within this time share one check of each exclusion.
 const NEIGHBOUR_CHECK_DELAY: Duration = Duration::from_secs(10);
@@ -60,7 +60,7 @@ impl App {
         signer: Signer,
     ) -> Result<()> {
         let source = RefusalSource {
-            membership: self.get_record(group_id)?.membership,
+            membership: self.get_stored_group(group_id)?.membership,
             remover,
             signer,
             inconclusive_count: 0,
@@ -80,7 +80,8 @@ impl App {
         group_id: GroupId,
         removal_proof: &RemovalProof,
     ) -> Result<()> {
-        let mut heads = self.list_own_cut_offs(group_id, self.get_record(group_id)?.membership)?;
+        let mut heads =
+            self.list_own_cut_offs(group_id, self.get_stored_group(group_id)?.membership)?;
         heads.extend(removal_proof.iter_cut_offs());
         self.store.put_row(REMOVAL_PROOF_HEADS, &group_id, &heads)?;
         Ok(self
@@ -98,7 +99,10 @@ impl App {
         let mut cut_offs = self.list_own_cut_offs(group_id, membership)?;
         let heads: Option<Vec<CutOff>> = self.store.get_row(REMOVAL_PROOF_HEADS, &group_id)?;
         // The cut-offs in a removal proof are unsigned, so they do not apply to operations.
-        let membership_log_ids = self.load_ledger(group_id)?.graph.collect_log_ids();
+        let membership_log_ids = self
+            .load_membership_history(group_id)?
+            .graph
+            .collect_log_ids();
         for head in heads.into_iter().flatten() {
             match cut_offs.iter_mut().find(|held| held.log_id == head.log_id) {
                 _ if membership_log_ids.contains(&head.log_id) => {}
@@ -114,7 +118,7 @@ impl App {
     /// Appends the removal proof that excluded this user, if no held operation decides the matter. Returns
     /// whether it did. The caller recomputes the group afterwards.
     pub(super) fn record_own_exclusion(&mut self, group_id: GroupId) -> Result<bool> {
-        let record = self.get_record(group_id)?;
+        let record = self.get_stored_group(group_id)?;
         let state = record.state;
         if !matches!(state, GroupState::Excluded | GroupState::Joining)
             || record.role == Role::Mirror
@@ -133,7 +137,7 @@ impl App {
             || source.remover.membership == source.membership
             || state == GroupState::Joining && !self.would_resume_ended_admission(group_id)?
             || self
-                .load_ledger(group_id)?
+                .load_membership_history(group_id)?
                 .has_removal_of(source.membership)
             || self.get_details(group_id)?.is_invitation_void
         {
@@ -159,16 +163,17 @@ impl App {
         parties: &RemovedParties,
     ) -> Result<()> {
         if !self
-            .get_record(group_id)
+            .get_stored_group(group_id)
             .is_ok_and(|record| record.state == GroupState::Member)
         {
             return Ok(());
         }
-        let (ledger, mut authors) = (
-            self.load_ledger(group_id)?,
+        let (history, mut authors) = (
+            self.load_membership_history(group_id)?,
             self.list_log_authors(group_id)?,
         );
-        authors.retain(|author| parties.is_removal_missing(author, &ledger.roster, &ledger.graph));
+        authors
+            .retain(|author| parties.is_removal_missing(author, &history.roster, &history.graph));
         let is_named = |user_id: &_| {
             authors
                 .iter()
@@ -211,7 +216,7 @@ impl App {
         if let Some(plaintext) =
             (keys.iter()).find_map(|key| open_envelope(CHECK_REQUEST_TAG, &user_id, key, sealed))
             && let Ok(group_id) = plaintext[..].try_into().map(GroupId)
-            && self.get_record(group_id).is_ok_and(|record| {
+            && self.get_stored_group(group_id).is_ok_and(|record| {
                 record.state == GroupState::Excluded
                     || record.state == GroupState::Left && !record.keys.is_empty()
             })
@@ -243,7 +248,7 @@ impl App {
             return Ok(());
         }
         for group_id in self.list_idle_exclusions() {
-            self.update_record(group_id, |record| record.is_checking_removal = true)?;
+            self.update_stored_group(group_id, |record| record.is_checking_removal = true)?;
             self.update_group_channels(group_id)?;
         }
         Ok(())
@@ -265,7 +270,10 @@ impl App {
 
     /// Returns the source of the refusal that is in force, unless this device holds the removal itself.
     fn find_unconfirmed_source(&mut self, group_id: GroupId) -> Result<Option<RefusalSource>> {
-        let (ledger, record) = (self.load_ledger(group_id)?, self.get_record(group_id)?);
+        let (history, record) = (
+            self.load_membership_history(group_id)?,
+            self.get_stored_group(group_id)?,
+        );
         let source: Option<RefusalSource> = self.store.get_row(REFUSAL_SOURCES, &group_id)?;
         Ok(source.filter(|source| {
             let is_in_force = match record.state {
@@ -274,7 +282,7 @@ impl App {
                     (record.membership, record.remover) == (source.membership, Some(source.remover))
                 }
             };
-            is_in_force && !ledger.has_original_removal_of(source.membership)
+            is_in_force && !history.has_original_removal_of(source.membership)
         }))
     }
 
@@ -287,7 +295,7 @@ impl App {
         else {
             return Ok(false);
         };
-        let roster = &self.load_ledger(group_id)?.roster;
+        let roster = &self.load_membership_history(group_id)?.roster;
         // A recovery certifies the user's other devices again, but only the primary replaced the signer.
         let is_own_replacement = signer.author.membership == membership && self.is_primary();
         let is_signer = peer.author == signer.author
@@ -300,7 +308,7 @@ impl App {
     /// Whether joining would move this device back to an admission whose end its roster merely lacks.
     pub(super) fn would_resume_ended_admission(&mut self, group_id: GroupId) -> Result<bool> {
         let standing = self
-            .load_ledger(group_id)?
+            .load_membership_history(group_id)?
             .roster
             .get_user_standing(&self.get_user_id());
         Ok(self.find_unconfirmed_source(group_id)?.is_some_and(
@@ -308,12 +316,16 @@ impl App {
         ))
     }
 
-    /// Counts a verdict that decided nothing, and returns whether the check asks further peers.
-    pub(super) fn count_inconclusive_verdict(&mut self, group_id: GroupId) -> Result<bool> {
+    /// Counts an authorization result that decided nothing, and returns whether the check asks further peers.
+    pub(super) fn count_inconclusive_authorization_result(
+        &mut self,
+        group_id: GroupId,
+    ) -> Result<bool> {
         let Some(mut source) = self.find_unconfirmed_source(group_id)? else {
             return Ok(false);
         };
-        source.inconclusive_count = (source.inconclusive_count + 1) % MAX_INCONCLUSIVE_VERDICTS;
+        source.inconclusive_count =
+            (source.inconclusive_count + 1) % MAX_INCONCLUSIVE_AUTHORIZATION_RESULTS;
         self.store.put_row(REFUSAL_SOURCES, &group_id, &source)?;
         Ok(source.inconclusive_count > 0)
     }

@@ -19,8 +19,9 @@ const CONTROL_VERSION: u8 = 1;
 /// A truncated hash of an id, salted per session, so that it is useless to a non-member.
 pub(in crate::app) type BlindedId = [u8; 8];
 
-/// Each side sends `EpochProofs`, optionally `Deferred`, `Hello`, optionally `Undecided`, any number
-/// of `Batch`, and one `Verdict`. A side that refuses its peer may omit `Hello`. A handover follows.
+/// Each side sends `EpochProofs`, optionally `Deferred`, `Hello`, optionally `Undecided`, any number of
+/// `Batch`, and one `AuthorizationResult`. A side that refuses its peer may omit `Hello`. A handover
+/// follows.
 #[derive(Serialize, Deserialize)]
 pub(in crate::app) enum ControlMessage {
     /// One [`compute_epoch_proof`] for each key that the sender holds.
@@ -28,18 +29,19 @@ pub(in crate::app) enum ControlMessage {
     /// The peer lacks the sender's current key, so the peer proves its identity first.
     Deferred,
     Hello(Box<Hello>),
-    /// The sender needs the peer's operations before it gives its verdict.
+    /// The sender needs the peer's operations before it gives its authorization result.
     Undecided,
     /// Entries of membership logs.
     Batch(Vec<u8>),
-    Verdict(Verdict),
+    AuthorizationResult(AuthorizationResult),
     Handover(HandoverMessage),
     /// Before a mirror's `Hello`: devices of members that have no log, for which to seal secrets.
     /// Before a primary's `Hello` to the sender of a handover: the removed devices of its user.
     Recipients(Vec<DeviceCertificate>),
     /// Epoch secrets for a mirror to store, or that it stored for the peer.
     KeyPackage(KeyPackage),
-    /// The sender has the peer's verdict. It is sent only if either verdict was a refusal.
+    /// The sender has the peer's authorization result. It is sent only if either authorization result
+    /// was a refusal.
     Acknowledged,
     /// The removal of the primary that certified the peer. It answers a `Hello` and ends the session.
     CertifierRemoved(Box<DeviceCertificate>),
@@ -89,7 +91,7 @@ impl BlindedHead {
 
 /// The sender's decision about the peer.
 #[derive(Serialize, Deserialize)]
-pub(in crate::app) enum Verdict {
+pub(in crate::app) enum AuthorizationResult {
     /// The peer is on the roster. These are the keys that it lacks.
     Accepted(Vec<EpochKey>),
     Removed(Box<RemovalProof>),

@@ -14,7 +14,8 @@ pub(super) use self::admission::Transfer;
 pub(super) use self::authorization::{BATCH_TARGET_BYTES, covers_operation};
 pub(crate) use self::bundle_keys::BundleSeal;
 pub(super) use self::message::{
-    BlindedHead, BlindedId, ControlMessage, Hello, Verdict, blind_id, create_protocol_error,
+    AuthorizationResult, BlindedHead, BlindedId, ControlMessage, Hello, blind_id,
+    create_protocol_error,
 };
 #[cfg(test)]
 pub(super) use self::message::{compute_challenge, compute_epoch_proof};

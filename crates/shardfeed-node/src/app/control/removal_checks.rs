@@ -9,11 +9,11 @@ use shardfeed_core::GroupId;
 use shardfeed_core::group::{Author, Standing, Statement, Visibility};
 
 use super::lost_removals::Signer;
-use super::message::Verdict;
+use super::message::AuthorizationResult;
 use super::session::ControlSession;
 use crate::Result;
 use crate::app::App;
-use crate::app::membership::{GroupState, Ledger, is_device_revoked};
+use crate::app::membership::{GroupState, MembershipHistory, is_device_revoked};
 
 const FIRST_CHECK_DELAY: Duration = Duration::from_secs(30);
 /// The interval stays at about 34 hours after this many doublings.
@@ -22,16 +22,20 @@ const MAX_DOUBLING_COUNT: u32 = 12;
 const EARLY_EXCLUSION_CHECKS: u32 = 3;
 
 /// Returns the device that signed the proof in `refusal`, which named `remover`.
-fn find_proof_signer(group_id: GroupId, refusal: &Verdict, remover: Author) -> Option<Signer> {
+fn find_proof_signer(
+    group_id: GroupId,
+    refusal: &AuthorizationResult,
+    remover: Author,
+) -> Option<Signer> {
     let (author, certificate) = match refusal {
-        Verdict::Removed(removal_proof) => {
+        AuthorizationResult::Removed(removal_proof) => {
             let removal = removal_proof.get_removal();
             (
                 removal.verify_signer(&group_id).ok()?,
                 &removal.proof.certificate,
             )
         }
-        Verdict::InviterRevoked(certificate) => {
+        AuthorizationResult::InviterRevoked(certificate) => {
             let device_id = certificate.root_entry.delegation.primary;
             (
                 Author {
@@ -52,7 +56,7 @@ fn find_proof_signer(group_id: GroupId, refusal: &Verdict, remover: Author) -> O
 impl App {
     /// Sets the time of the next check, if the membership has ended.
     pub(in crate::app) fn schedule_removal_check(&mut self, group_id: GroupId) -> Result<()> {
-        let record = self.get_record(group_id)?;
+        let record = self.get_stored_group(group_id)?;
         let doubling_count = match record.state {
             GroupState::Excluded => record
                 .removal_check_count
@@ -69,9 +73,9 @@ impl App {
         Ok(())
     }
 
-    /// Opens the control channel until a peer gives its verdict.
+    /// Opens the control channel until a peer gives its authorization result.
     pub(in crate::app) fn start_removal_check(&mut self, group_id: GroupId) -> Result<()> {
-        self.update_record(group_id, |record| {
+        self.update_stored_group(group_id, |record| {
             record.is_checking_removal = true;
             record.removal_check_count += 1;
         })?;
@@ -82,24 +86,27 @@ impl App {
     /// may not have delivered its departure, or the revocation may void it.
     pub(crate) fn recheck_departures(&mut self) -> Result<()> {
         for group_id in self.groups.registry.list_ids() {
-            let record = self.get_record(group_id)?;
+            let record = self.get_stored_group(group_id)?;
             if record.state != GroupState::Left
                 || record.keys.is_empty() && record.remover.is_none()
-                || self.has_live_leavers(group_id)?
+                || self.has_live_departed_members(group_id)?
             {
                 continue;
             }
             self.share_revoked_departure(group_id)?;
-            let (author, ledger) = (self.get_own_author(group_id)?, self.load_ledger(group_id)?);
+            let (author, history) = (
+                self.get_own_author(group_id)?,
+                self.load_membership_history(group_id)?,
+            );
             // A departure in the user's settings is final, so this device appends it if none is valid.
             let remover = match self.is_departure_shared(group_id, author.membership)? {
                 true => Some(author),
                 false => self
-                    .get_record(group_id)?
+                    .get_stored_group(group_id)?
                     .remover
-                    .or(ledger.find_leaver(author.membership)),
+                    .or(history.find_departed_member(author.membership)),
             };
-            self.update_record(group_id, |record| {
+            self.update_stored_group(group_id, |record| {
                 (record.remover, record.removal_check_count) = (remover, 0);
                 record.is_checking_removal = remover.is_some();
             })?;
@@ -112,14 +119,18 @@ impl App {
     /// that has left names no cut-offs, and the user's other devices refuse that signer's removal
     /// proof.
     pub(in crate::app) fn share_revoked_departure(&mut self, group_id: GroupId) -> Result<()> {
-        let record = self.get_record(group_id)?;
+        let record = self.get_stored_group(group_id)?;
         let (membership, remover) = (record.membership, record.remover);
         if record.state == GroupState::Left
             && self.is_primary()
             && self.is_device_linked()
             && !self.is_departure_shared(group_id, membership)?
-            && let Some(leaver) = remover.or(self.load_ledger(group_id)?.find_leaver(membership))
-            && self.list_inactive_device_ids().contains(&leaver.device_id)
+            && let Some(departed_member) = remover.or(self
+                .load_membership_history(group_id)?
+                .find_departed_member(membership))
+            && self
+                .list_inactive_device_ids()
+                .contains(&departed_member.device_id)
         {
             self.share_group(group_id)?;
         }
@@ -128,15 +139,20 @@ impl App {
 
     /// Whether this device left only because of another device's departure that a revocation has cut,
     /// or that `is_lost`. Only an acceptance ends a decline.
-    fn is_departure_void(&self, group_id: GroupId, ledger: &Ledger, is_lost: bool) -> Result<bool> {
-        let (record, roster) = (self.get_record(group_id)?, &ledger.roster);
+    fn is_departure_void(
+        &self,
+        group_id: GroupId,
+        history: &MembershipHistory,
+        is_lost: bool,
+    ) -> Result<bool> {
+        let (record, roster) = (self.get_stored_group(group_id)?, &history.roster);
         Ok(record.state == GroupState::Left
             && !roster.is_removed(&record.membership)
-            && record.remover.is_some_and(|leaver| {
+            && record.remover.is_some_and(|departed_member| {
                 // A roster that lacks the addition hides every log of the user, and shows no cut-off.
                 is_lost
-                    || roster.get_role(&leaver.membership).is_some()
-                        && roster.get_visibility(&leaver, &Default::default())
+                    || roster.get_role(&departed_member.membership).is_some()
+                        && roster.get_visibility(&departed_member, &Default::default())
                             != Visibility::Visible
             })
             && !self.is_declined(group_id)?
@@ -147,14 +163,14 @@ impl App {
     pub(in crate::app) fn cancel_departure(&mut self, group_id: GroupId) -> Result<()> {
         // Deleting the chat may have erased this device's message log, which a new entry would fork.
         self.start_generation()?;
-        self.update_record(group_id, |record| {
+        self.update_stored_group(group_id, |record| {
             (record.state, record.remover) = (GroupState::Joining, None);
             (record.is_checking_removal, record.has_synced) = (false, false);
         })?;
         self.recompute_group_state(group_id)
     }
 
-    /// Handles a verdict on a former member. A peer that accepts it may just be behind, so the
+    /// Handles an authorization result on a former member. A peer that accepts it may just be behind, so the
     /// membership resumes only if the roster shows a new one, that the exclusion or the departure
     /// is void, or that the addition outlasted a removal of its inviter. It also resumes if the removal
     /// [is lost](Self::is_removal_lost). `accepting_peer` is `None` after a refusal.
@@ -163,45 +179,45 @@ impl App {
         group_id: GroupId,
         accepting_peer: Option<Signer>,
     ) -> Result<()> {
-        let ledger = self.load_ledger(group_id)?;
+        let history = self.load_membership_history(group_id)?;
         let (is_accepted, is_lost) = match accepting_peer {
             Some(peer) => (true, self.is_removal_lost(group_id, peer)?),
             None => (false, false),
         };
-        if is_accepted && self.is_departure_void(group_id, &ledger, is_lost)? {
+        if is_accepted && self.is_departure_void(group_id, &history, is_lost)? {
             return self.cancel_departure(group_id);
         }
-        let record = self.get_record(group_id)?;
+        let record = self.get_stored_group(group_id)?;
         if is_lost && record.state == GroupState::Joining {
             self.delete_refusal_source(group_id)?;
             return self.complete_join(group_id);
         }
-        // A peer that accepts a leaver has yet to confirm that it stored the departure.
+        // A peer that accepts a departed member has yet to confirm that it stored the departure.
         if !record.is_checking_removal || is_accepted && record.state == GroupState::Left {
             return Ok(());
         }
         let is_invitation_void = self.get_details(group_id)?.is_invitation_void;
-        let (Ledger { roster, graph, .. }, own) = (&*ledger, record.membership);
+        let (MembershipHistory { roster, graph, .. }, own) = (&*history, record.membership);
         let is_void_remover = |remover: Author| {
             if is_invitation_void {
-                return !roster.may_hold_keys(&remover) || ledger.has_removed_inviter(own);
+                return !roster.may_hold_keys(&remover) || history.has_removed_inviter(own);
             }
-            roster.is_overruled(graph, &remover, &own) || ledger.has_removal_of(own)
+            roster.is_overruled(graph, &remover, &own) || history.has_removal_of(own)
         };
         let is_void = !roster.is_removed(&own) && record.remover.is_some_and(is_void_remover);
         let standing = roster.get_user_standing(&own.user_id);
         // A roster that merely lacks the end of an earlier admission shows nothing new.
         let is_added_again = matches!(standing, Standing::Active(active, _)
-            if active > own || active < own && (ledger.has_removal_of(active) || roster.is_removed(&own)));
+            if active > own || active < own && (history.has_removal_of(active) || roster.is_removed(&own)));
         let is_resumed = is_accepted && (is_void || is_added_again || is_lost);
         // The check continues with the session that passes the record on.
         if is_accepted && !is_resumed && self.record_own_exclusion(group_id)? {
             return self.recompute_group_state(group_id);
         }
-        if is_accepted && !is_resumed && self.count_inconclusive_verdict(group_id)? {
+        if is_accepted && !is_resumed && self.count_inconclusive_authorization_result(group_id)? {
             return Ok(());
         }
-        self.update_record(group_id, |record| {
+        self.update_stored_group(group_id, |record| {
             record.is_checking_removal = false;
             if is_resumed {
                 record.state = GroupState::Joining;
@@ -209,7 +225,7 @@ impl App {
         })?;
         // The state decides whether the roster is the fallback.
         if is_resumed {
-            self.groups.registry.set_cached_ledger(group_id, None);
+            self.groups.registry.set_cached_history(group_id, None);
         }
         self.update_group_channels(group_id)
     }
@@ -220,13 +236,13 @@ impl App {
     pub(super) fn may_be_from_revoked_remover(
         &mut self,
         session: &ControlSession,
-        refusal: &Verdict,
+        refusal: &AuthorizationResult,
     ) -> Result<bool> {
-        let Verdict::Removed(removal_proof) = refusal else {
+        let AuthorizationResult::Removed(removal_proof) = refusal else {
             return Ok(false);
         };
         let (roster, removal) = (
-            &self.load_ledger(session.group_id)?.roster,
+            &self.load_membership_history(session.group_id)?.roster,
             removal_proof.get_removal(),
         );
         let is_exclusion = removal.statement != Statement::Removed(removal.get_signer());
@@ -244,12 +260,12 @@ impl App {
     pub(super) fn apply_refusal(
         &mut self,
         group_id: GroupId,
-        refusal: &Verdict,
+        refusal: &AuthorizationResult,
         peer: Option<Signer>,
     ) -> Result<()> {
-        let ledger = self.load_ledger(group_id)?;
-        let Ledger { roster, graph, .. } = &*ledger;
-        let record = self.get_record(group_id)?;
+        let history = self.load_membership_history(group_id)?;
+        let MembershipHistory { roster, graph, .. } = &*history;
+        let record = self.get_stored_group(group_id)?;
         let membership = record.membership;
         let inviter = record
             .invitation
@@ -260,7 +276,7 @@ impl App {
             .chain(graph.list_inviters(membership, |_| true));
         let is_granted = roster.get_role(&membership).is_some();
         let (excluder, inviter) = match refusal {
-            Verdict::Removed(removal_proof) => {
+            AuthorizationResult::Removed(removal_proof) => {
                 let verify_remover =
                     |removed| removal_proof.verify_remover(&group_id, roster, graph, removed);
                 // A removed peer has not merged the operations that may have outlasted the removal.
@@ -284,7 +300,7 @@ impl App {
                     }),
                 )
             }
-            Verdict::InviterRevoked(proof) => {
+            AuthorizationResult::InviterRevoked(proof) => {
                 let certificate = proof.clone().verify().ok();
                 let revoked = certificate.as_ref().and_then(|certificate| {
                     let device = certificate
@@ -305,8 +321,10 @@ impl App {
         // An admin refuses an addition only after it has merged this device's operations, and could
         // exclude the user anyway. Its word therefore counts where the proof does not convince.
         let is_addition_refused = match refusal {
-            Verdict::Removed(removal_proof) => !removal_proof.names_membership(membership),
-            Verdict::InviterRevoked(_) | Verdict::Unconfirmed => true,
+            AuthorizationResult::Removed(removal_proof) => {
+                !removal_proof.names_membership(membership)
+            }
+            AuthorizationResult::InviterRevoked(_) | AuthorizationResult::Unconfirmed => true,
             _ => false,
         };
         // So does that of a repeated invitation's signer, which is the only evidence of the addition.
@@ -326,25 +344,33 @@ impl App {
             None => admin.map(|admin| (admin.author, Some(admin))),
         };
         tracing::debug!(?group_id, device_id = ?self.get_device_id(), state = ?record.state, ?excluder, ?inviter, "handling a refusal");
-        let leaver = excluder.filter(|leaver| leaver.membership == membership);
-        if let (Verdict::Removed(removal_proof), Some(leaver)) = (refusal, leaver) {
-            self.save_departure_cut_offs(group_id, leaver, removal_proof)?;
+        let departed_member =
+            excluder.filter(|departed_member| departed_member.membership == membership);
+        if let (AuthorizationResult::Removed(removal_proof), Some(departed_member)) =
+            (refusal, departed_member)
+        {
+            self.save_departure_cut_offs(group_id, departed_member, removal_proof)?;
         }
-        let record = self.get_record(group_id)?;
+        let record = self.get_stored_group(group_id)?;
         let Some((remover, signer)) = ending.filter(|_| record.is_active()) else {
             // A device that has joined still appends the departure for a member that lacks it.
-            if let Some(leaver) = leaver
-                && (!self.list_inactive_device_ids().contains(&leaver.device_id)
-                    || self.list_sharer_ids(group_id)?.contains(&leaver.device_id))
+            if let Some(departed_member) = departed_member
+                && (!self
+                    .list_inactive_device_ids()
+                    .contains(&departed_member.device_id)
+                    || self
+                        .list_sharer_ids(group_id)?
+                        .contains(&departed_member.device_id))
                 && record.state == GroupState::Left
                 && record.remover.is_some()
                 && record.keys.is_empty()
                 && !roster.is_removed(&membership)
             {
-                let remover = (leaver.device_id != self.get_device_id()).then_some(leaver);
-                return self.update_record(group_id, |record| record.remover = remover);
+                let remover =
+                    (departed_member.device_id != self.get_device_id()).then_some(departed_member);
+                return self.update_stored_group(group_id, |record| record.remover = remover);
             }
-            if matches!(refusal, Verdict::Removed(removal_proof) if removal_proof.is_departure(&group_id, membership))
+            if matches!(refusal, AuthorizationResult::Removed(removal_proof) if removal_proof.is_departure(&group_id, membership))
                 && record.state == GroupState::Member
             {
                 return self.void_late_departure(group_id);
@@ -353,7 +379,7 @@ impl App {
         };
         // As its own remover, a restored device appends the departure again if the members lose it.
         let is_own = remover == self.get_own_author(group_id)?;
-        self.update_record(group_id, |record| {
+        self.update_stored_group(group_id, |record| {
             (record.remover, record.removal_check_count) = (Some(remover), 0);
             record.state = if remover.membership == membership {
                 GroupState::Left
@@ -364,7 +390,7 @@ impl App {
         self.update_details(group_id, |details| {
             details.is_invitation_void = excluder.is_none()
         })?;
-        if let (Verdict::Removed(removal_proof), Some(_)) = (refusal, excluder) {
+        if let (AuthorizationResult::Removed(removal_proof), Some(_)) = (refusal, excluder) {
             self.save_exclusion_proof(group_id, removal_proof)?;
         }
         if let Some(signer) = signer {

@@ -13,7 +13,7 @@ use shardfeed_core::group::{Author, Change, EpochId, EpochKey, OperationBody, Ro
 use shardfeed_core::{GroupId, Instant, Topic, UserId};
 
 use crate::Result;
-use crate::app::membership::{Ledger, is_leaf};
+use crate::app::membership::{MembershipHistory, is_leaf};
 use crate::app::{App, Timer};
 
 /// The most epochs that one request or grant names.
@@ -33,12 +33,12 @@ impl App {
     pub(in crate::app) fn exchange_secrets(
         &mut self,
         group_id: GroupId,
-        ledger: &Ledger,
+        history: &MembershipHistory,
     ) -> Result<()> {
-        if self.get_record(group_id)?.role == Role::Mirror {
+        if self.get_stored_group(group_id)?.role == Role::Mirror {
             return Ok(());
         }
-        let keys = self.get_record(group_id)?.keys.iter();
+        let keys = self.get_stored_group(group_id)?.keys.iter();
         let mut missing: BTreeSet<EpochId> = keys
             .filter(|(_, key)| !key.can_read())
             .map(|(epoch_id, _)| *epoch_id)
@@ -47,7 +47,7 @@ impl App {
             let decryption_key = self.get_device_keys().derive_decryption_key();
             let own_key = decryption_key.encryption_key();
             let mut granted_keys = Vec::new();
-            for operation in ledger.roster.iter_valid_operations(&ledger.graph) {
+            for operation in history.roster.iter_valid_operations(&history.graph) {
                 match &operation.change {
                     Change::GrantSecrets {
                         encryption_key,
@@ -64,7 +64,7 @@ impl App {
                         epoch_ids,
                         encryption_key,
                     } if *encryption_key == own_key
-                        && !ledger
+                        && !history
                             .roster
                             .is_removed(&operation.source.author.membership) =>
                     {
@@ -78,7 +78,7 @@ impl App {
             }
         }
         self.request_secrets(group_id, missing)?;
-        self.list_open_requests(group_id, ledger)?
+        self.list_open_requests(group_id, history)?
             .into_iter()
             .try_for_each(|(encryption_key, epoch_ids)| {
                 self.grant_secrets(group_id, encryption_key, &epoch_ids)
@@ -173,10 +173,10 @@ impl App {
     pub(in crate::app) fn list_open_requests(
         &mut self,
         group_id: GroupId,
-        ledger: &Ledger,
+        history: &MembershipHistory,
     ) -> Result<EpochsByKey> {
         let mut requests = EpochsByKey::new();
-        for operation in ledger.roster.iter_valid_operations(&ledger.graph) {
+        for operation in history.roster.iter_valid_operations(&history.graph) {
             match &operation.change {
                 Change::RequestSecrets {
                     epoch_ids,
@@ -213,7 +213,7 @@ impl App {
         requested: &BTreeSet<EpochId>,
     ) -> Result<()> {
         let held = self
-            .get_record(group_id)?
+            .get_stored_group(group_id)?
             .keys
             .iter()
             .filter(|(epoch_id, key)| key.can_read() && requested.contains(epoch_id));

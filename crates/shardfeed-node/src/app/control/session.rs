@@ -1,7 +1,7 @@
 //! Control sessions: two devices prove who they are, then swap membership entries and epoch keys.
 //!
-//! The side that lacks the other's current key proves its identity first. What a peer sends is
-//! applied as a whole when its verdict arrives, so a device never holds an epoch's key without the
+//! The side that lacks the other's current key proves its identity first. What a peer sends is applied
+//! as a whole when its authorization result arrives, so a device never holds an epoch's key without the
 //! removals that precede the epoch.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -15,8 +15,8 @@ use shardfeed_sync::CircuitId;
 use super::admission::Transfer;
 use super::lost_removals::Signer;
 use super::message::{
-    BlindedHead, BlindedId, ControlMessage, Hello, Verdict, blind_id, compute_challenge,
-    compute_epoch_proof, create_protocol_error,
+    AuthorizationResult, BlindedHead, BlindedId, ControlMessage, Hello, blind_id,
+    compute_challenge, compute_epoch_proof, create_protocol_error,
 };
 use crate::app::handover::Handover;
 use crate::app::identity::DeviceState;
@@ -37,7 +37,7 @@ pub(in crate::app) struct ControlSession {
     is_initiator: bool,
     /// Whether the peer holds the key of any epoch that this side holds. `None` before its proofs.
     pub(in crate::app) shares_epoch: Option<bool>,
-    /// The membership that this side's hello named, which the peer's verdict concerns.
+    /// The membership that this side's hello named, which the peer's authorization result concerns.
     claimed_membership: Option<Membership>,
     pub(in crate::app) peer: Option<Author>,
     pub(in crate::app) is_peer_primary: bool,
@@ -62,10 +62,11 @@ pub(in crate::app) struct ControlSession {
     are_secrets_needed: bool,
     /// The devices for which this mirror awaits `RequestedSecrets`.
     requesters: Vec<Requester>,
-    /// Whether `outgoing` waits for that answer. The peer would discard it on closing after the verdict.
+    /// Whether `outgoing` waits for that answer. The peer would discard it on closing after the
+    /// authorization result.
     awaits_secrets: bool,
     has_answered_requesters: bool,
-    /// The peer's hello, until this side has given its verdict.
+    /// The peer's hello, until this side has given its authorization result.
     pub(in crate::app) unanswered_hello: Option<Box<Hello>>,
     received_batches: Vec<Vec<u8>>,
     received_packages: Vec<KeyPackage>,
@@ -79,10 +80,10 @@ pub(in crate::app) struct ControlSession {
     buffered_bytes: usize,
     pub(in crate::app) outgoing: VecDeque<ControlMessage>,
     is_writable: bool,
-    has_peer_verdict: bool,
-    /// The peer's verdict unless it was `Accepted`. Applying it may close the channel, so that waits
-    /// until the session ends.
-    pub(in crate::app) peer_refusal: Option<Verdict>,
+    has_peer_authorization_result: bool,
+    /// The peer's authorization result unless it was `Accepted`. Applying it may close the channel, so
+    /// that waits until the session ends.
+    pub(in crate::app) peer_refusal: Option<AuthorizationResult>,
     has_sent_acknowledgement: bool,
     is_acknowledged: bool,
     /// Whether the peer's certificate was rejected, so that its further messages are ignored.
@@ -105,7 +106,7 @@ impl ControlSession {
         compute_challenge(self.group_id, &self.handshake_hash, !self.is_initiator)
     }
 
-    /// Closing as failed discards queued messages. After a refusal, a side that owed a verdict
+    /// Closing as failed discards queued messages. After a refusal, a side that owed an authorization result
     /// therefore waits for the peer's acknowledgement.
     fn needs_acknowledgement(&self) -> bool {
         self.has_refusal && self.peer.is_some()
@@ -115,12 +116,12 @@ impl ControlSession {
         Origin::Circuit(self.circuit.0)
     }
 
-    pub(in crate::app) fn has_both_verdicts(&self) -> bool {
-        self.has_peer_verdict && self.unanswered_hello.is_none()
+    pub(in crate::app) fn has_both_results(&self) -> bool {
+        self.has_peer_authorization_result && self.unanswered_hello.is_none()
     }
 
     fn is_decided(&self) -> bool {
-        self.has_both_verdicts() && !self.handover.is_in_progress()
+        self.has_both_results() && !self.handover.is_in_progress()
     }
 
     fn is_complete(&self) -> bool {
@@ -162,7 +163,7 @@ impl App {
                 session
             }
         };
-        if session.has_both_verdicts() && session.is_writable && session.outgoing.is_empty() {
+        if session.has_both_results() && session.is_writable && session.outgoing.is_empty() {
             self.poll_handover(&mut session)?;
         }
         if session.is_decided()
@@ -193,10 +194,10 @@ impl App {
         self.finish_session(session)
     }
 
-    /// Applies the part of the peer's verdict that can close the control channel.
+    /// Applies the part of the peer's authorization result that can close the control channel.
     fn finish_session(&mut self, session: ControlSession) -> Result<()> {
         let group_id = session.group_id;
-        if !session.has_peer_verdict || self.get_record(group_id).is_err() {
+        if !session.has_peer_authorization_result || self.get_stored_group(group_id).is_err() {
             return Ok(());
         }
         if session.peer_state != DeviceState::Live {
@@ -216,16 +217,16 @@ impl App {
             delegation_number: session.peer_delegation_number,
         });
         if let Some(refusal) = &session.peer_refusal
-            && session.claimed_membership == Some(self.get_record(group_id)?.membership)
+            && session.claimed_membership == Some(self.get_stored_group(group_id)?.membership)
             && !self.may_be_from_revoked_remover(&session, refusal)?
         {
             self.apply_refusal(group_id, refusal, peer)?;
         }
         // A user that has missed its own removal cannot pass a departure on to the members.
         if let Some(peer) = session.peer.filter(|_| session.is_peer_member)
-            && self.get_record(group_id)?.state == GroupState::Left
+            && self.get_stored_group(group_id)?.state == GroupState::Left
             && self
-                .load_ledger(group_id)?
+                .load_membership_history(group_id)?
                 .roster
                 .is_removed(&peer.membership)
         {
@@ -234,14 +235,14 @@ impl App {
         // The refusal of a former member may rest on a removal that has become void since.
         if session.peer_refusal.is_some()
             && !session.is_peer_member
-            && self.get_record(group_id)?.is_checking_removal
-            && self.count_inconclusive_verdict(group_id)?
+            && self.get_stored_group(group_id)?.is_checking_removal
+            && self.count_inconclusive_authorization_result(group_id)?
         {
             return Ok(());
         }
         // The member that needs this device's secrets may be the next peer.
         if session.are_secrets_needed
-            && self.get_record(group_id)?.is_checking_removal
+            && self.get_stored_group(group_id)?.is_checking_removal
             && self.count_secret_session(group_id)?
         {
             return Ok(());
@@ -263,16 +264,16 @@ impl App {
     fn apply_retired_device_proof(&mut self, session: &ControlSession) -> Result<()> {
         let (group_id, membership) = (
             session.group_id,
-            self.get_record(session.group_id)?.membership,
+            self.get_stored_group(session.group_id)?.membership,
         );
-        if let Some(refusal @ Verdict::Removed(removal_proof)) = &session.peer_refusal
+        if let Some(refusal @ AuthorizationResult::Removed(removal_proof)) = &session.peer_refusal
             && session.peer_state == DeviceState::Retired
             && session.claimed_membership == Some(membership)
             && removal_proof.names_membership(membership)
             && !removal_proof.is_departure(&group_id, membership)
             // A revoked primary may have linked and retired it.
             && let Some(peer) = session.peer
-            && !(self.load_ledger(group_id)?.roster).has_revocation_cut_offs(&peer)
+            && !(self.load_membership_history(group_id)?.roster).has_revocation_cut_offs(&peer)
         {
             self.apply_refusal(group_id, refusal, None)?;
         }
@@ -317,7 +318,7 @@ impl App {
             buffered_bytes: 0,
             outgoing: VecDeque::new(),
             is_writable: true,
-            has_peer_verdict: false,
+            has_peer_authorization_result: false,
             peer_refusal: None,
             has_sent_acknowledgement: false,
             is_acknowledged: false,
@@ -325,7 +326,10 @@ impl App {
             handover: Handover::None,
             has_refusal: false,
         };
-        let (record, challenge) = (self.get_record(group_id)?, session.compute_own_challenge());
+        let (record, challenge) = (
+            self.get_stored_group(group_id)?,
+            session.compute_own_challenge(),
+        );
         session.opening_epochs = record.keys.iter().map(|(epoch_id, _)| *epoch_id).collect();
         let proofs = record
             .keys
@@ -362,7 +366,7 @@ impl App {
         }
         let proof = self.prove_identity(&session.compute_own_challenge())?;
         let available_epochs = self.list_available_epochs(session.group_id)?;
-        let record = self.get_record(session.group_id)?;
+        let record = self.get_stored_group(session.group_id)?;
         session.claimed_membership = Some(record.membership);
         session.has_reported_departure = self.is_departure_final(session.group_id)?;
         let hello = Hello {
@@ -439,7 +443,7 @@ impl App {
             (ControlMessage::Requesters(requesters), _)
                 if session.are_secrets_needed && !session.has_answered_requesters =>
             {
-                let record = self.get_record(session.group_id)?;
+                let record = self.get_stored_group(session.group_id)?;
                 let package = match record.state == GroupState::Member
                     || record.role == Role::Mirror
                     || session.shares_epoch != Some(true)
@@ -459,9 +463,11 @@ impl App {
                 })
             }
             (ControlMessage::Hello(hello), None) => self.handle_hello(session, hello),
-            (ControlMessage::Undecided, Some(peer)) => self.send_verdict(session, &peer, None),
+            (ControlMessage::Undecided, Some(peer)) => {
+                self.send_authorization_result(session, &peer, None)
+            }
             (ControlMessage::Batch(batch), Some(_))
-                if session.has_sent_hello() && !session.has_peer_verdict =>
+                if session.has_sent_hello() && !session.has_peer_authorization_result =>
             {
                 session.received_batches.push(batch);
                 self.charge_buffer(session, bytes)
@@ -473,7 +479,7 @@ impl App {
                 self.charge_buffer(session, bytes)
             }
             (ControlMessage::KeyPackage(package), Some(_))
-                if session.has_sent_hello() && !session.has_peer_verdict =>
+                if session.has_sent_hello() && !session.has_peer_authorization_result =>
             {
                 session.received_packages.push(package);
                 self.charge_buffer(session, bytes)
@@ -485,10 +491,10 @@ impl App {
                 session.is_acknowledged = true;
                 Ok(())
             }
-            (ControlMessage::Verdict(verdict), _)
-                if session.has_sent_hello() && !session.has_peer_verdict =>
+            (ControlMessage::AuthorizationResult(authorization_result), _)
+                if session.has_sent_hello() && !session.has_peer_authorization_result =>
             {
-                self.handle_verdict(session, verdict)
+                self.handle_authorization_result(session, authorization_result)
             }
             _ => Err(create_protocol_error(format_args!(
                 "message type {} is out of order",
@@ -502,7 +508,7 @@ impl App {
         session: &mut ControlSession,
         proofs: &BTreeSet<BlindedId>,
     ) -> Result<()> {
-        let record = self.get_record(session.group_id)?;
+        let record = self.get_stored_group(session.group_id)?;
         let challenge = session.compute_peer_challenge();
         let is_proven = |key| proofs.contains(&compute_epoch_proof(key, &challenge));
         let proven_keys = record.keys.iter().filter(|(_, key)| is_proven(key));
@@ -534,12 +540,16 @@ impl App {
         Ok(())
     }
 
-    fn handle_verdict(&mut self, session: &mut ControlSession, verdict: Verdict) -> Result<()> {
-        session.has_peer_verdict = true;
-        session.has_refusal |= !matches!(verdict, Verdict::Accepted(_));
-        let mut merged_ledger = None;
-        match verdict {
-            Verdict::Accepted(mut keys) => {
+    fn handle_authorization_result(
+        &mut self,
+        session: &mut ControlSession,
+        authorization_result: AuthorizationResult,
+    ) -> Result<()> {
+        session.has_peer_authorization_result = true;
+        session.has_refusal |= !matches!(authorization_result, AuthorizationResult::Accepted(_));
+        let mut merged_history = None;
+        match authorization_result {
+            AuthorizationResult::Accepted(mut keys) => {
                 let packages = std::mem::take(&mut session.received_packages);
                 keys.extend(self.open_key_packages(session.group_id, &packages)?);
                 let peer = session
@@ -557,13 +567,13 @@ impl App {
                     is_handover,
                 };
                 if session.peer_state == DeviceState::Live {
-                    let ledger = self.apply_transfer(session.group_id, &peer, transfer)?;
-                    self.record_refused_peer(session.group_id, &peer, &ledger)?;
+                    let history = self.apply_transfer(session.group_id, &peer, transfer)?;
+                    self.record_refused_peer(session.group_id, &peer, &history)?;
                     if is_handover {
-                        self.adopt_epochs(session.group_id, &ledger, keys)?;
+                        self.adopt_epochs(session.group_id, &history, keys)?;
                     }
-                    self.answer_postponed_handover(session, &peer, &ledger)?;
-                    merged_ledger = Some(ledger);
+                    self.answer_postponed_handover(session, &peer, &history)?;
+                    merged_history = Some(history);
                 } else {
                     self.apply_removed_device_transfer(session, &peer, transfer)?;
                 }
@@ -577,7 +587,7 @@ impl App {
             refusal => session.peer_refusal = Some(refusal),
         }
         session.peer.map_or(Ok(()), |peer| {
-            self.send_verdict(session, &peer, merged_ledger.as_deref())
+            self.send_authorization_result(session, &peer, merged_history.as_deref())
         })
     }
 
@@ -604,9 +614,9 @@ impl App {
         if self.get_peer_standing(session.group_id, &certifier)? == Standing::Revoked
             && !self.outranks_revokers(session.group_id, certifier.device_id, &authority)?
         {
-            let ledger = self.load_ledger(session.group_id)?;
+            let history = self.load_membership_history(session.group_id)?;
             let proof =
-                self.find_revocation_proof(session.group_id, &ledger, &[certifier.device_id])?;
+                self.find_revocation_proof(session.group_id, &history, &[certifier.device_id])?;
             let Some(proof) = proof.filter(|_| certifier != peer) else {
                 return Err(Error::Forbidden(format!(
                     "the peer's certificate was signed by the revoked device {}",
@@ -645,7 +655,7 @@ impl App {
             && standing != Standing::Revoked
             && !session.has_sent_hello()
             && self.is_device_linked()
-            && let certificates = self.certify_removed_siblings(session.group_id)?
+            && let certificates = self.certify_removed_own_devices(session.group_id)?
             && !certificates.is_empty()
         {
             (session.outgoing).push_back(ControlMessage::Recipients(certificates));
@@ -653,7 +663,10 @@ impl App {
         // Operations that this device lacks may put the peer on the roster.
         if matches!(standing, Standing::Active(..))
             || is_behind
-            || shares_epoch && self.load_ledger(session.group_id)?.is_addition_void(&peer)
+            || shares_epoch
+                && self
+                    .load_membership_history(session.group_id)?
+                    .is_addition_void(&peer)
         {
             self.send_hello(session)?;
         }
@@ -662,8 +675,10 @@ impl App {
             && let Some(invitation) = &hello.invitation
             && invitation.statement == Statement::Listed(peer.membership)
             && let Ok(signer) = invitation.verify_signer(&session.group_id)
-            && signer.membership == self.get_record(session.group_id)?.membership
-            && self.load_ledger(session.group_id)?.is_addition_void(&peer)
+            && signer.membership == self.get_stored_group(session.group_id)?.membership
+            && self
+                .load_membership_history(session.group_id)?
+                .is_addition_void(&peer)
         {
             self.send_hello_with_heads(session, hello.heads.clone())?;
         }
@@ -695,7 +710,7 @@ impl App {
             session.outgoing.push_back(ControlMessage::Undecided);
             return Ok(());
         }
-        self.send_verdict(session, &peer, None)
+        self.send_authorization_result(session, &peer, None)
     }
 
     /// Stores a removal from this user's root. After a rollback of its signer, a group may hold the only copy.

@@ -208,7 +208,7 @@ impl App {
     /// Runs one slice of indexing.
     pub(crate) fn handle_feed_timeout(&mut self) -> Result<()> {
         self.feed.indexing_pending_since = None;
-        self.store.save_key_copy();
+        self.store.save_value_backup();
         if !self.keeps_indexes() || self.store.is_disk_full() {
             return Ok(());
         }

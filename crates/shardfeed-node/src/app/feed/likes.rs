@@ -8,7 +8,8 @@ use shardfeed_core::crypto::compute_hash;
 use shardfeed_core::log::PayloadHeader;
 use shardfeed_core::{Hash, Topic, UserId};
 use shardfeed_store::{
-    ContentEntry, EntryFilter, LogCache, LogKind, LogRow, RecordOwner, Relation, Store, StoreError,
+    AttributeOwner, ContentEntry, EntryFilter, LogCache, LogKind, LogRow, Relation, Store,
+    StoreError,
 };
 
 use super::reactions::Reactions;
@@ -68,11 +69,11 @@ pub(super) fn read_likes_clock(store: &Store, user_id: UserId) -> Result<u64> {
 
 /// Lists the likes of `log` that it shows and that no earlier call has returned.
 fn take_new_likes(store: &mut Store, log: &LogRow) -> Result<Vec<ContentEntry>, StoreError> {
-    let (owner, length) = (RecordOwner::Log(log.key), log.get_visible_length());
-    let record = store.get_record(owner, REVIEWED_RECORD)?;
+    let (owner, length) = (AttributeOwner::Log(log.key), log.get_visible_length());
+    let record = store.get_attribute(owner, REVIEWED_RECORD)?;
     let checked_sequence: u64 = record.map_or(Ok(0), |bytes| decode_value(&bytes))?;
     if checked_sequence != length {
-        store.put_record(owner, REVIEWED_RECORD, &encode_value(&length))?;
+        store.put_attribute(owner, REVIEWED_RECORD, &encode_value(&length))?;
     }
     let (filter, mut cache) = (EntryFilter::default(), LogCache::default());
     (checked_sequence + 1..=length)

@@ -38,9 +38,12 @@ pub(in crate::app) struct DepartureState {
     ended_group_tags: BTreeSet<Hash>,
 }
 
-/// A mirror of `group_id` must not learn `twin_id`.
-fn compute_group_tag(group_id: GroupId, twin_id: GroupId) -> Hash {
-    compute_hash("shardfeed v1 ended twin", &[&group_id.0, &twin_id.0])
+/// A mirror of `group_id` must not learn `duplicate_chat_id`.
+fn compute_group_tag(group_id: GroupId, duplicate_chat_id: GroupId) -> Hash {
+    compute_hash(
+        "shardfeed v1 ended twin",
+        &[&group_id.0, &duplicate_chat_id.0],
+    )
 }
 
 impl DepartureState {
@@ -48,9 +51,9 @@ impl DepartureState {
         self.sequences.get(log_id).copied().unwrap_or(0)
     }
 
-    /// Whether `twin_id` had ended at the departure from `group_id`.
-    pub(in crate::app) fn has_ended(&self, group_id: GroupId, twin_id: GroupId) -> bool {
-        (self.ended_group_tags).contains(&compute_group_tag(group_id, twin_id))
+    /// Whether `duplicate_chat_id` had ended at the departure from `group_id`.
+    pub(in crate::app) fn has_ended(&self, group_id: GroupId, duplicate_chat_id: GroupId) -> bool {
+        (self.ended_group_tags).contains(&compute_group_tag(group_id, duplicate_chat_id))
     }
 }
 
@@ -58,7 +61,7 @@ impl App {
     /// Called when this device signs an invitation. A mirror needs this user's own to show a former
     /// member how the invitee descends from its roster.
     pub(in crate::app) fn record_own_invitation(&mut self, group_id: GroupId) -> Result<()> {
-        let record = self.get_record(group_id)?;
+        let record = self.get_stored_group(group_id)?;
         if record.get_partner().is_none()
             && let Some(invitation) = record.invitation.clone()
             && (self.find_recorded_invitation(group_id, record.membership)?).is_none()
@@ -84,22 +87,30 @@ impl App {
     /// Called before a departure. It does nothing outside a direct conversation, and on a device that
     /// has not joined or has purged its copy.
     pub(in crate::app) fn record_departure_state(&mut self, group_id: GroupId) -> Result<()> {
-        let Some(partner) = self.get_record(group_id)?.get_partner() else {
+        let Some(partner) = self.get_stored_group(group_id)?.get_partner() else {
             return Ok(());
         };
-        if self.get_record(group_id)?.keys.is_empty() || self.read_progress(group_id)?.is_complete {
+        if self.get_stored_group(group_id)?.keys.is_empty()
+            || self.read_progress(group_id)?.is_complete
+        {
             return Ok(());
         }
         let logs = self.list_message_logs(group_id, partner)?;
-        let twins = self.groups.registry.iter().filter(|(twin_id, record)| {
-            *twin_id != group_id && record.get_partner() == Some(partner) && record.has_ended()
-        });
+        let duplicate_chats = self
+            .groups
+            .registry
+            .iter()
+            .filter(|(duplicate_chat_id, record)| {
+                *duplicate_chat_id != group_id
+                    && record.get_partner() == Some(partner)
+                    && record.has_ended()
+            });
         let state = DepartureState {
             sequences: (logs.iter().take(MAX_CUT_OFFS))
                 .map(|log| (log.head.log_id, log.head.sequence))
                 .collect(),
-            ended_group_tags: (twins.take(MAX_ENDED_GROUP_COUNT))
-                .map(|(twin_id, _)| compute_group_tag(group_id, twin_id))
+            ended_group_tags: (duplicate_chats.take(MAX_ENDED_GROUP_COUNT))
+                .map(|(duplicate_chat_id, _)| compute_group_tag(group_id, duplicate_chat_id))
                 .collect(),
         };
         self.append_annotation(group_id, &Annotation::Departure(state))
@@ -120,7 +131,7 @@ impl App {
     }
 
     fn append_annotation(&mut self, group_id: GroupId, annotation: &Annotation) -> Result<()> {
-        let record = self.get_record(group_id)?;
+        let record = self.get_stored_group(group_id)?;
         let spec = LeafSpec::for_membership(group_id, &record.descriptor.derive_announcement_key())
             .with_instance(record.membership.admission);
         let body = encode_value(&(ANNOTATION_TAG, annotation));

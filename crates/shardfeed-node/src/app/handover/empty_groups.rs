@@ -1,7 +1,7 @@
 //! Detects that no member remains.
 //!
 //! A mirror then deletes the group. A device only stops offering its copy between removal checks,
-//! because a stale device of the last leaver may have added someone.
+//! because a stale device of the last departed member may have added someone.
 
 use std::collections::BTreeSet;
 
@@ -15,7 +15,7 @@ use super::message::HandoverMessage;
 use super::{GroupValue, iter_remaining_members};
 use crate::app::control::ControlSession;
 use crate::app::identity::DeviceState;
-use crate::app::membership::{GroupState, Ledger};
+use crate::app::membership::{GroupState, MembershipHistory};
 use crate::{App, Result};
 
 /// Names a topic's record of the other members on the roster when a session last showed that none remains.
@@ -45,9 +45,9 @@ fn build_reporter_name(reporter: &Author) -> GroupValue<bool> {
     REPORTER_RECORD_PREFIX.with_suffix(&key)
 }
 
-/// Collects the memberships that any operation of `ledger` adds, valid or void.
-fn collect_invitees(ledger: &Ledger) -> BTreeSet<Membership> {
-    let operations = ledger.graph.iter();
+/// Collects the memberships that any operation of `history` adds, valid or void.
+fn collect_invitees(history: &MembershipHistory) -> BTreeSet<Membership> {
+    let operations = history.graph.iter();
     (operations
         .flat_map(|operation| operation.change.get_invitees())
         .copied())
@@ -57,7 +57,7 @@ fn collect_invitees(ledger: &Ledger) -> BTreeSet<Membership> {
 impl App {
     /// Called at each recomputation, so that [`Self::has_lost_addition`] detects a later loss.
     pub(super) fn save_invitee_count(&mut self, group_id: GroupId) -> Result<()> {
-        let count = collect_invitees(&*self.load_ledger(group_id)?).len();
+        let count = collect_invitees(&*self.load_membership_history(group_id)?).len();
         if count > self.read_group_value(group_id, &INVITEE_COUNT_RECORD)? {
             self.write_group_value(group_id, &INVITEE_COUNT_RECORD, &count)?;
         }
@@ -66,8 +66,8 @@ impl App {
 
     /// Whether damage to the store has destroyed an addition, so that the roster may lack a member.
     fn has_lost_addition(&mut self, group_id: GroupId) -> Result<bool> {
-        let ledger = self.load_ledger(group_id)?;
-        let invitees = collect_invitees(&ledger);
+        let history = self.load_membership_history(group_id)?;
+        let invitees = collect_invitees(&history);
         if invitees.len() < self.read_group_value(group_id, &INVITEE_COUNT_RECORD)? {
             return Ok(true);
         }
@@ -76,7 +76,7 @@ impl App {
             let membership = self.get_log_author(&log)?.membership;
             if log.author != self.get_user_id()
                 && !invitees.contains(&membership)
-                && ledger.roster.get_role(&membership).is_none()
+                && history.roster.get_role(&membership).is_none()
             {
                 return Ok(true);
             }
@@ -95,19 +95,19 @@ impl App {
     }
 
     /// Whether `membership` is this user's, and its departure has left the group without members.
-    pub(super) fn is_last_leaver(
+    pub(super) fn is_last_departed_member(
         &mut self,
         group_id: GroupId,
         membership: Membership,
     ) -> Result<bool> {
-        let ledger = self.load_ledger(group_id)?;
+        let history = self.load_membership_history(group_id)?;
         let is_own =
             |operation: &VerifiedOperation| operation.source.author.membership == membership;
-        let frontier = ledger.roster.get_frontier();
-        Ok(membership == self.get_record(group_id)?.membership
-            && iter_remaining_members(&ledger.roster, &[]).count() == 0
-            && ledger.iter_departures().last().is_some_and(is_own)
-            && (ledger.iter_departures())
+        let frontier = history.roster.get_frontier();
+        Ok(membership == self.get_stored_group(group_id)?.membership
+            && iter_remaining_members(&history.roster, &[]).count() == 0
+            && history.iter_departures().last().is_some_and(is_own)
+            && (history.iter_departures())
                 .all(|departure| is_own(departure) || !frontier.contains(&departure.source.id)))
     }
 
@@ -140,15 +140,15 @@ impl App {
     }
 
     fn list_other_member_ids(&mut self, group_id: GroupId) -> Result<BTreeSet<UserId>> {
-        let ledger = self.load_ledger(group_id)?;
-        Ok(iter_remaining_members(&ledger.roster, &[self.get_user_id()]).collect())
+        let history = self.load_membership_history(group_id)?;
+        Ok(iter_remaining_members(&history.roster, &[self.get_user_id()]).collect())
     }
 
     /// Whether this device holds the end of its user's membership, or is the only one to append it.
     /// A setting or a removal proof does not bring the operations that precede it.
     pub(super) fn holds_own_departure(&mut self, group_id: GroupId) -> Result<bool> {
-        let ledger = self.load_ledger(group_id)?;
-        if (ledger.roster).is_removed(&self.get_record(group_id)?.membership) {
+        let history = self.load_membership_history(group_id)?;
+        if (history.roster).is_removed(&self.get_stored_group(group_id)?.membership) {
             return Ok(true);
         }
         let mut devices = self.list_devices()?.into_iter();
@@ -157,17 +157,17 @@ impl App {
             && devices.all(|device| device.is_local || device.state != DeviceState::Live))
     }
 
-    /// Returns `GroupEmpty` if no user remains in `ledger` except that of the sender `peer`.
-    /// `ledger` includes all of the sender's operations.
+    /// Returns `GroupEmpty` if no user remains in `history` except that of the sender `peer`.
+    /// `history` includes all of the sender's operations.
     pub(super) fn report_empty_group(
         &mut self,
         session: &mut ControlSession,
         peer: &Author,
-        ledger: &Ledger,
+        history: &MembershipHistory,
     ) -> Result<Option<HandoverMessage>> {
         let group_id = session.group_id;
-        let state = self.get_record(group_id)?.state;
-        let leaver_ids = match state {
+        let state = self.get_stored_group(group_id)?.state;
+        let departed_member_ids = match state {
             GroupState::Left if self.holds_own_departure(group_id)? => vec![self.get_user_id()],
             GroupState::Left | GroupState::Member => Vec::new(),
             _ => return Ok(None),
@@ -175,14 +175,17 @@ impl App {
         // The sender's user continues the group with its invitees, whose additions are void for others.
         let user_id = peer.membership.user_id;
         if user_id != self.get_user_id()
-            && (ledger.roster.iter_void_additions()).any(|addition| addition.author == user_id)
-            && (ledger.roster)
-                .compute_fallback(&self.get_record(group_id)?.descriptor, &ledger.graph)
+            && (history.roster.iter_void_additions()).any(|addition| addition.author == user_id)
+            && (history.roster)
+                .compute_fallback(&self.get_stored_group(group_id)?.descriptor, &history.graph)
                 .is_some_and(|fallback| iter_remaining_members(&fallback, &[]).count() > 0)
         {
             return Ok(None);
         }
-        let member_ids = Vec::from_iter(iter_remaining_members(&ledger.roster, &leaver_ids));
+        let member_ids = Vec::from_iter(iter_remaining_members(
+            &history.roster,
+            &departed_member_ids,
+        ));
         let is_empty = member_ids.is_empty() || self.read_progress(group_id)?.is_group_empty;
         session.owes_empty_report &= !is_empty;
         // The user of a removed device remains a member.
@@ -197,7 +200,7 @@ impl App {
 
     /// Whether the user has left, and this device would repeat a departure that becomes void.
     pub(in crate::app) fn is_departure_final(&self, group_id: GroupId) -> Result<bool> {
-        let record = self.get_record(group_id)?;
+        let record = self.get_stored_group(group_id)?;
         Ok(record.state == GroupState::Left
             && self.is_device_linked()
             && !self.is_chat_deletion_pending(group_id)?
@@ -219,7 +222,7 @@ impl App {
 
     /// Whether the control channel stays open for [`Self::start_departure_report`].
     pub(in crate::app) fn is_reporting_departure(&self, group_id: GroupId) -> Result<bool> {
-        Ok(self.get_record(group_id)?.state == GroupState::Left
+        Ok(self.get_stored_group(group_id)?.state == GroupState::Left
             && !self.is_chat_deletion_pending(group_id)?
             && DepartureReport::default() != self.read_group_value(group_id, &REPORT_RECORD)?)
     }
@@ -248,9 +251,9 @@ impl App {
         group_id: GroupId,
         reporter: &Author,
     ) -> Result<()> {
-        let ledger = self.load_ledger(group_id)?;
+        let history = self.load_membership_history(group_id)?;
         if self.is_file_mirror(group_id)
-            && ledger.roster.get_role(&reporter.membership).is_some()
+            && history.roster.get_role(&reporter.membership).is_some()
             && (self.list_joined_devices(group_id, reporter.membership.user_id)?)
                 .contains(&reporter.device_id)
         {
@@ -260,23 +263,25 @@ impl App {
         Ok(())
     }
 
-    /// Whether one of the last leavers has other devices and none of them has reported the departure.
-    /// They may have revoked the device that signed it. It also holds while an addition is lost.
+    /// Whether one of the last departed members has other devices and none of them has reported the
+    /// departure. They may have revoked the device that signed it. It also holds while an addition is
+    /// lost.
     pub(in crate::app) fn has_voidable_departure(&mut self, group_id: GroupId) -> Result<bool> {
         if self.has_lost_addition(group_id)? {
             return Ok(true);
         }
-        let ledger = self.load_ledger(group_id)?;
-        let leavers = (ledger.roster.iter_valid_operations(&ledger.graph).rev())
+        let history = self.load_membership_history(group_id)?;
+        let departed_members = (history.roster.iter_valid_operations(&history.graph).rev())
             .filter(|operation| operation.is_departure())
             .map(|operation| operation.source.author);
-        for leaver in leavers.take(AWAITED_DEPARTURE_COUNT) {
-            let (siblings, mut is_reported) =
-                (self.list_sibling_devices(group_id, &leaver)?, false);
-            for sibling in &siblings {
-                is_reported |= self.read_group_value(group_id, &build_reporter_name(sibling))?;
+        for departed_member in departed_members.take(AWAITED_DEPARTURE_COUNT) {
+            let (other_devices, mut is_reported) =
+                (self.list_other_devices(group_id, &departed_member)?, false);
+            for other_device in &other_devices {
+                is_reported |=
+                    self.read_group_value(group_id, &build_reporter_name(other_device))?;
             }
-            if !siblings.is_empty() && !is_reported {
+            if !other_devices.is_empty() && !is_reported {
                 return Ok(true);
             }
         }

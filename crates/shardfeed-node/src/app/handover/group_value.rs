@@ -6,7 +6,7 @@ use std::marker::PhantomData;
 use serde::{Serialize, de::DeserializeOwned};
 use shardfeed_core::codec::{decode_value, encode_value};
 use shardfeed_core::{GroupId, Topic};
-use shardfeed_store::{RecordOwner, StoreError};
+use shardfeed_store::{AttributeOwner, StoreError};
 
 use crate::{App, Result};
 
@@ -31,8 +31,8 @@ impl App {
         group_id: GroupId,
         name: &GroupValue<T>,
     ) -> Result<T> {
-        let owner = RecordOwner::Topic(Topic::Group(group_id));
-        let value = (self.store.get_record(owner, &name.0)?).map(|bytes| decode_value(&bytes));
+        let owner = AttributeOwner::Topic(Topic::Group(group_id));
+        let value = (self.store.get_attribute(owner, &name.0)?).map(|bytes| decode_value(&bytes));
         Ok(value
             .transpose()
             .map_err(StoreError::from)?
@@ -46,15 +46,15 @@ impl App {
         name: &GroupValue<T>,
         value: &T,
     ) -> Result<()> {
-        let owner = RecordOwner::Topic(Topic::Group(group_id));
+        let owner = AttributeOwner::Topic(Topic::Group(group_id));
         if self.read_group_value(group_id, name)? == *value {
             return Ok(());
         }
         if *value == T::default() {
-            return Ok(self.store.delete_record(owner, &name.0).map(drop)?);
+            return Ok(self.store.delete_attribute(owner, &name.0).map(drop)?);
         }
         Ok(self
             .store
-            .put_record(owner, &name.0, &encode_value(value))?)
+            .put_attribute(owner, &name.0, &encode_value(value))?)
     }
 }

@@ -9,7 +9,7 @@ use shardfeed_core::{GroupId, Hash, UserId};
 use super::{GroupValue, iter_remaining_members};
 use crate::app::control::{BlindedId, ControlSession, Hello, blind_id};
 use crate::app::identity::DeviceState;
-use crate::app::membership::{GroupState, Ledger};
+use crate::app::membership::{GroupState, MembershipHistory};
 use crate::app::mirrors::MAX_NAMED_RECIPIENTS;
 use crate::{App, Result};
 
@@ -28,10 +28,10 @@ impl App {
         session: &ControlSession,
         sender: &Author,
     ) -> Result<bool> {
-        let ledger = self.load_ledger(session.group_id)?;
-        let standing = ledger.roster.get_user_standing(&sender.membership.user_id);
+        let history = self.load_membership_history(session.group_id)?;
+        let standing = history.roster.get_user_standing(&sender.membership.user_id);
         Ok(session.peer_state != DeviceState::Revoked
-            && (matches!(standing, Standing::Active(..)) || ledger.has_left(sender.membership)))
+            && (matches!(standing, Standing::Active(..)) || history.has_left(sender.membership)))
     }
 
     /// Whether the `hello` of a former member names a secret that was requested and not granted. The last
@@ -43,16 +43,16 @@ impl App {
     ) -> Result<bool> {
         let group_id = session.group_id;
         if session.shares_epoch != Some(true)
-            || self.get_record(group_id)?.state != GroupState::Member
+            || self.get_stored_group(group_id)?.state != GroupState::Member
         {
             return Ok(false);
         }
-        let (ledger, held) = (
-            self.load_ledger(group_id)?,
+        let (history, held) = (
+            self.load_membership_history(group_id)?,
             BTreeSet::from_iter(&hello.epochs),
         );
         let mut epoch_ids = self
-            .list_open_requests(group_id, &ledger)?
+            .list_open_requests(group_id, &history)?
             .into_values()
             .flatten();
         Ok(epoch_ids.any(|id| held.contains(&(blind_id(&session.handshake_hash, &id.0), true))))
@@ -72,7 +72,7 @@ impl App {
         group_id: GroupId,
         keys: &[EpochKey],
     ) -> Result<()> {
-        let (held, mut keys) = (&self.get_record(group_id)?.keys, keys.to_vec());
+        let (held, mut keys) = (&self.get_stored_group(group_id)?.keys, keys.to_vec());
         keys.retain(|key| held.get(&key.compute_epoch_id()).is_some());
         if self.insert_epoch_keys(group_id, keys)? {
             self.recompute_group_state(group_id)?;
@@ -86,18 +86,18 @@ impl App {
     pub(in crate::app) fn adopt_epochs(
         &mut self,
         group_id: GroupId,
-        offered: &Ledger,
+        offered: &MembershipHistory,
         keys: Vec<EpochKey>,
     ) -> Result<()> {
-        if self.get_record(group_id)?.state != GroupState::Member {
+        if self.get_stored_group(group_id)?.state != GroupState::Member {
             return Ok(());
         }
-        let ledger = self.load_ledger(group_id)?;
+        let history = self.load_membership_history(group_id)?;
         let mut unknown_ids = BTreeSet::from_iter(keys.iter().map(EpochKey::compute_epoch_id));
         unknown_ids.retain(|epoch_id| {
-            !ledger.roster.is_known_epoch(epoch_id) && offered.roster.is_known_epoch(epoch_id)
+            !history.roster.is_known_epoch(epoch_id) && offered.roster.is_known_epoch(epoch_id)
         });
-        let adopted = ledger.graph.iter().filter(|operation| {
+        let adopted = history.graph.iter().filter(|operation| {
             matches!(
                 operation.change,
                 Change::StartEpoch {
@@ -124,9 +124,9 @@ impl App {
 /// Lists the members that stay after the handover of `sender`. The user of a removed device stays.
 fn list_readers(app: &mut App, session: &ControlSession, sender: &Author) -> Result<Vec<UserId>> {
     let is_leaving = session.peer_state == DeviceState::Live;
-    let leaver_id = is_leaving.then_some(sender.membership.user_id);
-    let ledger = app.load_ledger(session.group_id)?;
-    Ok(iter_remaining_members(&ledger.roster, leaver_id.as_slice()).collect())
+    let departed_member_id = is_leaving.then_some(sender.membership.user_id);
+    let history = app.load_membership_history(session.group_id)?;
+    Ok(iter_remaining_members(&history.roster, departed_member_id.as_slice()).collect())
 }
 
 /// Certifies the devices to which `sender` is asked to seal its secrets.
@@ -139,8 +139,8 @@ pub(super) fn certify_readers(
     for user_id in list_readers(app, session, sender)? {
         for device_id in app.list_joined_devices(session.group_id, user_id)? {
             let certificate = app.store.read_member_certificate(&user_id, &device_id)?;
-            let ledger = app.load_ledger(session.group_id)?;
-            if let Standing::Active(membership, _) = ledger.roster.get_user_standing(&user_id)
+            let history = app.load_membership_history(session.group_id)?;
+            if let Standing::Active(membership, _) = history.roster.get_user_standing(&user_id)
                 && (app.find_recipient_role(
                     session.group_id,
                     &Author {
@@ -182,7 +182,7 @@ pub(super) fn has_keys(
         let blinded_ids = BTreeSet::from_iter(blinded_ids);
         epoch_ids.iter().all(|id| blinded_ids.contains(id))
     };
-    if app.get_record(group_id)?.role != Role::Mirror {
+    if app.get_stored_group(group_id)?.role != Role::Mirror {
         return Ok(covers_epochs(app.list_available_epochs(group_id)?));
     }
     for user_id in list_readers(app, session, peer)? {

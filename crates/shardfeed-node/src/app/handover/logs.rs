@@ -85,11 +85,11 @@ pub(super) fn find_gap(
 }
 
 impl LogImporter {
-    /// A leaver, a retired device and a removed mirror are trusted once. Without that bound, one could
-    /// relay the messages of an excluded user for ever.
+    /// A departed member, a retired device and a removed mirror are trusted once. Without that bound,
+    /// one could relay the messages of an excluded user for ever.
     pub(super) fn new(app: &mut App, session: &ControlSession, sender: &Author) -> Result<Self> {
         let (group_id, user_id) = (session.group_id, sender.membership.user_id);
-        let roster = &app.load_ledger(group_id)?.roster;
+        let roster = &app.load_membership_history(group_id)?.roster;
         let key = encode_value(&(sender.membership, sender.device_id));
         let name = WITNESSED_RECORD_PREFIX.with_suffix(&key);
         let is_uncut = roster.get_role(&sender.membership) == Some(Role::Mirror)
@@ -169,13 +169,13 @@ impl LogImporter {
             }
             Some(log) => log,
         };
-        let ledger = app.load_ledger(group_id)?;
-        let (roster, is_revoked_user) = (&ledger.roster, self.revoked_user_id == Some(log.author));
+        let history = app.load_membership_history(group_id)?;
+        let (roster, is_revoked_user) = (&history.roster, self.revoked_user_id == Some(log.author));
         if log.kind != LogKind::Group {
             return Ok(match roster.get_user_standing(&log.author) {
                 _ if is_revoked_user => Import::Declined,
                 Standing::Active(..) => Import::Stored,
-                Standing::Removed(membership) if ledger.has_left(membership) => Import::Stored,
+                Standing::Removed(membership) if history.has_left(membership) => Import::Stored,
                 _ if self.is_sender_trusted => Import::Stored,
                 _ if log.head.sequence == 0 => Import::Dependency,
                 _ => Import::Declined,
@@ -184,13 +184,13 @@ impl LogImporter {
         let author = app.get_log_author(&log)?;
         let is_known = roster.get_role(&author.membership).is_some()
             || roster.is_removed(&author.membership)
-            || ledger.is_addition_void(&author);
-        let visibility = match ledger.get_message_visibility(&author, &log_id) {
+            || history.is_addition_void(&author);
+        let visibility = match history.get_message_visibility(&author, &log_id) {
             // A thief's departure can name entries that it writes after the revocation.
             Visibility::Until(cut_off)
                 if is_revoked_user
                     && change.previous_sequence.unwrap_or(0) < cut_off.sequence
-                    && !ledger.has_unrevoked_leaver(author.membership) =>
+                    && !history.has_unrevoked_departed_member(author.membership) =>
             {
                 roster.get_visibility(&author, &log_id)
             }
@@ -263,9 +263,9 @@ impl LogImporter {
         if let Some((log, sequence)) = accepted.filter(|_| self.is_sender_trusted)
             && sequence > app.find_agreed_sequence(session.group_id, log)?
             && let author = app.get_log_author(log)?.membership
-            && let ledger = app.load_ledger(session.group_id)?
+            && let history = app.load_membership_history(session.group_id)?
             && !(session.peer)
-                .is_some_and(|peer| is_dismissed_author(&ledger.roster, &peer.membership, &author))
+                .is_some_and(|peer| is_dismissed_author(&history.roster, &peer.membership, &author))
             && let Some(entry) = app.store.list_entries_at(log, sequence)?.first()
         {
             // A branch follows its log in the manifests, and extends the prefix.
@@ -307,8 +307,8 @@ impl LogImporter {
         if prefixes.is_empty() {
             return Ok(Receipt::Complete);
         }
-        let ledger = app.load_ledger(group_id)?;
-        if !app.may_witness(group_id, &ledger.roster)?
+        let history = app.load_membership_history(group_id)?;
+        if !app.may_witness(group_id, &history.roster)?
             || app.read_group_value(group_id, &self.witnessed_record_name)?
         {
             return Ok(Receipt::Incomplete);

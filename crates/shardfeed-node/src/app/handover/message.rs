@@ -8,8 +8,9 @@ use shardfeed_core::{BlobId, LogId};
 use crate::app::control::{BlindedHead, BlindedId};
 use crate::app::mirrors::KeyPackage;
 
-/// The receiver sends `Ready` or `GroupEmpty` before its verdict. After both verdicts the sender
-/// repeats `Manifest`, which `Request` answers, and the requested data. `Finish` and `Receipt` end it.
+/// The receiver sends `Ready` or `GroupEmpty` before its authorization result. After both authorization
+/// results the sender repeats `Manifest`, which `Request` answers, and the requested data. `Finish` and
+/// `Receipt` end it.
 #[derive(Serialize, Deserialize)]
 pub(in crate::app) enum HandoverMessage {
     /// The receiver is a member or a mirror.

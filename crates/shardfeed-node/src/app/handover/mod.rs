@@ -68,13 +68,16 @@ impl Handover {
     }
 }
 
-/// Iterates over the users on `roster` that are neither mirrors nor among `leaver_ids`.
-fn iter_remaining_members(roster: &Roster, leaver_ids: &[UserId]) -> impl Iterator<Item = UserId> {
+/// Iterates over the users on `roster` that are neither mirrors nor among `departed_member_ids`.
+fn iter_remaining_members(
+    roster: &Roster,
+    departed_member_ids: &[UserId],
+) -> impl Iterator<Item = UserId> {
     roster
         .iter_members()
         .filter(|(_, role)| *role != Role::Mirror)
         .map(|(membership, _)| membership.user_id)
-        .filter(|user_id| !leaver_ids.contains(user_id))
+        .filter(|user_id| !departed_member_ids.contains(user_id))
 }
 
 impl App {
@@ -85,7 +88,7 @@ impl App {
         peer: &Author,
         message: HandoverMessage,
     ) -> Result<()> {
-        let has_verdicts = session.has_both_verdicts();
+        let has_authorization_results = session.has_both_results();
         session.handover = match (std::mem::take(&mut session.handover), message) {
             (Handover::None, HandoverMessage::Ready) => Handover::Sending(Box::default()),
             (Handover::None, HandoverMessage::GroupEmpty { is_sender_listed }) => {
@@ -105,7 +108,7 @@ impl App {
             (Handover::Ended, _) | (Handover::Receiving(_), HandoverMessage::Cancel) => {
                 Handover::Ended
             }
-            (Handover::Receiving(mut receiver), message) if has_verdicts => {
+            (Handover::Receiving(mut receiver), message) if has_authorization_results => {
                 let answer = receiver.handle_message(self, session, peer, message)?;
                 let is_last = matches!(answer, Some(HandoverMessage::Receipt(_)));
                 session
@@ -150,9 +153,11 @@ impl App {
             && self.awaits_first_sync(group_id)
             && !session.is_peer_member
             && !session.owes_empty_report
-            && self.load_ledger(group_id)?.has_left(peer.membership)
+            && self
+                .load_membership_history(group_id)?
+                .has_left(peer.membership)
         {
-            self.finish_sync_with_leaver(group_id, &peer)?;
+            self.finish_sync_with_departed_member(group_id, &peer)?;
         }
         if !self.is_handing_over(group_id)? {
             return Ok(());
@@ -189,21 +194,24 @@ impl App {
 
     /// Called when this device holds all that the former member or removed device `peer` has. That is the history if no other
     /// device has a data channel. It is no first sync, after which a revocation would name cut-offs.
-    fn finish_sync_with_leaver(&mut self, group_id: GroupId, peer: &Author) -> Result<()> {
+    fn finish_sync_with_departed_member(&mut self, group_id: GroupId, peer: &Author) -> Result<()> {
         if !self.awaits_first_sync(group_id)
             || self
-                .get_record(group_id)?
+                .get_stored_group(group_id)?
                 .require_role(Role::Member)
                 .is_err()
         {
             return Ok(());
         }
-        let (own, ledger) = (self.get_own_author(group_id)?, self.load_ledger(group_id)?);
+        let (own, history) = (
+            self.get_own_author(group_id)?,
+            self.load_membership_history(group_id)?,
+        );
         let user_id = own.membership.user_id;
         let mut is_alone = (user_id != peer.membership.user_id
             || self.is_device_removed(&user_id, &peer.device_id)?)
-            && self.list_sibling_devices(group_id, &own)?.is_empty();
-        for (membership, _) in ledger.roster.iter_members() {
+            && self.list_other_devices(group_id, &own)?.is_empty();
+        for (membership, _) in history.roster.iter_members() {
             is_alone = is_alone
                 && ([own.membership, peer.membership].contains(&membership)
                     || !self.has_any_log(group_id, membership)?);
@@ -217,7 +225,7 @@ impl App {
 
     /// Whether a former member has supplied the history of the present membership.
     pub(super) fn has_handed_over_history(&self, group_id: GroupId) -> Result<bool> {
-        let membership = self.get_record(group_id)?.membership;
+        let membership = self.get_stored_group(group_id)?.membership;
         Ok(Some(membership) == self.read_group_value(group_id, &HISTORY_RECORD)?)
     }
 
@@ -267,13 +275,13 @@ impl App {
     ) -> Result<()> {
         let group_id = session.group_id;
         if !hello.is_member
-            || self.get_record(group_id)?.is_active() && !self.is_local_device_removed()
+            || self.get_stored_group(group_id)?.is_active() && !self.is_local_device_removed()
             || self.get_peer_standing(group_id, peer)? != Standing::Unknown
         {
             return Ok(());
         }
-        let ledger = self.load_ledger(group_id)?;
-        if ledger.roster.is_removed(&peer.membership) || ledger.is_addition_void(peer) {
+        let history = self.load_membership_history(group_id)?;
+        if history.roster.is_removed(&peer.membership) || history.is_addition_void(peer) {
             return Ok(());
         }
         session.peer_invited_role = self.find_invited_role(group_id, peer, hello)?;
@@ -281,9 +289,10 @@ impl App {
         // removed holds a safe epoch's sync key, which already gives access to all ciphertext.
         if session.peer_invited_role.is_none()
             && self.is_handing_over(group_id)?
-            && (self.get_record(group_id)?.uncopied_revocations.iter())
+            && (self.get_stored_group(group_id)?.uncopied_revocations.iter())
                 .all(|(_, device_id)| *device_id == self.get_device_id())
-            && (ledger.roster.get_safe_epochs().iter()).any(|id| session.proven_epochs.contains(id))
+            && (history.roster.get_safe_epochs().iter())
+                .any(|id| session.proven_epochs.contains(id))
         {
             (session.peer_invited_role, session.is_peer_unattested) = (Some(Role::Mirror), true);
         }
@@ -297,15 +306,15 @@ impl App {
         peer: &Author,
         hello: &Hello,
     ) -> Result<Option<Role>> {
-        let ledger = self.load_ledger(group_id)?;
+        let history = self.load_membership_history(group_id)?;
         if let Some(invitation) = &hello.invitation
-            && let Some((inviter, role)) = ledger.verify_invitation(group_id, peer, invitation)
+            && let Some((inviter, role)) = history.verify_invitation(group_id, peer, invitation)
             // Any member may have become an admin since.
             && match self.get_peer_standing(group_id, &inviter)? {
                 Standing::Active(_, role) => role >= Role::Member,
                 // The invitees of the last member's stale device continue the group.
                 Standing::Removed(left) => {
-                    left == inviter.membership && self.is_last_leaver(group_id, left)?
+                    left == inviter.membership && self.is_last_departed_member(group_id, left)?
                 }
                 _ => false,
             }
@@ -316,21 +325,24 @@ impl App {
     }
 
     /// Lists the other devices of the user of `author` that have a log in the group and are not barred.
-    fn list_sibling_devices(&mut self, group_id: GroupId, author: &Author) -> Result<Vec<Author>> {
-        let (user_id, ledger) = (author.membership.user_id, self.load_ledger(group_id)?);
-        let mut siblings = Vec::new();
+    fn list_other_devices(&mut self, group_id: GroupId, author: &Author) -> Result<Vec<Author>> {
+        let (user_id, history) = (
+            author.membership.user_id,
+            self.load_membership_history(group_id)?,
+        );
+        let mut other_devices = Vec::new();
         for device_id in BTreeSet::from_iter(self.list_joined_devices(group_id, user_id)?) {
-            let sibling = Author {
+            let other_device = Author {
                 device_id,
                 ..*author
             };
-            if sibling != *author
-                && !ledger.roster.is_device_barred(&sibling)
+            if other_device != *author
+                && !history.roster.is_device_barred(&other_device)
                 && !self.is_device_removed(&user_id, &device_id)?
             {
-                siblings.push(sibling);
+                other_devices.push(other_device);
             }
         }
-        Ok(siblings)
+        Ok(other_devices)
     }
 }

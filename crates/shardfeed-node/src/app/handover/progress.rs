@@ -29,7 +29,7 @@ const DECLINED_RECORD: GroupValue<bool> = GroupValue::new(b"handover declined");
 const SEALED_FILES_RECORD: GroupValue<bool> = GroupValue::new(b"handover sealed files");
 /// A topic's record of the membership whose departure started the present handover.
 const DEPARTURE_RECORD: GroupValue<Option<Membership>> = GroupValue::new(b"handover departure");
-/// A topic's record of the arrival positions of a leaver's writes that no other node has confirmed.
+/// A topic's record of the arrival positions of a departed member's writes that no other node has confirmed.
 const UNDELIVERED_RECORD: GroupValue<Option<RangeInclusive<u64>>> =
     GroupValue::new(b"handover undelivered");
 
@@ -56,7 +56,7 @@ impl App {
     /// Deletes this device's messages and files of a group that the user has left, without waiting
     /// for a member to take them. Those that no other node holds are lost.
     pub fn discard_group(&mut self, group_id: GroupId) -> Result<()> {
-        self.get_record(group_id)?;
+        self.get_stored_group(group_id)?;
         let mut group_ids = self.list_merged_groups(group_id);
         // A part of the conversation that the user keeps is not erased with a deleted one.
         if group_ids
@@ -67,7 +67,8 @@ impl App {
         }
         group_ids.retain(|&group_id| {
             self.is_purge_requested(group_id).unwrap_or(false)
-                || (self.get_record(group_id)).is_ok_and(|record| record.state == GroupState::Left)
+                || (self.get_stored_group(group_id))
+                    .is_ok_and(|record| record.state == GroupState::Left)
         });
         if group_ids.is_empty() {
             return Err(Reason::ChatNotEnded.to_error(format!(
@@ -85,13 +86,13 @@ impl App {
 
     /// Whether this device has no data channel, and a copy that other nodes have yet to confirm.
     pub(in crate::app) fn is_handing_over(&self, group_id: GroupId) -> Result<bool> {
-        let record = self.get_record(group_id)?;
+        let record = self.get_stored_group(group_id)?;
         if record.is_active() && !self.is_local_device_removed() {
             return self.is_repeating_handover(group_id);
         }
         let progress = self.read_progress(group_id)?;
         // A member may have witnessed the declined entries since, and lack their files. The receiver
-        // of a removed device or of a leaver may have been rolled back or revoked.
+        // of a removed device or of a departed member may have been rolled back or revoked.
         let is_offered_again = record.is_checking_removal
             && !progress.is_purge_requested
             && (self.is_local_device_removed()
@@ -113,7 +114,7 @@ impl App {
     pub(in crate::app) fn is_removed_holder(&self, group_id: GroupId) -> Result<bool> {
         Ok(self.is_local_device_removed()
             && matches!(
-                self.get_record(group_id)?.state,
+                self.get_stored_group(group_id)?.state,
                 GroupState::Member | GroupState::Excluded
             )
             && !self.is_purge_requested(group_id)?
@@ -122,22 +123,23 @@ impl App {
 
     /// Whether the user has left, and this device holds messages.
     pub(in crate::app) fn is_departed_holder(&self, group_id: GroupId) -> Result<bool> {
-        let record = self.get_record(group_id)?;
+        let record = self.get_stored_group(group_id)?;
         Ok(record.state == GroupState::Left
             && record.role != Role::Mirror
             && !self.is_group_purged(group_id)?)
     }
 
-    /// Whether this leaver has all receipts, and offers its logs only in case that their holders are lost.
+    /// Whether this departed member has all receipts, and offers its logs only in case that their
+    /// holders are lost.
     pub(super) fn is_repeating_offer(&self, group_id: GroupId) -> Result<bool> {
-        Ok(self.get_record(group_id)?.state == GroupState::Left
+        Ok(self.get_stored_group(group_id)?.state == GroupState::Left
             && self.read_progress(group_id)?.is_complete
             && !self.read_group_value(group_id, &DECLINED_RECORD)?)
     }
 
     /// Whether the group's messages are deleted after the handover. A user keeps them until it deletes the chat.
     pub(in crate::app) fn is_purge_requested(&self, group_id: GroupId) -> Result<bool> {
-        let record = self.get_record(group_id)?;
+        let record = self.get_stored_group(group_id)?;
         Ok(match record.state {
             GroupState::Member => false,
             GroupState::Left | GroupState::Excluded if record.role == Role::Mirror => true,
@@ -168,7 +170,7 @@ impl App {
     /// Whether a handover has started for the departure from the present membership. Releases up to
     /// 0.4.0 did not record that.
     pub(in crate::app) fn has_departure_record(&self, group_id: GroupId) -> Result<bool> {
-        let membership = self.get_record(group_id)?.membership;
+        let membership = self.get_stored_group(group_id)?.membership;
         Ok(Some(membership) == self.read_group_value(group_id, &DEPARTURE_RECORD)?)
     }
 
@@ -178,8 +180,8 @@ impl App {
             .map(drop)
     }
 
-    /// Stops asking for a receipt of this leaver's writes. Those that have none keep their mark until
-    /// the handover gets one.
+    /// Stops asking for a receipt of this departed member's writes. Those that have none keep their
+    /// mark until the handover gets one.
     pub(in crate::app) fn end_receipt_requests(&mut self, group_id: GroupId) -> Result<()> {
         let (topic, progress) = (Topic::Group(group_id), self.read_progress(group_id)?);
         if let Some(positions) = self.get_unconfirmed_positions(&topic)
@@ -202,7 +204,7 @@ impl App {
     /// Whether [`Self::end_receipt_requests`] has kept the mark of the entry at `position` of `topic`.
     pub(crate) fn is_undelivered(&self, topic: Topic, position: u64) -> bool {
         matches!(topic, Topic::Group(group_id)
-            if self.get_record(group_id).is_ok_and(|record| record.state != GroupState::Member)
+            if self.get_stored_group(group_id).is_ok_and(|record| record.state != GroupState::Member)
                 && (self.read_group_value(group_id, &UNDELIVERED_RECORD))
                     .is_ok_and(|positions| positions.is_some_and(|range| range.contains(&position))))
     }
@@ -212,7 +214,8 @@ impl App {
     pub(crate) fn is_empty_group(&self, topic: Topic) -> Result<bool> {
         Ok(match topic {
             Topic::Group(group_id) => {
-                (self.get_record(group_id)).is_ok_and(|record| record.state != GroupState::Member)
+                (self.get_stored_group(group_id))
+                    .is_ok_and(|record| record.state != GroupState::Member)
                     && self.read_progress(group_id)?.is_group_empty
             }
             _ => false,
@@ -231,7 +234,7 @@ impl App {
         let topic = Topic::Group(group_id);
         self.save_invitee_count(group_id)?;
         self.convert_files_for_role(group_id)?;
-        let record = self.get_record(group_id)?;
+        let record = self.get_stored_group(group_id)?;
         let (state, role, membership) = (record.state, record.role, record.membership);
         let is_direct = record.get_partner().is_some();
         match state {
@@ -301,7 +304,7 @@ impl App {
 
     /// Whether the membership has ended and the user keeps the messages. It can still delete its own on the members.
     pub(crate) fn can_hand_over_deletion(&self, group_id: GroupId) -> Result<bool> {
-        Ok(self.get_record(group_id)?.has_ended() && !self.is_purge_requested(group_id)?)
+        Ok(self.get_stored_group(group_id)?.has_ended() && !self.is_purge_requested(group_id)?)
     }
 
     /// Returns the log for a tombstone in the group. After the membership, it starts a handover for it.
@@ -344,9 +347,10 @@ impl App {
             mirror_ids.all(|mirror_id| [peer_id, self.get_user_id()].contains(mirror_id))
         } else {
             // Another device of its user may have revoked the peer, which may never connect again.
-            let siblings = self.list_sibling_devices(group_id, &peer)?;
+            let other_devices = self.list_other_devices(group_id, &peer)?;
             session.is_peer_primary
-                && (siblings.iter()).all(|sibling| session.has_removal_proof(sibling))
+                && (other_devices.iter())
+                    .all(|other_device| session.has_removal_proof(other_device))
         };
         self.write_group_value(group_id, &UNDELIVERED_RECORD, &None)?;
         let is_declined = confirmation.receipt == Receipt::WithoutLateEntries;
@@ -380,8 +384,10 @@ impl App {
         for key in &confirmation.reference_keys {
             self.add_keeper(key, keeper)?;
         }
-        // A leaver's unconfirmed writes include its departure, which only a removal proof confirms.
-        if self.get_record(group_id)?.state != GroupState::Left || self.is_local_device_removed() {
+        // A departed member's unconfirmed writes include its departure, which only a removal proof confirms.
+        if self.get_stored_group(group_id)?.state != GroupState::Left
+            || self.is_local_device_removed()
+        {
             self.handle_peer_stored(Topic::Group(group_id), confirmation.topic_position)?;
         }
         Ok(())

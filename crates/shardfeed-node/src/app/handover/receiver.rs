@@ -21,7 +21,7 @@ use crate::app::control::{
     BlindedId, ControlMessage, ControlSession, Hello, covers_operation, create_protocol_error,
 };
 use crate::app::identity::DeviceState;
-use crate::app::membership::{GroupState, Ledger};
+use crate::app::membership::{GroupState, MembershipHistory};
 use crate::{App, Result};
 
 /// How long a member that has reached another one postpones handovers for its first sync.
@@ -73,22 +73,22 @@ impl App {
         if !self.is_handover_allowed(session, peer, hello)? {
             return Ok(None);
         }
-        let ledger = self.load_ledger(group_id)?;
+        let history = self.load_membership_history(group_id)?;
         // Another device of this user that holds the departure takes the report as this device's only.
-        let own = self.get_record(group_id)?.membership;
-        let is_departed_sibling = peer.membership == own
-            && (ledger.iter_departures()).any(|departure| {
+        let own = self.get_stored_group(group_id)?.membership;
+        let is_departed_own_device = peer.membership == own
+            && (history.iter_departures()).any(|departure| {
                 departure.source.author.membership == own
                     && covers_operation(session, hello, departure)
             });
-        if (!is_behind || is_departed_sibling)
-            && let Some(report) = self.report_empty_group(session, peer, &ledger)?
+        if (!is_behind || is_departed_own_device)
+            && let Some(report) = self.report_empty_group(session, peer, &history)?
         {
             return Ok(Some(report));
         }
         let is_own_user_leaving = peer.membership.user_id == self.get_user_id()
             && session.peer_state == DeviceState::Live;
-        if self.get_record(group_id)?.state != GroupState::Member || is_own_user_leaving {
+        if self.get_stored_group(group_id)?.state != GroupState::Member || is_own_user_leaving {
             session.awaits_sender_operations = is_behind;
             return Ok(None);
         }
@@ -119,7 +119,7 @@ impl App {
         if hello.is_member
             && !hello.is_handing_over
             && self.awaits_first_sync(group_id)
-            && self.get_record(group_id)?.role != Role::Mirror
+            && self.get_stored_group(group_id)?.role != Role::Mirror
         {
             let deadline = self.now + FIRST_SYNC_TIMEOUT;
             (self.groups.first_sync_deadlines.entry(group_id)).or_insert(deadline);
@@ -127,16 +127,16 @@ impl App {
         Ok(())
     }
 
-    /// Answers a sender whose operations were unknown at its hello. `ledger` includes them, although
+    /// Answers a sender whose operations were unknown at its hello. `history` includes them, although
     /// a former member may never store them.
     pub(in crate::app) fn answer_postponed_handover(
         &mut self,
         session: &mut ControlSession,
         peer: &Author,
-        ledger: &Ledger,
+        history: &MembershipHistory,
     ) -> Result<()> {
         if session.awaits_sender_operations && session.unanswered_hello.is_some() {
-            let report = self.report_empty_group(session, peer, ledger)?;
+            let report = self.report_empty_group(session, peer, history)?;
             session
                 .outgoing
                 .extend(report.map(ControlMessage::Handover));
@@ -154,11 +154,16 @@ impl App {
         hello: &Hello,
     ) -> Result<bool> {
         if !hello.is_handing_over
-            || peer.membership != self.get_record(session.group_id)?.descriptor.founder.into()
+            || peer.membership
+                != self
+                    .get_stored_group(session.group_id)?
+                    .descriptor
+                    .founder
+                    .into()
         {
             return Ok(false);
         }
-        let roster = &self.load_ledger(session.group_id)?.roster;
+        let roster = &self.load_membership_history(session.group_id)?.roster;
         Ok(roster.has_revocation_cut_offs(peer)
             || session.peer_state != DeviceState::Revoked && !roster.is_device_unconfirmed(peer))
     }
@@ -196,7 +201,7 @@ impl Receiver {
         message: HandoverMessage,
     ) -> Result<Option<HandoverMessage>> {
         const REFUSAL: HandoverMessage = HandoverMessage::Receipt(Receipt::Incomplete);
-        if app.get_record(session.group_id)?.state != GroupState::Member
+        if app.get_stored_group(session.group_id)?.state != GroupState::Member
             || !app.is_device_linked()
             || app.is_revoked_since_hello(session, peer)?
             || !app.copy_sender_revocation(session, peer, &self.sender_certificate)?
@@ -259,7 +264,7 @@ impl Receiver {
         }
         // The receipts of a removed device were reset when its removal arrived.
         if self.receipt != Receipt::Incomplete
-            && !(app.load_ledger(session.group_id)?.roster).is_device_barred(peer)
+            && !(app.load_membership_history(session.group_id)?.roster).is_device_barred(peer)
         {
             // The sender may now delete its copy, before its departure arrives here.
             app.reset_receipts(Topic::Group(session.group_id))?;
@@ -271,7 +276,7 @@ impl Receiver {
                 && (session.peer_state == DeviceState::Live
                     || peer.membership.user_id == app.get_user_id())
             {
-                app.finish_sync_with_leaver(session.group_id, peer)?;
+                app.finish_sync_with_departed_member(session.group_id, peer)?;
             }
         }
         tracing::debug!(group_id = ?session.group_id, device_id = ?app.get_device_id(), ?peer, receipt = ?self.receipt, "answering a handover");

@@ -16,7 +16,7 @@ use crate::app::control::{
 };
 use crate::app::identity::DeviceState;
 use crate::app::membership::{
-    GroupState, Ledger, get_membership_subscription, has_final_revocation,
+    GroupState, MembershipHistory, get_membership_subscription, has_final_revocation,
 };
 use crate::app::mirrors::MAX_NAMED_RECIPIENTS;
 use crate::{App, Result};
@@ -33,9 +33,9 @@ const MAX_COPIED_REVOCATIONS: usize = 512;
 
 /// Whether the revocation of `sender` is within the limits, and was not copied before. It counts the
 /// operations, because the roster omits a revocation that the sender's own resumption outranks.
-fn can_copy_revocation(ledger: &Ledger, sender: &Author) -> bool {
+fn can_copy_revocation(history: &MembershipHistory, sender: &Author) -> bool {
     let (mut user_count, mut copied_count) = (0, 0);
-    for operation in ledger.graph.iter() {
+    for operation in history.graph.iter() {
         let Change::RevokeDevice(removal) = &operation.change else {
             continue;
         };
@@ -45,7 +45,7 @@ fn can_copy_revocation(ledger: &Ledger, sender: &Author) -> bool {
         if is_same_user && is_copy && is_final && removal.device_id == sender.device_id {
             return false;
         }
-        let mut memberships = ledger.roster.iter_active_memberships(&removal.user_id);
+        let mut memberships = history.roster.iter_active_memberships(&removal.user_id);
         user_count += usize::from(is_same_user);
         copied_count += usize::from(is_copy && memberships.next().is_none());
     }
@@ -69,12 +69,12 @@ impl ControlSession {
 impl App {
     /// Certifies the removed devices of this primary's user that have a log in the group. The
     /// roster of a former member may still list them, so that it would wait for their receipts.
-    pub(in crate::app) fn certify_removed_siblings(
+    pub(in crate::app) fn certify_removed_own_devices(
         &mut self,
         group_id: GroupId,
     ) -> Result<Vec<DeviceCertificate>> {
         let (user_id, mut certificates) = (self.get_user_id(), Vec::new());
-        if !self.is_primary() || self.get_record(group_id)?.state != GroupState::Member {
+        if !self.is_primary() || self.get_stored_group(group_id)?.state != GroupState::Member {
             return Ok(certificates);
         }
         for device_id in BTreeSet::from_iter(self.list_joined_devices(group_id, user_id)?) {
@@ -109,7 +109,7 @@ impl App {
         let (group_id, mut user_ids) = (session.group_id, BTreeSet::new());
         let previous: Option<BTreeSet<UserId>> =
             self.read_group_value(group_id, &UNDELIVERED_EXCLUSIONS_RECORD)?;
-        for operation in self.load_ledger(group_id)?.graph.iter() {
+        for operation in self.load_membership_history(group_id)?.graph.iter() {
             if let Change::Remove { membership, .. } = operation.change
                 && operation.source.author.device_id == self.get_device_id()
                 && membership.user_id != self.get_user_id()
@@ -168,10 +168,13 @@ impl App {
                 )));
             }
         };
-        let (user_id, ledger) = (peer.membership.user_id, self.load_ledger(group_id)?);
+        let (user_id, history) = (
+            peer.membership.user_id,
+            self.load_membership_history(group_id)?,
+        );
         // The primary that suspended the device, or a later one, has decided on it in that certificate.
         let delegation = hello.proof.certificate.root_entry.delegation.number;
-        if ledger.roster.iter_revocations(&user_id).any(|revocation| {
+        if history.roster.iter_revocations(&user_id).any(|revocation| {
             revocation.device_id == peer.device_id
                 && !revocation.is_retirement
                 && (!revocation.is_suspension || revocation.certifier.delegation > delegation)
@@ -190,7 +193,7 @@ impl App {
         group_id: GroupId,
         peer: &Author,
     ) -> Result<()> {
-        let record = self.get_record(group_id)?;
+        let record = self.get_stored_group(group_id)?;
         if (record.state, record.has_synced, record.member_count) == (GroupState::Member, false, 1)
             && peer.membership == record.membership
             && self.is_primary()
@@ -211,12 +214,15 @@ impl App {
         if session.peer_state == DeviceState::Revoked {
             return Ok(false);
         }
-        let (user_id, ledger) = (peer.membership.user_id, self.load_ledger(session.group_id)?);
+        let (user_id, history) = (
+            peer.membership.user_id,
+            self.load_membership_history(session.group_id)?,
+        );
         let certificate = self.store.certify_device(&user_id, peer.device_id)?;
         let record = certificate.as_ref().and_then(|stored| stored.record());
         Ok(
             record.is_some_and(|record| DeviceState::from(&record.status) == DeviceState::Revoked)
-                || has_final_revocation(&ledger.roster, peer),
+                || has_final_revocation(&history.roster, peer),
         )
     }
 
@@ -233,9 +239,9 @@ impl App {
             return Ok(true);
         }
         let (group_id, user_id) = (session.group_id, peer.membership.user_id);
-        let ledger = self.load_ledger(group_id)?;
-        if has_final_revocation(&ledger.roster, peer)
-            || !ledger.roster.is_removed(&peer.membership) && !ledger.is_addition_void(peer)
+        let history = self.load_membership_history(group_id)?;
+        if has_final_revocation(&history.roster, peer)
+            || !history.roster.is_removed(&peer.membership) && !history.is_addition_void(peer)
         {
             return Ok(true);
         }
@@ -250,7 +256,7 @@ impl App {
         let Some(proof) = proof else {
             return Ok(true);
         };
-        if !can_copy_revocation(&ledger, peer) {
+        if !can_copy_revocation(&history, peer) {
             return Ok(false);
         }
         let body = OperationBody::RevokeDevice {
@@ -283,15 +289,15 @@ impl App {
             return Ok(());
         }
         transfer.is_handover = true;
-        let mut offered_ledger = None;
+        let mut offered_history = None;
         if session.peer_state == DeviceState::Revoked {
             let savepoint = self.store.create_savepoint()?;
             let result = (self.select_third_party_batches(group_id, peer, &transfer))
-                .and_then(|batches| Ok((batches, Some(self.load_ledger(group_id)?))));
+                .and_then(|batches| Ok((batches, Some(self.load_membership_history(group_id)?))));
             self.store.rollback_savepoint(savepoint)?;
-            (transfer.batches, offered_ledger) = result?;
+            (transfer.batches, offered_history) = result?;
         }
-        let ledger = self.apply_transfer(group_id, peer, transfer)?;
+        let history = self.apply_transfer(group_id, peer, transfer)?;
         if is_admission {
             self.bar_devices(
                 &[group_id],
@@ -299,7 +305,7 @@ impl App {
             )?;
             return self.complete_join(group_id);
         }
-        self.adopt_epochs(group_id, &offered_ledger.unwrap_or(ledger), keys)
+        self.adopt_epochs(group_id, &offered_history.unwrap_or(history), keys)
     }
 
     /// Imports the batches of `transfer`, and exports what they add to the membership logs of the
@@ -311,8 +317,8 @@ impl App {
         transfer: &Transfer,
     ) -> Result<Vec<Vec<u8>>> {
         let subscription = get_membership_subscription(group_id);
-        let (ledger, position) = (
-            self.load_ledger(group_id)?,
+        let (history, position) = (
+            self.load_membership_history(group_id)?,
             self.store.read_cursor().position,
         );
         for batch in &transfer.batches {
@@ -324,7 +330,7 @@ impl App {
             if let Some(log) = self.store.get_log(&Topic::Group(group_id), &log_id)?
                 && log.kind == LogKind::Membership
                 && log.author != peer.membership.user_id
-                && (ledger.roster).get_role(&self.get_log_author(&log)?.membership)
+                && (history.roster).get_role(&self.get_log_author(&log)?.membership)
                     >= Some(Role::Mirror)
             {
                 requests.push(LogRequest {

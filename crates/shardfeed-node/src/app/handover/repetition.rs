@@ -27,7 +27,7 @@ impl App {
     }
 
     pub(super) fn is_repeating_handover(&self, group_id: GroupId) -> Result<bool> {
-        let record = self.get_record(group_id)?;
+        let record = self.get_stored_group(group_id)?;
         Ok(
             (record.state, record.role) == (GroupState::Member, Role::Mirror)
                 && record.current_epoch.is_none()

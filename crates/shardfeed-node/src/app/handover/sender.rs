@@ -245,11 +245,11 @@ impl Sender {
         }
         if self.offered.is_empty() {
             self.stage = Stage::AwaitingReceipt;
-            let ledger = app.load_ledger(session.group_id)?;
+            let history = app.load_membership_history(session.group_id)?;
             let epoch_ids = app
                 .list_available_epochs(session.group_id)?
                 .into_iter()
-                .filter(|epoch_id| ledger.roster.is_known_epoch(epoch_id))
+                .filter(|epoch_id| history.roster.is_known_epoch(epoch_id))
                 .map(|epoch_id| blind_id(&session.handshake_hash, &epoch_id.0));
             return Ok(HandoverMessage::Finish(epoch_ids.collect()));
         }
@@ -358,7 +358,7 @@ fn find_receiver(app: &mut App, session: &ControlSession) -> Result<Option<Autho
     let (group_id, user_id) = (session.group_id, peer.membership.user_id);
     let is_receiver = if app.is_local_device_removed() {
         true
-    } else if app.get_record(group_id)?.is_active() {
+    } else if app.get_stored_group(group_id)?.is_active() {
         app.is_repeating_handover(group_id)?
             && app.list_pending_mirrors(group_id)?.contains(&user_id)
     } else {

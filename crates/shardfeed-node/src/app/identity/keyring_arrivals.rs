@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use shardfeed_core::codec::{decode_value, encode_value};
 use shardfeed_core::replica::TopicChange;
 use shardfeed_core::{DeviceId, LogId, Topic, UserId};
-use shardfeed_store::{LogRow, RecordOwner, StoreError};
+use shardfeed_store::{AttributeOwner, LogRow, StoreError};
 
 use super::keyring::is_keyring;
 use super::revocation::MAX_INLINE_CUTOFFS;
@@ -63,11 +63,11 @@ impl App {
                 && let Some(log) = self.store.get_log(&change.topic, &head.log_id)?
                 && is_keyring(&log)
                 && let name = [ARRIVAL_PREFIX, &head.sequence.to_be_bytes()].concat()
-                && let owner = RecordOwner::Log(log.key)
-                && self.store.get_record(owner, &name)?.is_none()
+                && let owner = AttributeOwner::Log(log.key)
+                && self.store.get_attribute(owner, &name)?.is_none()
             {
                 let value = encode_value(&(head.sequence, self.wall_clock_ms));
-                self.store.put_record(owner, &name, &value)?;
+                self.store.put_attribute(owner, &name, &value)?;
             }
         }
         Ok(())
@@ -80,7 +80,7 @@ impl App {
         for log in logs.iter().take(MAX_INLINE_CUTOFFS) {
             let mut length = 0;
             for (_, value) in
-                (self.store).list_records(RecordOwner::Log(log.key), ARRIVAL_PREFIX)?
+                (self.store).list_records(AttributeOwner::Log(log.key), ARRIVAL_PREFIX)?
             {
                 match decode_value::<(u64, u64)>(&value).map_err(StoreError::from)? {
                     (sequence, arrival_ms) if arrival_ms < limit_ms => length = sequence,

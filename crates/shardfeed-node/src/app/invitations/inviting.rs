@@ -12,7 +12,7 @@ use shardfeed_core::{DeviceId, GroupId, Hash, LogId, UserId};
 
 use crate::Result;
 use crate::app::App;
-use crate::app::membership::{GroupState, Ledger};
+use crate::app::membership::{GroupState, MembershipHistory};
 
 shardfeed_store::define_tables! {
     const PENDING_INVITATIONS: Table<(UserId, GroupId), PendingInvitation> = ("group offers/v1", Copied, User);
@@ -80,7 +80,7 @@ impl App {
         if role != Role::Mirror {
             self.record_own_invitation(group_id)?;
         }
-        let descriptor = &self.get_record(group_id)?.descriptor;
+        let descriptor = &self.get_stored_group(group_id)?.descriptor;
         let invitation = Invitation {
             descriptor: if role == Role::Mirror {
                 descriptor.to_mirror_form()
@@ -243,18 +243,18 @@ impl App {
     /// that serve it.
     pub(in crate::app) fn update_invitation_mirrors(&mut self, group_id: GroupId) -> Result<()> {
         let invitee_ids = self.list_invitee_ids(group_id);
-        if invitee_ids.is_empty() || self.get_record(group_id)?.state != GroupState::Member {
+        if invitee_ids.is_empty() || self.get_stored_group(group_id)?.state != GroupState::Member {
             return Ok(());
         }
-        let (mirror_ids, ledger) = (
+        let (mirror_ids, history) = (
             self.list_serving_mirrors(group_id)?,
-            self.load_ledger(group_id)?,
+            self.load_membership_history(group_id)?,
         );
         for user_id in invitee_ids {
             let pending_invitation = &self.groups.pending_invitations[&(user_id, group_id)];
             if pending_invitation.invitation.preview.mirror_ids == mirror_ids
-                || ledger.roster.get_role(&pending_invitation.membership) < Some(Role::Member)
-                || ledger.roster.is_removed(&pending_invitation.membership)
+                || history.roster.get_role(&pending_invitation.membership) < Some(Role::Member)
+                || history.roster.is_removed(&pending_invitation.membership)
             {
                 continue;
             }
@@ -285,14 +285,14 @@ impl App {
     ) -> Result<()> {
         let user_id = pending_invitation.membership.user_id;
         let role = self
-            .load_ledger(group_id)?
+            .load_membership_history(group_id)?
             .roster
             .get_role(&pending_invitation.membership);
         let role = role.unwrap_or(Role::Mirror);
         pending_invitation.invitation.preview = self.build_preview(group_id, role)?;
         pending_invitation.invitation.removed_parties = self.collect_removed_parties(group_id)?;
         // Only with a mirror can the invitee join without meeting a holder of the secrets.
-        let record = self.get_record(group_id)?;
+        let record = self.get_stored_group(group_id)?;
         let key_count = if record.mirror_count > 0 && role >= Role::Member {
             MAX_ENVELOPE_KEYS
         } else {
@@ -350,22 +350,22 @@ impl App {
     }
 
     /// Withdraws the pending invitations to invitees that are not on the roster, and all pending
-    /// invitations once this user is removed. A leaver keeps them during its handover, because its
+    /// invitations once this user is removed. A departed member keeps them during its handover, because its
     /// invitees may be the only receivers.
     pub(in crate::app) fn withdraw_obsolete_invitations(
         &mut self,
         group_id: GroupId,
-        ledger: &Ledger,
+        history: &MembershipHistory,
     ) -> Result<()> {
-        let record = self.get_record(group_id)?;
+        let record = self.get_stored_group(group_id)?;
         let is_active = record.is_active()
             || record.state == GroupState::Left && self.is_handing_over(group_id)?;
         let pending_invitations = self.groups.pending_invitations.iter().filter(
             |((_, offer_group_id), pending_invitation)| {
                 *offer_group_id == group_id
                     && (!is_active
-                        || ledger.roster.is_removed(&pending_invitation.membership)
-                        || ledger
+                        || history.roster.is_removed(&pending_invitation.membership)
+                        || history
                             .roster
                             .get_role(&pending_invitation.membership)
                             .is_none())
@@ -387,23 +387,23 @@ impl App {
         group_id: GroupId,
         mirror_id: UserId,
     ) -> Result<()> {
-        let ledger = self.load_ledger(group_id)?;
+        let history = self.load_membership_history(group_id)?;
         let Standing::Active(membership, Role::Mirror) =
-            ledger.roster.get_user_standing(&mirror_id)
+            history.roster.get_user_standing(&mirror_id)
         else {
             return Ok(());
         };
         if self
-            .get_record(group_id)?
+            .get_stored_group(group_id)?
             .require_role(Role::Admin)
             .is_err()
             || !self.is_device_linked()
         {
             return Ok(());
         }
-        let valid_operations = ledger.roster.iter_valid_operations(&ledger.graph);
+        let valid_operations = history.roster.iter_valid_operations(&history.graph);
         let valid_ids = BTreeSet::from_iter(valid_operations.map(|operation| operation.source.id));
-        for operation in ledger.graph.iter() {
+        for operation in history.graph.iter() {
             let id = operation.source.id;
             if operation.change.get_invitees().contains(&membership)
                 && !valid_ids.contains(&id)
@@ -421,16 +421,16 @@ impl App {
     pub(in crate::app) fn reinstate_members(
         &mut self,
         group_id: GroupId,
-        ledger: &Ledger,
+        history: &MembershipHistory,
     ) -> Result<()> {
-        if self.get_record(group_id)?.role != Role::Admin {
+        if self.get_stored_group(group_id)?.role != Role::Admin {
             return Ok(());
         }
-        for operation in ledger.graph.iter() {
+        for operation in history.graph.iter() {
             if let Change::Remove { membership, .. } = operation.change
                 && membership.user_id != self.get_user_id()
                 && let Standing::Active(active, role) =
-                    ledger.roster.get_user_standing(&membership.user_id)
+                    history.roster.get_user_standing(&membership.user_id)
                 && active == membership
                 && !self.store.has_row(REINSTATEMENTS, &operation.source.id)?
             {

@@ -34,7 +34,7 @@ impl App {
             }
             GroupState::Invited | GroupState::Joining => {}
         }
-        self.update_record(group_id, |record| record.state = GroupState::Joining)?;
+        self.update_stored_group(group_id, |record| record.state = GroupState::Joining)?;
         self.bar_revoked_devices(group_id)?;
         self.share_group(group_id)?;
         self.recompute_group_state(group_id)?;
@@ -57,24 +57,26 @@ impl App {
         let inviter_id = invitation.attestation.get_signer().user_id;
         let group = self.verify_invitation(invitation)?;
         if !self
-            .get_record(group_id)
+            .get_stored_group(group_id)
             .is_ok_and(|record| record.is_active())
         {
             self.require_unblocked(inviter_id)?;
         }
         self.replace_unconfirmed_admission(&group, true)?;
-        if (self.get_record(group_id)).is_ok_and(|record| record.membership == group.membership) {
+        if (self.get_stored_group(group_id))
+            .is_ok_and(|record| record.membership == group.membership)
+        {
             self.withdraw_pending_decline(group_id)?;
         }
         if self
-            .get_record(group_id)
+            .get_stored_group(group_id)
             .is_ok_and(|record| record.invitation != group.invitation)
         {
             self.reopen_membership(group_id, &group)?;
         }
         self.advance_membership(group.clone())?;
         // The removal proof that ends the present admission may arrive later.
-        if self.get_record(group_id)?.membership < group.membership {
+        if self.get_stored_group(group_id)?.membership < group.membership {
             self.accept_later_admission(group)?;
         }
         self.share_removed_parties(group_id, removed_parties)?;
@@ -86,9 +88,11 @@ impl App {
     /// Handles a new invitation to a membership that this device considers ended. An exclusion may
     /// have proved void, and a departure may have reached only a member that was itself removed.
     fn reopen_membership(&mut self, group_id: GroupId, group: &SharedGroup) -> Result<()> {
-        let holds_departure = self.load_ledger(group_id)?.has_left(group.membership)
+        let holds_departure = self
+            .load_membership_history(group_id)?
+            .has_left(group.membership)
             || self.is_departure_pending(group_id)?;
-        self.update_record(group_id, |record| {
+        self.update_stored_group(group_id, |record| {
             if record.membership == group.membership && record.state != GroupState::Member {
                 record.invitation = group.invitation.clone();
                 match record.state {
@@ -107,7 +111,7 @@ impl App {
     /// Makes the control channel urgent if this device still lacks the group's keys. It has no
     /// effect before the device is linked.
     pub(in crate::app) fn prioritize_pending_join(&mut self, group_id: GroupId) -> Result<()> {
-        if self.get_record(group_id)?.state == GroupState::Joining {
+        if self.get_stored_group(group_id)?.state == GroupState::Joining {
             self.push_action(Action::PrioritizeService(Service::GroupControl(group_id)));
         }
         Ok(())
@@ -129,7 +133,7 @@ impl App {
         };
         // The group id of a mirror's form authenticates nothing, so it must match what is known.
         if self
-            .get_record(descriptor.compute_group_id())
+            .get_stored_group(descriptor.compute_group_id())
             .is_ok_and(|record| record.descriptor.to_mirror_form() != descriptor.to_mirror_form())
         {
             return Err(Error::InvalidArgument(
@@ -192,7 +196,7 @@ impl App {
         &mut self,
         group_id: GroupId,
     ) -> Result<bool> {
-        let record = self.get_record(group_id)?;
+        let record = self.get_stored_group(group_id)?;
         let (state, membership, remover) = (record.state, record.membership, record.remover);
         if !record.has_ended()
             || record.role == Role::Mirror
@@ -202,15 +206,19 @@ impl App {
             return Ok(false);
         }
         // A former member's invitation must not cancel a departure that this device has to deliver.
-        let leaver = (self.load_ledger(group_id)?.find_leaver(membership)).or(remover);
+        let departed_member = (self
+            .load_membership_history(group_id)?
+            .find_departed_member(membership))
+        .or(remover);
         if state == GroupState::Left
-            && leaver.is_none_or(|leaver| leaver.device_id == self.get_device_id())
+            && departed_member
+                .is_none_or(|departed_member| departed_member.device_id == self.get_device_id())
         {
             return Ok(false);
         }
         self.delete_deferred_invitations(group_id)?;
         self.reopen_invitations(|invitation| invitation.descriptor.compute_group_id() == group_id)?;
-        Ok(self.get_record(group_id)?.membership != membership)
+        Ok(self.get_stored_group(group_id)?.membership != membership)
     }
 
     pub(in crate::app) fn delete_deferred_invitations(&mut self, group_id: GroupId) -> Result<()> {
@@ -228,7 +236,7 @@ impl App {
                 .find_map(|key| Envelope::open(&own_id, key, &sealed))
                 && is_selected(&envelope.invitation)
                 && let Some((membership, _)) = envelope.invitation.verify_invitee()
-                && !(self.get_record(envelope.invitation.descriptor.compute_group_id()))
+                && !(self.get_stored_group(envelope.invitation.descriptor.compute_group_id()))
                     .is_ok_and(|record| record.membership >= membership)
             {
                 self.receive_envelope(envelope)?;
@@ -282,7 +290,7 @@ impl App {
         }
         let membership = group.membership;
         let has_advanced = self.advance_membership(group)?;
-        match self.get_record(group_id)?.membership.cmp(&membership) {
+        match self.get_stored_group(group_id)?.membership.cmp(&membership) {
             Ordering::Less => self.store.put_row(DEFERRED_INVITATIONS, &group_id, &())?,
             Ordering::Equal => self.share_removed_parties(group_id, removed_parties)?,
             Ordering::Greater => {}
@@ -301,10 +309,10 @@ impl App {
         group_id: GroupId,
         keys: Vec<EpochKey>,
     ) -> Result<()> {
-        if self.get_record(group_id).is_err() {
+        if self.get_stored_group(group_id).is_err() {
             return Ok(());
         }
-        self.update_record(group_id, |record| {
+        self.update_stored_group(group_id, |record| {
             for key in keys {
                 let is_confirmed = record.keys.get(&key.compute_epoch_id()).is_some();
                 if is_confirmed {

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use shardfeed_core::GroupId;
 use shardfeed_core::group::{Role, Standing, Statement};
 
-use crate::app::membership::Ledger;
+use crate::app::membership::MembershipHistory;
 use crate::{App, Result};
 
 impl App {
@@ -14,20 +14,21 @@ impl App {
     pub(in crate::app) fn repeat_pending_invitations(
         &mut self,
         group_id: GroupId,
-        ledger: &Ledger,
+        history: &MembershipHistory,
     ) -> Result<()> {
-        let (roster, own) = (&ledger.roster, self.get_own_author(group_id)?);
+        let (roster, own) = (&history.roster, self.get_own_author(group_id)?);
         let mut user_ids = self.list_requester_ids(group_id)?;
-        let record = self.get_record(group_id)?;
-        let leavers = BTreeSet::from_iter(
-            ledger
+        let record = self.get_stored_group(group_id)?;
+        let departed_members = BTreeSet::from_iter(
+            history
                 .iter_departures()
                 .map(|departure| departure.source.author.membership),
         );
-        for operation in roster.iter_valid_operations(&ledger.graph) {
+        for operation in roster.iter_valid_operations(&history.graph) {
             let signer = operation.get_signer();
-            let is_sibling = signer.membership == own.membership && *signer != own;
-            if (is_sibling || record.role == Role::Admin && leavers.contains(&signer.membership))
+            let is_own_device = signer.membership == own.membership && *signer != own;
+            if (is_own_device
+                || record.role == Role::Admin && departed_members.contains(&signer.membership))
                 && (!roster.is_device_barred(signer) || roster.is_only_retired(signer))
             {
                 let invitees = operation.change.get_invitees().iter();
@@ -37,7 +38,7 @@ impl App {
                         .map(|invitee| invitee.user_id),
                 );
                 // No operation adds the other user of a direct conversation.
-                user_ids.extend(record.get_partner().filter(|_| is_sibling));
+                user_ids.extend(record.get_partner().filter(|_| is_own_device));
             }
         }
         for user_id in user_ids {

@@ -8,7 +8,7 @@ use shardfeed_core::GroupId;
 use shardfeed_core::codec::encode_value;
 use shardfeed_core::group::{Attestation, Role, Standing, Statement};
 
-use crate::app::membership::{GroupRecord, GroupState};
+use crate::app::membership::{GroupState, StoredGroup};
 use crate::app::settings::{
     GROUP_SETTING_TAG, REGISTERS, Register, Setting, SharedGroup, compute_progress,
 };
@@ -17,7 +17,7 @@ use crate::{App, Result};
 /// Exceeds every result of [`compute_progress`].
 const RESET_VERSION_STEP: u64 = 1 << 35;
 
-impl GroupRecord {
+impl StoredGroup {
     /// Whether the held invitation and `other` are signed by different users.
     pub(in crate::app) fn has_other_inviter(&self, other: Option<&Attestation>) -> bool {
         (self.invitation.as_deref().zip(other))
@@ -55,13 +55,16 @@ impl App {
             return Ok(());
         }
         let is_dismissed = self.is_departure_pending(group_id)?
-            || self.get_record(group_id)?.state == GroupState::Invited
+            || self.get_stored_group(group_id)?.state == GroupState::Invited
                 && !self.is_listed(group_id)?;
-        let (ledger, record) = (self.load_ledger(group_id)?, self.get_record(group_id)?);
+        let (history, record) = (
+            self.load_membership_history(group_id)?,
+            self.get_stored_group(group_id)?,
+        );
         let is_earlier = group.membership < record.membership;
         let is_from_admin = record.invitation.as_ref().is_some_and(|held| {
             matches!(
-                ledger.roster.get_user_standing(&held.get_signer().user_id),
+                history.roster.get_user_standing(&held.get_signer().user_id),
                 Standing::Active(_, Role::Admin)
             )
         });
@@ -95,7 +98,7 @@ impl App {
             return Ok(());
         }
         let group_id = group.descriptor.compute_group_id();
-        self.update_record(group_id, |record| {
+        self.update_stored_group(group_id, |record| {
             if record.descriptor.is_mirror_form() {
                 record.descriptor = group.descriptor.clone();
             }
@@ -110,7 +113,7 @@ impl App {
     /// Whether this device is past the stage of `group` although no held operation shows that.
     fn is_past_unconfirmed(&mut self, group: &SharedGroup) -> Result<bool> {
         let group_id = group.descriptor.compute_group_id();
-        if !self.get_record(group_id).is_ok_and(|record| {
+        if !self.get_stored_group(group_id).is_ok_and(|record| {
             record.state != GroupState::Member
                 && (record.membership > group.membership
                     || record.membership == group.membership
@@ -119,9 +122,12 @@ impl App {
         }) {
             return Ok(false);
         }
-        let (ledger, record) = (self.load_ledger(group_id)?, self.get_record(group_id)?);
-        Ok(ledger.roster.get_role(&record.membership).is_none()
-            && !ledger.roster.is_removed(&group.membership))
+        let (history, record) = (
+            self.load_membership_history(group_id)?,
+            self.get_stored_group(group_id)?,
+        );
+        Ok(history.roster.get_role(&record.membership).is_none()
+            && !history.roster.is_removed(&group.membership))
     }
 
     /// Whether an envelope with `group` may replace the invitation to the same admission, and
@@ -133,11 +139,14 @@ impl App {
         else {
             return Ok(false);
         };
-        let (ledger, record) = (self.load_ledger(group_id)?, self.get_record(group_id)?);
+        let (history, record) = (
+            self.load_membership_history(group_id)?,
+            self.get_stored_group(group_id)?,
+        );
         Ok(matches!(invitation.statement, Statement::Invited(..))
             && (record.state != GroupState::Joining
                 || !record.has_other_inviter(Some(invitation))
-                || ledger.roster.get_role(&invitation.get_signer()).is_some()))
+                || history.roster.get_role(&invitation.get_signer()).is_some()))
     }
 }
 

@@ -9,7 +9,7 @@ use shardfeed_core::{GroupId, UserId};
 use shardfeed_store::Table;
 
 use super::commands::create_non_member_error;
-use super::history::Ledger;
+use super::history::MembershipHistory;
 use crate::{App, Error, Reason, Result};
 
 shardfeed_store::define_tables! {
@@ -66,21 +66,21 @@ impl App {
     /// Makes this user, or a junior admin, an ordinary member.
     pub fn demote_admin(&mut self, group_id: GroupId, user_id: UserId) -> Result<()> {
         self.require_group_admin(group_id)?;
-        let (author, ledger) = (
-            self.get_record(group_id)?.membership,
-            self.load_ledger(group_id)?,
+        let (author, history) = (
+            self.get_stored_group(group_id)?.membership,
+            self.load_membership_history(group_id)?,
         );
-        let target = match ledger.roster.get_user_standing(&user_id) {
+        let target = match history.roster.get_user_standing(&user_id) {
             Standing::Active(membership, Role::Admin) => membership,
             Standing::Active(..) => return Ok(()),
             _ => return Err(create_non_member_error(group_id, user_id)),
         };
-        if target != author && !ledger.roster.can_exclude(&author, &target) {
+        if target != author && !history.roster.can_exclude(&author, &target) {
             return Err(Reason::SeniorAdmin.to_error(format!(
                 "user_id {user_id} is a more senior admin of group {group_id} and cannot be demoted by this user"
             )));
         }
-        if ledger
+        if history
             .roster
             .iter_members()
             .all(|(membership, role)| role != Role::Admin || membership == target)
@@ -112,7 +112,7 @@ impl App {
         is_poster: bool,
     ) -> Result<()> {
         self.require_group_admin(group_id)?;
-        let roster = &self.load_ledger(group_id)?.roster;
+        let roster = &self.load_membership_history(group_id)?.roster;
         let Standing::Active(membership, Role::Member | Role::Admin) =
             roster.get_user_standing(&user_id)
         else {
@@ -135,7 +135,7 @@ impl App {
 
     /// Whether the group is a direct conversation with a blocked user.
     pub(crate) fn is_partner_blocked(&self, group_id: GroupId) -> Result<bool> {
-        let partner = self.get_record(group_id)?.get_partner();
+        let partner = self.get_stored_group(group_id)?.get_partner();
         partner.map_or(Ok(false), |user_id| Ok(self.store.is_blocked(&user_id)?))
     }
 
@@ -146,7 +146,7 @@ impl App {
         roster: &Roster,
     ) -> Result<()> {
         let (membership, moderation) = (
-            self.get_record(group_id)?.membership,
+            self.get_stored_group(group_id)?.membership,
             roster.get_moderation(),
         );
         let author = HiddenContent::Author(membership.user_id);
@@ -187,7 +187,7 @@ impl App {
 
     /// Fails unless this user may write a message in the group.
     pub(super) fn check_posting_right(&self, group_id: GroupId) -> Result<()> {
-        let record = self.get_record(group_id)?;
+        let record = self.get_stored_group(group_id)?;
         record.require_role(Role::Member)?;
         if self.is_user_hidden(group_id)? {
             return Err(Reason::AuthorHidden.to_error(format!(
@@ -205,8 +205,12 @@ impl App {
     }
 
     /// Returns the name in the last valid renaming that this device can decrypt.
-    pub(super) fn find_group_name(&self, group_id: GroupId, ledger: &Ledger) -> Option<String> {
-        let mut operations = ledger.roster.iter_valid_operations(&ledger.graph).rev();
+    pub(super) fn find_group_name(
+        &self,
+        group_id: GroupId,
+        history: &MembershipHistory,
+    ) -> Option<String> {
+        let mut operations = history.roster.iter_valid_operations(&history.graph).rev();
         operations.find_map(|operation| self.open_renaming(group_id, operation))
     }
 

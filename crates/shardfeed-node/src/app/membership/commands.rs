@@ -11,7 +11,7 @@ use shardfeed_core::{GroupId, UserId};
 
 use super::GroupState;
 use super::administration::parse_group_name;
-use super::stored_group::GroupRecord;
+use super::stored_group::StoredGroup;
 use crate::app::chat::NameUpdate;
 use crate::app::mirrors::await_default_mirrors;
 use crate::app::{Action, App, Service};
@@ -84,9 +84,9 @@ impl App {
         }
         let user_id = self.get_user_id();
         let descriptor = GroupDescriptor::generate(user_id, kind, name.to_owned(), &mut self.rng);
-        let group_id = self.insert_record(GroupRecord {
+        let group_id = self.insert_stored_group(StoredGroup {
             has_synced: true,
-            ..GroupRecord::new(descriptor, GroupState::Member, user_id.into())
+            ..StoredGroup::new(descriptor, GroupState::Member, user_id.into())
         })?;
         self.start_epoch(group_id)?;
         self.add_mirrors(group_id, &mirror_ids)?;
@@ -106,10 +106,10 @@ impl App {
         key: EpochKey,
     ) -> Result<GroupId> {
         let mut record =
-            GroupRecord::new(descriptor, GroupState::Member, self.get_user_id().into());
+            StoredGroup::new(descriptor, GroupState::Member, self.get_user_id().into());
         record.keys.insert(key);
         record.has_synced = true;
-        let group_id = self.insert_record(record)?;
+        let group_id = self.insert_stored_group(record)?;
         self.recompute_group_state(group_id)?;
         Ok(group_id)
     }
@@ -144,11 +144,12 @@ impl App {
         user_id: UserId,
         role: Role,
     ) -> Result<Membership> {
-        self.get_record(group_id)?.require_role(Role::Member)?;
+        self.get_stored_group(group_id)?
+            .require_role(Role::Member)?;
         self.validate_invitee(user_id)?;
         self.confirm_restart(group_id)?;
-        let ledger = self.load_ledger(group_id)?;
-        let existing = match ledger.roster.get_user_standing(&user_id) {
+        let history = self.load_membership_history(group_id)?;
+        let existing = match history.roster.get_user_standing(&user_id) {
             Standing::Active(membership, held_role) if held_role.min(Role::Member) == role => {
                 Some(membership)
             }
@@ -160,14 +161,14 @@ impl App {
             _ => None,
         };
         // Confirming a void addition keeps its membership, and with it the invitee's logs.
-        let mut void_additions = ledger
+        let mut void_additions = history
             .roster
             .iter_void_additions()
             .map(|addition| addition.membership);
         let membership = existing
             .or_else(|| void_additions.find(|membership| membership.user_id == user_id))
-            .unwrap_or_else(|| ledger.roster.get_next_membership(&user_id));
-        let record = self.get_record(group_id)?;
+            .unwrap_or_else(|| history.roster.get_next_membership(&user_id));
+        let record = self.get_stored_group(group_id)?;
         if !record
             .descriptor
             .allows_addition(record.role, &membership, role)
@@ -223,7 +224,7 @@ impl App {
         self.get_listed_record(group_id)?
             .require_role(Role::Admin)?;
         match self
-            .load_ledger(group_id)?
+            .load_membership_history(group_id)?
             .roster
             .get_user_standing(&user_id)
         {
@@ -251,12 +252,16 @@ impl App {
         self.close_join_request(group_id, user_id)?;
         let mut group_ids = Vec::new();
         for id in self
-            .list_active_twins(group_id)
+            .list_active_duplicate_chats(group_id)
             .into_iter()
             .chain([group_id])
         {
-            if let Standing::Active(..) = self.load_ledger(id)?.roster.get_user_standing(&user_id) {
-                self.get_record(id)?.require_role(Role::Admin)?;
+            if let Standing::Active(..) = self
+                .load_membership_history(id)?
+                .roster
+                .get_user_standing(&user_id)
+            {
+                self.get_stored_group(id)?.require_role(Role::Admin)?;
                 group_ids.push(id);
             }
         }
@@ -271,17 +276,19 @@ impl App {
         group_id: GroupId,
         user_id: UserId,
     ) -> Result<()> {
-        let ledger = self.load_ledger(group_id)?;
+        let history = self.load_membership_history(group_id)?;
         let own_author = self.get_own_author(group_id)?;
         let author = own_author.membership;
-        let undecided = ledger
+        let undecided = history
             .roster
             .iter_suspensions()
-            .chain(ledger.roster.iter_void_additions());
+            .chain(history.roster.iter_void_additions());
         let mut targets: BTreeSet<_> = undecided.map(|change| change.membership).collect();
         targets.retain(|membership| membership.user_id == user_id);
-        match ledger.roster.get_user_standing(&user_id) {
-            Standing::Active(..) => targets.extend(ledger.roster.iter_active_memberships(&user_id)),
+        match history.roster.get_user_standing(&user_id) {
+            Standing::Active(..) => {
+                targets.extend(history.roster.iter_active_memberships(&user_id))
+            }
             Standing::Unknown if targets.is_empty() => {
                 return Err(create_non_member_error(group_id, user_id));
             }
@@ -290,22 +297,22 @@ impl App {
         }
         if targets
             .iter()
-            .any(|target| !ledger.roster.can_exclude(&author, target))
+            .any(|target| !history.roster.can_exclude(&author, target))
         {
             return Err(Reason::SeniorAdmin.to_error(format!(
                 "user_id {user_id} is a more senior admin of group {group_id} and cannot be excluded by this user"
             )));
         }
-        if targets.contains(&self.get_record(group_id)?.descriptor.founder.into()) {
+        if targets.contains(&self.get_stored_group(group_id)?.descriptor.founder.into()) {
             return Err(Reason::SeniorAdmin.to_error(format!(
                 "user_id {user_id} is the founder of group {group_id} and cannot be excluded"
             )));
         }
         // A lifting can void another device's exclusion of an earlier admission.
-        targets.extend(ledger.roster.iter_memberships(&user_id).filter(|earlier| {
-            ledger.roster.can_exclude(&author, earlier)
-                && !ledger.has_left(*earlier)
-                && !ledger.is_removed_by(*earlier, &own_author)
+        targets.extend(history.roster.iter_memberships(&user_id).filter(|earlier| {
+            history.roster.can_exclude(&author, earlier)
+                && !history.has_left(*earlier)
+                && !history.is_removed_by(*earlier, &own_author)
         }));
         for membership in targets {
             self.append_removal(group_id, membership)?;
@@ -334,7 +341,7 @@ impl App {
     }
 }
 
-impl GroupRecord {
+impl StoredGroup {
     /// Fails unless this user is a member with at least `role`.
     pub(in crate::app) fn require_role(&self, role: Role) -> Result<()> {
         let describe =

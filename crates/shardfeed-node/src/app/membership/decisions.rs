@@ -65,7 +65,10 @@ impl App {
 
     /// Lists each user once. A decision on the membership precedes one on the messages.
     fn collect_undecided_members(&mut self, group_id: GroupId) -> Result<Vec<UndecidedMember>> {
-        let (roster, mut members) = (&self.load_ledger(group_id)?.roster, BTreeMap::new());
+        let (roster, mut members) = (
+            &self.load_membership_history(group_id)?.roster,
+            BTreeMap::new(),
+        );
         let mut insert_member = |user_id, kind, author| {
             let member = UndecidedMember {
                 user_id,
@@ -102,10 +105,10 @@ impl App {
         Ok(members.into_values().collect())
     }
 
-    /// Stores the length of [`Self::list_undecided_members`] in the details of the group and of its twins,
-    /// which list the same late messages.
+    /// Stores the length of [`Self::list_undecided_members`] in the details of the group and of its
+    /// duplicate chats, which list the same late messages.
     pub(in crate::app) fn update_undecided_count(&mut self, group_id: GroupId) -> Result<()> {
-        for group_id in [vec![group_id], self.list_active_twins(group_id)].concat() {
+        for group_id in [vec![group_id], self.list_active_duplicate_chats(group_id)].concat() {
             let count = self.collect_undecided_members(group_id)?.len();
             self.update_details(group_id, |details| details.undecided_count = count)?;
         }
@@ -134,7 +137,7 @@ impl App {
         }
         check_member_count(
             group_id,
-            self.get_record(group_id)?.member_count + admitted_ids.len(),
+            self.get_stored_group(group_id)?.member_count + admitted_ids.len(),
         )?;
         for &user_id in &admitted_ids {
             self.invite_member(group_id, user_id)?;
@@ -148,10 +151,10 @@ impl App {
         self.get_listed_record(group_id)?
             .require_role(Role::Admin)?;
         self.require_active_device()?;
-        let ledger = self.load_ledger(group_id)?;
-        let mut removal_ids: Vec<Hash> = ledger
+        let history = self.load_membership_history(group_id)?;
+        let mut removal_ids: Vec<Hash> = history
             .roster
-            .iter_valid_operations(&ledger.graph)
+            .iter_valid_operations(&history.graph)
             .filter(|operation| operation.change.get_removed_user() == Some(author))
             .map(|operation| operation.source.id)
             .collect();
@@ -160,7 +163,7 @@ impl App {
                 "group {group_id} has no removal, demotion or revocation of user_id {author}"
             )));
         }
-        removal_ids.retain(|removal_id| !ledger.roster.is_lifted(removal_id));
+        removal_ids.retain(|removal_id| !history.roster.is_lifted(removal_id));
         if removal_ids.is_empty() {
             return Ok(());
         }
@@ -171,7 +174,9 @@ impl App {
         }
         // Discarding a reset must not make the links before it work again.
         let count_resets = |roster: &Roster| roster.get_moderation().count_invite_url_resets();
-        if count_resets(&self.load_ledger(group_id)?.roster) < count_resets(&ledger.roster) {
+        if count_resets(&self.load_membership_history(group_id)?.roster)
+            < count_resets(&history.roster)
+        {
             self.append_operation(
                 group_id,
                 OperationBody::Administer(AdminAction::ResetInviteUrls),
@@ -190,15 +195,15 @@ impl App {
         group_id: GroupId,
         removal_ids: &[Hash],
     ) -> Result<()> {
-        let (ledger, own) = (
-            self.load_ledger(group_id)?,
-            self.get_record(group_id)?.membership,
+        let (history, own) = (
+            self.load_membership_history(group_id)?,
+            self.get_stored_group(group_id)?.membership,
         );
-        let roster = &ledger.roster;
+        let roster = &history.roster;
         let action = AdminAction::LiftSuspensions(removal_ids.to_vec());
         let lifted = self.preview_operation(group_id, OperationBody::Administer(action))?;
         // A user's record of its exclusion by a demoted admin is liftable, but is not listed as a suspension.
-        let recorded: BTreeSet<_> = (roster.iter_valid_operations(&ledger.graph))
+        let recorded: BTreeSet<_> = (roster.iter_valid_operations(&history.graph))
             .filter_map(|operation| match operation.change {
                 Change::Remove { membership, .. } => operation.excluder.map(|_| membership),
                 _ => None,
@@ -208,7 +213,7 @@ impl App {
             roster.is_suspended(membership) || recorded.contains(membership)
         };
         let user_ids =
-            (ledger.graph.iter()).filter_map(|operation| operation.change.get_removed_user());
+            (history.graph.iter()).filter_map(|operation| operation.change.get_removed_user());
         let mut superseded = BTreeSet::new();
         for user_id in BTreeSet::from_iter(user_ids) {
             if roster.iter_active_memberships(&user_id).next().is_some() {
@@ -249,8 +254,11 @@ impl App {
     /// Returns what admins have hidden.
     pub fn get_hidden_messages(&mut self, group_id: GroupId) -> Result<HiddenMessages> {
         self.get_listed_record(group_id)?;
-        let (ledger, mut hidden) = (self.load_ledger(group_id)?, HiddenMessages::default());
-        for content in ledger.roster.get_moderation().get_hidden_content() {
+        let (history, mut hidden) = (
+            self.load_membership_history(group_id)?,
+            HiddenMessages::default(),
+        );
+        for content in history.roster.get_moderation().get_hidden_content() {
             match *content {
                 HiddenContent::Entry(entry_id) => hidden.entry_ids.push(entry_id),
                 HiddenContent::Author(user_id) => hidden.authors.push(user_id),
@@ -294,8 +302,8 @@ impl App {
         is_hidden: bool,
     ) -> Result<()> {
         self.require_group_admin(group_id)?;
-        let ledger = self.load_ledger(group_id)?;
-        if ledger
+        let history = self.load_membership_history(group_id)?;
+        if history
             .roster
             .get_moderation()
             .get_hidden_content()

@@ -8,7 +8,7 @@ use shardfeed_core::group::{Author, Membership, Role, Standing, Statement};
 use shardfeed_core::{DeviceId, GroupId, Topic, UserId};
 
 use super::GroupState;
-use crate::app::control::{ControlSession, Verdict};
+use crate::app::control::{AuthorizationResult, ControlSession};
 use crate::app::identity::DeviceState;
 use crate::{App, Error, Result};
 
@@ -55,7 +55,7 @@ impl App {
         self.get_listed_record(group_id)?;
         let mut joined_ids = Vec::new();
         for group_id in self.list_merged_groups(group_id) {
-            let state = self.get_record(group_id)?.state;
+            let state = self.get_stored_group(group_id)?.state;
             if is_selected(state) {
                 self.leave_single_group(group_id)?;
                 joined_ids.extend((state == GroupState::Member).then_some(group_id));
@@ -81,11 +81,11 @@ impl App {
     }
 
     pub(in crate::app) fn leave_single_group(&mut self, group_id: GroupId) -> Result<()> {
-        let state = self.get_record(group_id)?.state;
+        let state = self.get_stored_group(group_id)?.state;
         if state != GroupState::Left {
             // A departure from an earlier admission would not replace that one in the user's settings.
             if let Some(group) = self.read_later_admission(group_id)? {
-                self.update_record(group_id, |record| {
+                self.update_stored_group(group_id, |record| {
                     (record.membership, record.invitation) = (group.membership, group.invitation)
                 })?;
             }
@@ -93,7 +93,7 @@ impl App {
             self.start_departure_wait(group_id)?;
             self.mark_departure_pending(group_id)?;
             // A decline needs no report, and an acceptance can withdraw it.
-            if state != GroupState::Invited || !self.get_record(group_id)?.keys.is_empty() {
+            if state != GroupState::Invited || !self.get_stored_group(group_id)?.keys.is_empty() {
                 self.publish_device_departure(group_id)?;
             }
         } else if self.is_departure_unverified(group_id)? {
@@ -117,7 +117,7 @@ impl App {
     ) -> Result<()> {
         let expected = (GroupState::Left, membership, None);
         if !self
-            .get_record(group_id)
+            .get_stored_group(group_id)
             .is_ok_and(|record| (record.state, record.membership, record.remover) == expected)
         {
             return Ok(());
@@ -130,8 +130,11 @@ impl App {
         let may_append = if is_own {
             self.is_rolled_back()
         } else {
-            !self.get_record(group_id)?.keys.is_empty()
-                && !self.load_ledger(group_id)?.roster.is_removed(&membership)
+            !self.get_stored_group(group_id)?.keys.is_empty()
+                && !self
+                    .load_membership_history(group_id)?
+                    .roster
+                    .is_removed(&membership)
         };
         if may_append {
             self.mark_departure_pending(group_id)?;
@@ -171,7 +174,7 @@ impl App {
     /// Lists the removed devices among [`Self::list_sharer_ids`], if this device has never joined and
     /// knows of the departure only from the settings.
     fn list_removed_sharer_ids(&self, group_id: GroupId) -> Result<Vec<DeviceId>> {
-        let record = self.get_record(group_id)?;
+        let record = self.get_stored_group(group_id)?;
         if (record.state, record.remover) != (GroupState::Left, None)
             || !record.keys.is_empty()
             || record.role == Role::Mirror
@@ -188,7 +191,7 @@ impl App {
 
     /// Whether this device has never joined the group, and knows of the departure from another one.
     pub(in crate::app) fn is_departure_adopted(&self, group_id: GroupId) -> Result<bool> {
-        Ok(self.get_record(group_id)?.keys.is_empty()
+        Ok(self.get_stored_group(group_id)?.keys.is_empty()
             && !self.list_sharer_ids(group_id)?.is_empty())
     }
 
@@ -218,7 +221,7 @@ impl App {
             if self.is_device_linked()
                 && self.can_export_topic(&Topic::Group(group_id))
                 && self.is_departure_pending(group_id)?
-                && !self.get_record(group_id)?.keys.is_empty()
+                && !self.get_stored_group(group_id)?.keys.is_empty()
                 && (self.list_merged_groups(group_id).into_iter()).any(&is_exported)
             {
                 group_ids.push(group_id);
@@ -228,9 +231,10 @@ impl App {
     }
 
     /// Whether the user may invite, and this device may lack some of its operations: it was restored
-    /// once, or [has a sibling](Self::has_uncut_sibling). No member's operations precede an export.
+    /// once, or [has another device of its user](Self::has_uncut_own_device). No member's operations
+    /// precede an export.
     fn may_void_additions(&mut self, group_id: GroupId) -> Result<bool> {
-        let record = self.get_record(group_id)?;
+        let record = self.get_stored_group(group_id)?;
         let may_invite = record.role == Role::Admin
             || (record.descriptor).allows_addition(
                 record.role,
@@ -240,25 +244,28 @@ impl App {
             || !(self.list_announced_heads(group_id, record.membership)?).is_empty();
         Ok(may_invite
             && (!self.is_only_generation(&self.list_inactive_device_ids())?
-                || self.has_uncut_sibling(group_id)?))
+                || self.has_uncut_own_device(group_id)?))
     }
 
     /// Whether the user has another device whose valid operations this one may lack. A revocation's
     /// cut-offs already void those that this device did not hold.
-    fn has_uncut_sibling(&mut self, group_id: GroupId) -> Result<bool> {
-        let (own, ledger) = (self.get_own_author(group_id)?, self.load_ledger(group_id)?);
+    fn has_uncut_own_device(&mut self, group_id: GroupId) -> Result<bool> {
+        let (own, history) = (
+            self.get_own_author(group_id)?,
+            self.load_membership_history(group_id)?,
+        );
         Ok(self.list_devices()?.iter().any(|device| {
             let device_id = device.device_id;
             !device.is_local
                 && (device.state != DeviceState::Revoked
-                    || !(ledger.roster).has_revocation_cut_offs(&Author { device_id, ..own }))
+                    || !(history.roster).has_revocation_cut_offs(&Author { device_id, ..own }))
         }))
     }
 
     /// Whether the departure waits for the user's settings, or came from them and waits until the
     /// first removal check for its removal proof. A second departure can void operations.
     pub(in crate::app) fn is_departure_deferred(&self, group_id: GroupId) -> Result<bool> {
-        let record = self.get_record(group_id)?;
+        let record = self.get_stored_group(group_id)?;
         Ok(self.get_departure_delay(group_id)?.is_some()
             || record.state == GroupState::Left
                 && record.removal_check_count == 0
@@ -267,7 +274,7 @@ impl App {
 
     /// Lists the devices whose settings brought the departure from the present admission.
     pub(in crate::app) fn list_sharer_ids(&self, group_id: GroupId) -> Result<Vec<DeviceId>> {
-        let admission = self.get_record(group_id)?.membership.admission;
+        let admission = self.get_stored_group(group_id)?.membership.admission;
         let sharers = self
             .store
             .list_prefixed_rows(DEPARTURE_SHARERS, &group_id)?;
@@ -288,21 +295,27 @@ impl App {
 
     /// Whether this device left only on the word of other devices, all of which are live. A revocation
     /// of any other device then cannot void the departure.
-    pub(in crate::app) fn has_live_leavers(&self, group_id: GroupId) -> Result<bool> {
-        let (record, inactive_ids) = (self.get_record(group_id)?, self.list_inactive_device_ids());
-        let leaver_ids = match record.remover {
+    pub(in crate::app) fn has_live_departed_members(&self, group_id: GroupId) -> Result<bool> {
+        let (record, inactive_ids) = (
+            self.get_stored_group(group_id)?,
+            self.list_inactive_device_ids(),
+        );
+        let departed_member_ids = match record.remover {
             Some(remover) if remover.device_id == self.get_device_id() => return Ok(false),
             Some(remover) => vec![remover.device_id],
             None => self.list_sharer_ids(group_id)?,
         };
-        Ok(!leaver_ids.is_empty() && leaver_ids.iter().all(|id| !inactive_ids.contains(id)))
+        Ok(!departed_member_ids.is_empty()
+            && departed_member_ids
+                .iter()
+                .all(|id| !inactive_ids.contains(id)))
     }
 
     /// Makes this device append the departure, unless a member answers with its removal proof.
     pub(in crate::app) fn mark_departure_pending(&mut self, group_id: GroupId) -> Result<()> {
         self.save_pending_invitees(group_id)?;
         let author = self.get_own_author(group_id)?;
-        self.update_record(group_id, |record| {
+        self.update_stored_group(group_id, |record| {
             record.state = GroupState::Left;
             record.remover = Some(author);
             record.removal_check_count = 0;
@@ -313,25 +326,25 @@ impl App {
     /// Whether the user left on this device and no held operation ends the membership.
     pub(in crate::app) fn is_departure_pending(&mut self, group_id: GroupId) -> Result<bool> {
         let author = self.get_own_author(group_id)?;
-        let record = self.get_record(group_id)?;
+        let record = self.get_stored_group(group_id)?;
         Ok(record.state == GroupState::Left
             && record.remover == Some(author)
             && !self
-                .load_ledger(group_id)?
+                .load_membership_history(group_id)?
                 .roster
                 .is_removed(&author.membership))
     }
 
     /// Whether the user has left and no member has confirmed this device's last operations.
     pub(super) fn is_departure_unconfirmed(&self, group_id: GroupId) -> Result<bool> {
-        Ok(self.get_record(group_id)?.state == GroupState::Left
+        Ok(self.get_stored_group(group_id)?.state == GroupState::Left
             && self.has_unconfirmed_writes(&Topic::Group(group_id)))
     }
 
     /// Records that another user's device ended `session` with the proof of the departure.
     pub(in crate::app) fn confirm_departure(&mut self, session: &ControlSession) -> Result<()> {
         let group_id = session.group_id;
-        if !matches!(session.peer_refusal, Some(Verdict::Removed(_)))
+        if !matches!(session.peer_refusal, Some(AuthorizationResult::Removed(_)))
             || !self.is_departure_unconfirmed(group_id)?
         {
             return Ok(());
@@ -360,8 +373,11 @@ impl App {
 
     fn append_departure(&mut self, group_id: GroupId) -> Result<()> {
         self.confirm_own_device(group_id)?;
-        let (author, ledger) = (self.get_own_author(group_id)?, self.load_ledger(group_id)?);
-        if ledger.roster.is_device_barred(&author) {
+        let (author, history) = (
+            self.get_own_author(group_id)?,
+            self.load_membership_history(group_id)?,
+        );
+        if history.roster.is_device_barred(&author) {
             return Ok(());
         }
         self.appoint_successor(group_id)?;
@@ -370,18 +386,18 @@ impl App {
         }
         let current = author.membership;
         // A lifting would restore a suspended admission.
-        let older = ledger
+        let older = history
             .roster
             .iter_memberships(&current.user_id)
             .filter(|membership| {
                 *membership < current
-                    && (!ledger.roster.is_removed(membership)
-                        || ledger.roster.is_suspended(membership))
+                    && (!history.roster.is_removed(membership)
+                        || history.roster.is_suspended(membership))
             });
         let invitees = self.take_pending_invitees(group_id)?;
         self.repeat_appointments(group_id, &invitees)?;
         for membership in older.chain([current]) {
-            self.update_record(group_id, |record| record.membership = membership)?;
+            self.update_stored_group(group_id, |record| record.membership = membership)?;
             let cut_offs = self.list_own_cut_offs(group_id, membership)?;
             self.append_resignation(
                 group_id,

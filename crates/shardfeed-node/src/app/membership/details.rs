@@ -7,11 +7,11 @@ use shardfeed_core::group::{HiddenContent, InvitationPreview, MAX_GROUP_NAME_BYT
 use shardfeed_core::{GroupId, Hash, UserId};
 
 use super::GroupState;
-use super::history::Ledger;
+use super::history::MembershipHistory;
 use crate::app::chat::save_history_end;
 use crate::{App, Result};
 
-/// Stored beside the [`GroupRecord`](super::stored_group::GroupRecord).
+/// Stored beside the [`StoredGroup`](super::stored_group::StoredGroup).
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(in crate::app) struct GroupDetails {
     /// The name in the last renaming, or in the invitation until the roster has arrived.
@@ -39,12 +39,19 @@ pub(in crate::app) struct GroupDetails {
 }
 
 impl App {
-    pub(super) fn summarize_details(&mut self, group_id: GroupId, ledger: &Ledger) -> Result<()> {
-        let (roster, has_ended) = (&ledger.roster, self.get_record(group_id)?.has_ended());
+    pub(super) fn summarize_details(
+        &mut self,
+        group_id: GroupId,
+        history: &MembershipHistory,
+    ) -> Result<()> {
+        let (roster, has_ended) = (
+            &history.roster,
+            self.get_stored_group(group_id)?.has_ended(),
+        );
         self.update_details(group_id, |details| {
             details.is_deleted &= has_ended || details.has_postponed_departure
         })?;
-        if self.get_record(group_id)?.keys.is_empty() {
+        if self.get_stored_group(group_id)?.keys.is_empty() {
             return Ok(());
         }
         let mirrors = roster
@@ -62,12 +69,12 @@ impl App {
         }
         self.save_posting_right(group_id, roster)?;
         // Every message of a direct conversation is addressed to this user.
-        let record = self.get_record(group_id)?;
+        let record = self.get_stored_group(group_id)?;
         if record.role != Role::Mirror && record.get_partner().is_none() {
             let (membership, now_ms) = (record.membership, self.wall_clock_ms);
-            save_history_end(&mut self.store, group_id, membership, ledger, now_ms)?;
+            save_history_end(&mut self.store, group_id, membership, history, now_ms)?;
         }
-        let name = self.find_group_name(group_id, ledger);
+        let name = self.find_group_name(group_id, history);
         self.update_details(group_id, |details| {
             details.name = name;
             details.mirror_ids = mirrors.map(|(membership, _)| membership.user_id).collect();
@@ -103,7 +110,7 @@ impl App {
         group_id: GroupId,
         preview: InvitationPreview,
     ) -> Result<()> {
-        let record = self.get_record(group_id)?;
+        let record = self.get_stored_group(group_id)?;
         let is_member = record.state == GroupState::Member;
         if let Some(inviter) = record
             .invitation
@@ -124,7 +131,7 @@ impl App {
 
     /// Returns the messages that an admin hid, or `None` if this user does not read the group.
     pub(crate) fn get_hidden_entries(&self, group_id: GroupId) -> Option<&BTreeSet<Hash>> {
-        let is_reader = self.get_record(group_id).ok()?.role != Role::Mirror;
+        let is_reader = self.get_stored_group(group_id).ok()?.role != Role::Mirror;
         Some(
             &self
                 .get_details(group_id)

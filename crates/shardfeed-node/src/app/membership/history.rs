@@ -28,7 +28,7 @@ pub(in crate::app) const MAX_CUT_OFFS: usize = 1024;
 const MAX_VOID_ADDITIONS: usize = 64;
 
 /// The operations of a group, and the roster computed from them.
-pub(in crate::app) struct Ledger {
+pub(in crate::app) struct MembershipHistory {
     /// The fingerprint of the membership logs that `graph` was read from.
     pub(in crate::app) fingerprint: Hash,
     pub(in crate::app) graph: OperationGraph,
@@ -38,7 +38,7 @@ pub(in crate::app) struct Ledger {
     departure_cut_offs: OnceLock<DepartureCutOffs>,
 }
 
-impl Ledger {
+impl MembershipHistory {
     pub(in crate::app) fn get_departure_cut_offs(&self) -> &DepartureCutOffs {
         (self.departure_cut_offs)
             .get_or_init(|| DepartureCutOffs::compute(&self.graph, &self.roster))
@@ -87,20 +87,22 @@ impl Ledger {
     }
 
     /// Whether a device that is not revoked signed a valid departure of `membership`.
-    pub(in crate::app) fn has_unrevoked_leaver(&self, membership: Membership) -> bool {
-        let mut leavers = (self.iter_departures()).map(|departure| &departure.source.author);
-        leavers.any(|leaver| {
-            leaver.membership == membership && !has_final_revocation(&self.roster, leaver)
+    pub(in crate::app) fn has_unrevoked_departed_member(&self, membership: Membership) -> bool {
+        let mut departed_members =
+            (self.iter_departures()).map(|departure| &departure.source.author);
+        departed_members.any(|departed_member| {
+            departed_member.membership == membership
+                && !has_final_revocation(&self.roster, departed_member)
         })
     }
 
     /// Whether `membership` ended by its own user's choice.
     pub(in crate::app) fn has_left(&self, membership: Membership) -> bool {
-        self.find_leaver(membership).is_some()
+        self.find_departed_member(membership).is_some()
     }
 
     /// Returns the device whose valid departure ended `membership`.
-    pub(in crate::app) fn find_leaver(&self, membership: Membership) -> Option<Author> {
+    pub(in crate::app) fn find_departed_member(&self, membership: Membership) -> Option<Author> {
         let mut authors = self
             .iter_departures()
             .map(|operation| operation.source.author);
@@ -180,8 +182,8 @@ impl Ledger {
 
     /// Whether more invitees await an admin than in `previous`, and at most [`MAX_VOID_ADDITIONS`].
     pub(in crate::app) fn has_new_void_addition(&self, previous: &Self) -> bool {
-        let count_invitees = |ledger: &Self| {
-            let additions = ledger.roster.iter_void_additions();
+        let count_invitees = |history: &Self| {
+            let additions = history.roster.iter_void_additions();
             BTreeSet::from_iter(additions.map(|addition| addition.membership)).len()
         };
         (count_invitees(previous) + 1..=MAX_VOID_ADDITIONS).contains(&count_invitees(self))
@@ -216,8 +218,8 @@ impl Ledger {
         })
     }
 
-    /// Whether `previous` lacks a valid addition by a device that it and this ledger bar. Until its
-    /// revocation has cut-offs, a stolen device can sign any.
+    /// Whether `previous` lacks a valid addition by a device that it and this membership history bar.
+    /// Until its revocation has cut-offs, a stolen device can sign any.
     pub(in crate::app) fn has_new_barred_addition(&self, previous: &Self) -> bool {
         self.roster
             .iter_valid_operations(&self.graph)
@@ -256,17 +258,21 @@ pub(in crate::app) fn get_membership_subscription(group_id: GroupId) -> Subscrip
 }
 
 impl App {
-    /// Returns the ledger of the membership logs as they are stored now.
-    pub(in crate::app) fn load_ledger(&mut self, group_id: GroupId) -> Result<Arc<Ledger>> {
+    /// Returns the membership history of the membership logs as they are stored now.
+    pub(in crate::app) fn load_membership_history(
+        &mut self,
+        group_id: GroupId,
+    ) -> Result<Arc<MembershipHistory>> {
         let fingerprint = self
             .store
             .get_fingerprint(&get_membership_subscription(group_id))?;
-        let cached = self.groups.registry.get_cached_ledger(group_id);
+        let cached = self.groups.registry.get_cached_history(group_id);
         // The logs of a device that is not linked yet are in no fingerprint.
         let is_linked = self.get_local_device_state().is_some();
-        if let Some(ledger) = cached.filter(|ledger| is_linked && ledger.fingerprint == fingerprint)
+        if let Some(history) =
+            cached.filter(|history| is_linked && history.fingerprint == fingerprint)
         {
-            return Ok(ledger.clone());
+            return Ok(history.clone());
         }
         let mut graph = OperationGraph::default();
         for log in self
@@ -275,32 +281,32 @@ impl App {
         {
             self.read_operations(group_id, &log, cached, &mut graph)?;
         }
-        let ledger = Arc::new(self.build_ledger(group_id, fingerprint, graph)?);
+        let history = Arc::new(self.build_history(group_id, fingerprint, graph)?);
         self.groups
             .registry
-            .set_cached_ledger(group_id, Some(ledger.clone()));
-        Ok(ledger)
+            .set_cached_history(group_id, Some(history.clone()));
+        Ok(history)
     }
 
     /// Computes the roster of `graph`, or its [fallback](Roster::compute_fallback) if this user's own
     /// departure has voided every addition, or if it has accepted one of the void ones.
-    fn build_ledger(
+    fn build_history(
         &self,
         group_id: GroupId,
         fingerprint: Hash,
         graph: OperationGraph,
-    ) -> Result<Ledger> {
-        let record = self.get_record(group_id)?;
-        let mut ledger = Ledger {
+    ) -> Result<MembershipHistory> {
+        let record = self.get_stored_group(group_id)?;
+        let mut history = MembershipHistory {
             fingerprint,
             roster: Roster::compute(&record.descriptor, &graph),
             graph,
             final_departure_id: None,
             departure_cut_offs: OnceLock::new(),
         };
-        let (Ledger { roster, graph, .. }, own) = (&ledger, record.membership);
+        let (MembershipHistory { roster, graph, .. }, own) = (&history, record.membership);
         let Some(fallback) = roster.compute_fallback(&record.descriptor, graph) else {
-            return Ok(ledger);
+            return Ok(history);
         };
         let uses_fallback = if roster.get_role(&own).is_some() {
             let mut additions = roster.iter_void_additions().peekable();
@@ -313,13 +319,13 @@ impl App {
                     .any(|operation| operation.source.author.membership == own)
         };
         if uses_fallback {
-            let departure = ledger
+            let departure = history
                 .iter_departures()
                 .max_by_key(|held| held.source.header.logical_clock);
-            ledger.final_departure_id = departure.map(|departure| departure.source.id);
-            ledger.roster = fallback;
+            history.final_departure_id = departure.map(|departure| departure.source.id);
+            history.roster = fallback;
         }
-        Ok(ledger)
+        Ok(history)
     }
 
     /// Reads the operations of this user's `device_ids`, without loading the roster.
@@ -329,7 +335,7 @@ impl App {
         device_ids: &[DeviceId],
     ) -> Result<OperationGraph> {
         let (topic, mut graph) = (Topic::Group(group_id), OperationGraph::default());
-        let cached = self.groups.registry.get_cached_ledger(group_id);
+        let cached = self.groups.registry.get_cached_history(group_id);
         for log in self.store.list_author_logs(&topic, &self.get_user_id())? {
             if log.kind == LogKind::Membership
                 && device_ids.contains(&self.get_log_author(&log)?.device_id)
@@ -345,7 +351,7 @@ impl App {
         &self,
         group_id: GroupId,
         log: &LogRow,
-        cached: Option<&Arc<Ledger>>,
+        cached: Option<&Arc<MembershipHistory>>,
         graph: &mut OperationGraph,
     ) -> Result<()> {
         let author = self.get_log_author(log)?;
@@ -398,24 +404,25 @@ impl App {
 
     pub(in crate::app) fn get_own_author(&self, group_id: GroupId) -> Result<Author> {
         Ok(Author {
-            membership: self.get_record(group_id)?.membership,
+            membership: self.get_stored_group(group_id)?.membership,
             device_id: self.get_device_id(),
         })
     }
 
     /// Whether this user was added to the group again after `admission`.
     pub(in crate::app) fn is_former_admission(&self, group_id: GroupId, admission: u32) -> bool {
-        self.get_record(group_id)
+        self.get_stored_group(group_id)
             .is_ok_and(|record| admission < record.membership.admission)
     }
 
-    /// Returns the ledger that [`Self::append_operation`] would produce, without writing anything.
+    /// Returns the membership history that [`Self::append_operation`] would produce, without writing
+    /// anything.
     pub(in crate::app) fn preview_operation(
         &mut self,
         group_id: GroupId,
         body: OperationBody,
-    ) -> Result<Ledger> {
-        let ledger = self.load_ledger(group_id)?;
+    ) -> Result<MembershipHistory> {
+        let history = self.load_membership_history(group_id)?;
         let source = OperationSource {
             id: Hash::default(),
             author: self.get_own_author(group_id)?,
@@ -424,13 +431,13 @@ impl App {
             is_on_branch: false,
             header: PayloadHeader::new(EntryKind::Content, self.wall_clock_ms, 0),
         };
-        let predecessors = ledger.roster.get_frontier().to_vec();
+        let predecessors = history.roster.get_frontier().to_vec();
         let bytes = Operation { predecessors, body }.encode();
-        let mut graph = ledger.graph.clone();
+        let mut graph = history.graph.clone();
         if let Ok(operation) = VerifiedOperation::verify(&group_id, source, &bytes) {
             graph.insert(operation);
         }
-        self.build_ledger(group_id, Hash::default(), graph)
+        self.build_history(group_id, Hash::default(), graph)
     }
 
     /// Appends an operation that follows every held one. The caller recomputes the group afterwards.
@@ -439,7 +446,7 @@ impl App {
         group_id: GroupId,
         body: OperationBody,
     ) -> Result<()> {
-        let admission = self.get_record(group_id)?.membership.admission;
+        let admission = self.get_stored_group(group_id)?.membership.admission;
         self.append_admission_operation(group_id, admission, body)
     }
 
@@ -450,8 +457,8 @@ impl App {
         admission: u32,
         body: OperationBody,
     ) -> Result<()> {
-        let ledger = self.load_ledger(group_id)?;
-        let mut predecessors = ledger.roster.get_frontier().to_vec();
+        let history = self.load_membership_history(group_id)?;
+        let mut predecessors = history.roster.get_frontier().to_vec();
         // The user's own changes of role must not race with what it did on another device.
         if let OperationBody::Attest { attestation, .. } | OperationBody::Resign { attestation, .. } =
             &body
@@ -462,10 +469,10 @@ impl App {
                 statement => matches!(statement, Statement::Appointed(_)),
             }
         {
-            predecessors.extend(self.list_missing_head_ids(group_id, &ledger)?);
+            predecessors.extend(self.list_missing_head_ids(group_id, &history)?);
             predecessors.truncate(MAX_PREDECESSORS);
         }
-        let record = self.get_record(group_id)?;
+        let record = self.get_stored_group(group_id)?;
         let spec = LeafSpec::for_membership(group_id, &record.descriptor.derive_announcement_key())
             .with_instance(admission);
         self.append_entries(
@@ -497,7 +504,7 @@ impl App {
         group_id: GroupId,
         statement: Statement,
     ) -> Result<Attestation> {
-        let signer_admission = self.get_record(group_id)?.membership.admission;
+        let signer_admission = self.get_stored_group(group_id)?.membership.admission;
         let proof =
             self.prove_authority(&statement.compute_challenge(&group_id, signer_admission))?;
         Ok(Attestation {

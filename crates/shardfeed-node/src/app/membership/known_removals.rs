@@ -15,7 +15,7 @@ use shardfeed_core::replica::{LogRequest, Origin, Replica};
 use shardfeed_core::{DeviceId, GroupId, LogId, UserId};
 
 use super::GroupState;
-use super::history::{Ledger, get_membership_subscription};
+use super::history::{MembershipHistory, get_membership_subscription};
 use crate::{App, Result};
 
 shardfeed_store::define_tables! {
@@ -64,31 +64,31 @@ impl Removal {
         matches!(self, Self::Member { membership, remover_id } if membership.user_id == remover_id)
     }
 
-    fn is_missing(self, ledger: &Ledger) -> bool {
+    fn is_missing(self, history: &MembershipHistory) -> bool {
         match self {
             Self::Member { membership, .. } => {
-                let standing = ledger.roster.get_user_standing(&membership.user_id);
-                !ledger.roster.is_removed(&membership)
+                let standing = history.roster.get_user_standing(&membership.user_id);
+                !history.roster.is_removed(&membership)
                     && !matches!(standing, Standing::Active(later, _) if later > membership)
             }
             Self::Device(user_id, device_id) => {
-                ledger.roster.get_device_standing(&user_id, &device_id) != Standing::Revoked
+                history.roster.get_device_standing(&user_id, &device_id) != Standing::Revoked
             }
         }
     }
 }
 
 impl App {
-    /// Saves the removals in `ledger`, and returns the epochs that missing ones make unsafe.
+    /// Saves the removals in `history`, and returns the epochs that missing ones make unsafe.
     pub(in crate::app) fn update_known_removals(
         &mut self,
         group_id: GroupId,
-        ledger: &Ledger,
+        history: &MembershipHistory,
     ) -> Result<BTreeSet<EpochId>> {
         let mut missing = self.read_missing_removals(group_id)?;
         if missing
             .removals
-            .extract_if(.., |removal| !removal.is_missing(ledger))
+            .extract_if(.., |removal| !removal.is_missing(history))
             .count()
             > 0
         {
@@ -99,7 +99,7 @@ impl App {
                 self.store.put_row(MISSING_REMOVALS, &group_id, &missing)?;
             }
         }
-        let operations = ledger.roster.iter_valid_operations(&ledger.graph);
+        let operations = history.roster.iter_valid_operations(&history.graph);
         let removals = BTreeSet::from_iter(
             operations
                 .filter_map(Removal::from_operation)
@@ -107,7 +107,7 @@ impl App {
         );
         let previous = self.read_known_removals(group_id)?;
         if removals != previous {
-            self.save_log_copies(group_id, ledger, &previous)?;
+            self.save_log_copies(group_id, history, &previous)?;
             self.store.put_row(KNOWN_REMOVALS, &group_id, &removals)?;
         }
         Ok(missing.unsafe_epochs)
@@ -117,15 +117,16 @@ impl App {
     fn save_log_copies(
         &mut self,
         group_id: GroupId,
-        ledger: &Ledger,
+        history: &MembershipHistory,
         known: &BTreeSet<Removal>,
     ) -> Result<()> {
-        if self.get_record(group_id)?.role != Role::Mirror {
+        if self.get_stored_group(group_id)?.role != Role::Mirror {
             return Ok(());
         }
-        let operations = (ledger.roster.iter_valid_operations(&ledger.graph)).filter(|operation| {
-            Removal::from_operation(operation).is_some_and(|removal| !known.contains(&removal))
-        });
+        let operations =
+            (history.roster.iter_valid_operations(&history.graph)).filter(|operation| {
+                Removal::from_operation(operation).is_some_and(|removal| !known.contains(&removal))
+            });
         let subscription = get_membership_subscription(group_id);
         for log_id in BTreeSet::from_iter(operations.map(|operation| operation.source.log_id)) {
             let request = LogRequest {
@@ -190,7 +191,7 @@ impl App {
 
     /// Whether a missing removal leaves this node without an epoch in which to sync.
     pub(in crate::app) fn is_waiting_for_removal(&self, group_id: GroupId) -> Result<bool> {
-        Ok(self.get_record(group_id)?.current_epoch.is_none()
+        Ok(self.get_stored_group(group_id)?.current_epoch.is_none()
             && !(self.read_missing_removals(group_id)?.unsafe_epochs).is_empty())
     }
 
@@ -198,17 +199,17 @@ impl App {
     pub(in crate::app) fn recompute_rebuilt_groups(&mut self) -> Result<()> {
         for group_id in self.list_joined_group_ids() {
             self.restore_log_copies(group_id)?;
-            let (ledger, mut removals) = (
-                self.load_ledger(group_id)?,
+            let (history, mut removals) = (
+                self.load_membership_history(group_id)?,
                 self.read_known_removals(group_id)?,
             );
-            removals.retain(|removal| removal.is_missing(&ledger));
+            removals.retain(|removal| removal.is_missing(&history));
             if !removals.is_empty() {
                 tracing::warn!(%group_id, "the rebuild lost removals; their parties stay refused");
                 let mut missing = self.read_missing_removals(group_id)?;
-                let record = self.get_record(group_id)?;
+                let record = self.get_stored_group(group_id)?;
                 // A mirror cannot start an epoch. Unless a member has started one since a departure,
-                // only its leaver may know of it, and that has closed its channels.
+                // only its departed member may know of it, and that has closed its channels.
                 let is_epoch_pending =
                     record.role == Role::Mirror && record.current_epoch.is_none();
                 if (removals.difference(&missing.removals))
@@ -233,7 +234,10 @@ impl App {
     }
 
     fn repeat_own_exclusion(&mut self, group_id: GroupId, removal: Removal) -> Result<()> {
-        let (ledger, record) = (self.load_ledger(group_id)?, self.get_record(group_id)?);
+        let (history, record) = (
+            self.load_membership_history(group_id)?,
+            self.get_stored_group(group_id)?,
+        );
         if let Removal::Member {
             membership,
             remover_id,
@@ -241,7 +245,7 @@ impl App {
             && remover_id == self.get_user_id()
             && remover_id != membership.user_id
             && record.require_role(Role::Admin).is_ok()
-            && ledger.roster.can_exclude(&record.membership, &membership)
+            && history.roster.can_exclude(&record.membership, &membership)
             && self.is_device_linked()
         {
             self.append_removal(group_id, membership)?;

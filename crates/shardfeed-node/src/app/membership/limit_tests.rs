@@ -10,7 +10,7 @@ use shardfeed_sync::CircuitId;
 
 use super::commands::MAX_GROUP_MEMBERS;
 use super::history::MAX_CUT_OFFS;
-use super::stored_group::{GroupRecord, MAX_GROUPS};
+use super::stored_group::{MAX_GROUPS, StoredGroup};
 use super::{GroupState, NewGroup};
 use crate::app::control::{
     ControlMessage, Hello, MAX_SESSION_BUFFER_BYTES, MAX_TOTAL_BUFFER_BYTES, compute_challenge,
@@ -64,7 +64,7 @@ fn device_with_the_most_groups_refuses_another() {
     for _ in 1..MAX_GROUPS {
         let descriptor =
             GroupDescriptor::generate(user_id, GroupKind::AdminsInvite, "a".into(), &mut app.rng);
-        app.insert_record(GroupRecord::new(
+        app.insert_stored_group(StoredGroup::new(
             descriptor,
             GroupState::Left,
             user_id.into(),
@@ -85,7 +85,11 @@ fn code_works_when_further_envelopes_are_ignored() {
         let invitation = Invitation {
             removed_parties: Default::default(),
             preview: Default::default(),
-            descriptor: inviter.get_record(group_id).unwrap().descriptor.clone(),
+            descriptor: inviter
+                .get_stored_group(group_id)
+                .unwrap()
+                .descriptor
+                .clone(),
             attestation: inviter.sign_statement(group_id, statement).unwrap(),
         };
         invite_code = invitation.encode_code();
@@ -107,7 +111,7 @@ fn code_works_when_further_envelopes_are_ignored() {
     );
 }
 
-/// Opens a session in which the peer sends `batch_bytes` and no verdict.
+/// Opens a session in which the peer sends `batch_bytes` and no authorization result.
 fn fill_session(
     app: &mut App,
     group_id: GroupId,
@@ -176,10 +180,10 @@ fn member_with_more_logs_than_cut_offs_can_be_removed() {
     let cut_offs = app.list_cut_offs(group_id, user_id, |_| true).unwrap();
     assert_eq!(cut_offs.len(), MAX_CUT_OFFS);
     app.append_removal(group_id, user_id.into()).unwrap();
-    let ledger = app.load_ledger(group_id).unwrap();
-    assert!(ledger.has_left(user_id.into()));
+    let history = app.load_membership_history(group_id).unwrap();
+    assert!(history.has_left(user_id.into()));
     assert_eq!(
-        ledger.roster.iter_valid_operations(&ledger.graph).count(),
+        history.roster.iter_valid_operations(&history.graph).count(),
         2,
         "the membership log keeps its cut-off"
     );

@@ -26,10 +26,12 @@ pub use self::administration::GroupUpdate;
 pub use self::commands::NewGroup;
 pub(super) use self::commands::check_member_count;
 pub use self::decisions::{HiddenMessages, UndecidedKind, UndecidedMember};
-pub(super) use self::history::{Ledger, MAX_CUT_OFFS, get_membership_subscription, is_leaf};
+pub(super) use self::history::{
+    MAX_CUT_OFFS, MembershipHistory, get_membership_subscription, is_leaf,
+};
 pub(super) use self::registry::Registry;
 pub(super) use self::revocations::{has_final_revocation, is_device_revoked};
 pub(super) use self::root_watches::RootWatches;
-pub(super) use self::stored_group::GroupRecord;
 pub use self::stored_group::GroupState;
+pub(super) use self::stored_group::StoredGroup;
 pub use self::views::{GroupView, MemberRole, MemberView, RefusedMember, RemovalKind, WaitingFor};

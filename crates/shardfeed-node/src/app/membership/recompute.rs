@@ -12,8 +12,8 @@ use shardfeed_core::{DeviceId, GroupId, Hash, Topic};
 use shardfeed_store::LogKind;
 
 use super::GroupState;
-use super::history::{Ledger, get_membership_subscription};
-use super::stored_group::GroupRecord;
+use super::history::{MembershipHistory, get_membership_subscription};
+use super::stored_group::StoredGroup;
 use crate::Result;
 use crate::app::{Action, App, Service, Timer};
 
@@ -106,7 +106,7 @@ impl App {
     }
 
     pub(in crate::app) fn is_group_state_outdated(&mut self, group_id: GroupId) -> Result<bool> {
-        let stored_fingerprint = self.get_record(group_id)?.membership_fingerprint;
+        let stored_fingerprint = self.get_stored_group(group_id)?.membership_fingerprint;
         let fingerprint = self
             .store
             .get_fingerprint(&get_membership_subscription(group_id))?;
@@ -118,20 +118,20 @@ impl App {
         if self.reconcile_chat_deletion(group_id)? {
             return Ok(());
         }
-        if self.get_record(group_id)?.state == GroupState::Member {
+        if self.get_stored_group(group_id)?.state == GroupState::Member {
             self.confirm_own_device(group_id)?;
         }
-        let ledger = self.load_ledger(group_id)?;
-        let standing = ledger
+        let history = self.load_membership_history(group_id)?;
+        let standing = history
             .roster
             .get_device_standing(&self.get_user_id(), &self.get_device_id());
-        let previous_epoch = self.get_record(group_id)?.current_epoch;
-        let unsafe_epochs = self.update_known_removals(group_id, &ledger)?;
+        let previous_epoch = self.get_stored_group(group_id)?.current_epoch;
+        let unsafe_epochs = self.update_known_removals(group_id, &history)?;
 
-        let (state, is_readmitted) = self.update_record(group_id, |record| {
+        let (state, is_readmitted) = self.update_stored_group(group_id, |record| {
             let previous = record.membership;
-            record.apply_standing(&ledger, standing);
-            record.summarize_roster(&ledger, &unsafe_epochs);
+            record.apply_standing(&history, standing);
+            record.summarize_roster(&history, &unsafe_epochs);
             (
                 record.state,
                 record.state == GroupState::Member && record.membership > previous,
@@ -145,17 +145,17 @@ impl App {
             self.share_group(group_id)?;
             self.announce_message_log(group_id)?;
         }
-        self.summarize_details(group_id, &ledger)?;
-        self.update_mirror_contacts(group_id, &ledger)?;
+        self.summarize_details(group_id, &history)?;
+        self.update_mirror_contacts(group_id, &history)?;
         self.advance_handover(group_id)?;
-        if self.get_record(group_id)?.role == Role::Mirror {
+        if self.get_stored_group(group_id)?.role == Role::Mirror {
             self.handle_hosted_group_change(group_id)?;
         }
         self.update_group_channels(group_id)?;
-        self.renew_group_receipts(group_id, &ledger, previous_epoch)?;
-        self.withdraw_obsolete_invitations(group_id, &ledger)?;
-        self.update_invite_url_watch(group_id, &ledger)?;
-        self.announce_membership_heads(group_id, &ledger)?;
+        self.renew_group_receipts(group_id, &history, previous_epoch)?;
+        self.withdraw_obsolete_invitations(group_id, &history)?;
+        self.update_invite_url_watch(group_id, &history)?;
+        self.announce_membership_heads(group_id, &history)?;
         self.send_fallback_join_request(group_id)?;
         if !self.is_purge_requested(group_id)? {
             self.update_group_visibility(group_id)?;
@@ -176,56 +176,56 @@ impl App {
             return Ok(());
         }
         self.clear_unshared_mark(group_id)?;
-        self.reinstate_members(group_id, &ledger)?;
-        self.exchange_secrets(group_id, &ledger)?;
-        self.reconcile_revocations(group_id, &ledger)?;
+        self.reinstate_members(group_id, &history)?;
+        self.exchange_secrets(group_id, &history)?;
+        self.reconcile_revocations(group_id, &history)?;
         self.handle_pending_invitees(group_id)
     }
 
     /// Handles the users that have not joined, which only a synced member can identify.
     pub(in crate::app) fn handle_pending_invitees(&mut self, group_id: GroupId) -> Result<()> {
-        let record = self.get_record(group_id)?;
+        let record = self.get_stored_group(group_id)?;
         if record.require_role(Role::Member).is_err()
             || !record.has_synced
             || !self.is_device_linked()
         {
             return Ok(());
         }
-        let ledger = self.load_ledger(group_id)?;
-        if self.claim_succession(group_id, &ledger)? {
+        let history = self.load_membership_history(group_id)?;
+        if self.claim_succession(group_id, &history)? {
             return self.recompute_group_state(group_id);
         }
-        self.repeat_pending_invitations(group_id, &ledger)
+        self.repeat_pending_invitations(group_id, &history)
     }
 
     /// Discards the receipts of a party that was removed, and renews them in the next epoch.
     fn renew_group_receipts(
         &mut self,
         group_id: GroupId,
-        ledger: &Ledger,
+        history: &MembershipHistory,
         previous_epoch: Option<EpochId>,
     ) -> Result<()> {
-        let record = self.get_record(group_id)?;
+        let record = self.get_stored_group(group_id)?;
         if record.require_role(Role::Member).is_err() {
             return Ok(());
         }
         if record.current_epoch != previous_epoch {
             self.renew_receipt(Topic::Group(group_id));
         }
-        self.reset_receipts_after_removal(group_id, ledger.roster.get_removal_digest())
+        self.reset_receipts_after_removal(group_id, history.roster.get_removal_digest())
     }
 
     /// Opens, updates or closes the control channel and the data subscription.
     pub(in crate::app) fn update_group_channels(&mut self, group_id: GroupId) -> Result<()> {
-        let record = self.get_record(group_id)?;
+        let record = self.get_stored_group(group_id)?;
         let service = Service::GroupControl(group_id);
-        let needs_verdict = record.is_active()
+        let needs_authorization_result = record.is_active()
             || record.is_checking_removal
             || self.is_departure_unconfirmed(group_id)?;
         let is_handing_over = self.is_handing_over(group_id)?;
         let needs_control = match self.is_device_linked() {
             true => {
-                needs_verdict
+                needs_authorization_result
                     || is_handing_over && !self.is_handover_paused(group_id)?
                     || self.is_reporting_departure(group_id)?
             }
@@ -271,7 +271,7 @@ impl App {
         actions
             .into_iter()
             .for_each(|action| self.push_action(action));
-        if !needs_verdict
+        if !needs_authorization_result
             || self.is_departure_deferred(group_id)?
             || !is_handing_over && self.is_removed_holder(group_id)?
         {
@@ -285,15 +285,16 @@ impl App {
     }
 
     fn schedule_rekey(&mut self, group_id: GroupId) -> Result<()> {
-        let ledger = self.load_ledger(group_id)?;
-        if ledger
+        let history = self.load_membership_history(group_id)?;
+        if history
             .roster
             .is_device_barred(&self.get_own_author(group_id)?)
         {
             return Ok(());
         }
-        let has_safe_epoch = !ledger.roster.get_safe_epochs().is_empty();
-        let jitter_limit = REKEY_JITTER_PER_MEMBER * self.get_record(group_id)?.member_count as u32;
+        let has_safe_epoch = !history.roster.get_safe_epochs().is_empty();
+        let jitter_limit =
+            REKEY_JITTER_PER_MEMBER * self.get_stored_group(group_id)?.member_count as u32;
         let jitter = jitter_limit
             .min(REKEY_JITTER_MAX)
             .mul_f64(self.rng.random());
@@ -335,15 +336,17 @@ impl App {
         self.set_groups_timer();
         let results: Vec<_> = expired
             .into_iter()
-            .map(|(group_id, _)| match self.get_record(group_id)?.state {
-                GroupState::Member if self.is_local_device_removed() => {
-                    self.start_removal_check(group_id)
-                }
-                GroupState::Member => self.start_epoch(group_id),
-                GroupState::Left | GroupState::Excluded => self.start_removal_check(group_id),
-                GroupState::Joining => self.restart_group(group_id),
-                GroupState::Invited => Ok(()),
-            })
+            .map(
+                |(group_id, _)| match self.get_stored_group(group_id)?.state {
+                    GroupState::Member if self.is_local_device_removed() => {
+                        self.start_removal_check(group_id)
+                    }
+                    GroupState::Member => self.start_epoch(group_id),
+                    GroupState::Left | GroupState::Excluded => self.start_removal_check(group_id),
+                    GroupState::Joining => self.restart_group(group_id),
+                    GroupState::Invited => Ok(()),
+                },
+            )
             .collect();
         result.and(results.into_iter().collect())
     }
@@ -353,7 +356,10 @@ impl App {
         self.copy_revocations(group_id)?;
         let key = EpochKey::generate(&mut self.rng);
         let epoch_id = key.compute_epoch_id();
-        let removal_digest = self.load_ledger(group_id)?.roster.get_removal_digest();
+        let removal_digest = self
+            .load_membership_history(group_id)?
+            .roster
+            .get_removal_digest();
         self.append_operation(
             group_id,
             OperationBody::StartEpoch {
@@ -361,28 +367,28 @@ impl App {
                 removal_digest,
             },
         )?;
-        self.update_record(group_id, |record| record.keys.insert(key))?;
+        self.update_stored_group(group_id, |record| record.keys.insert(key))?;
         self.recompute_group_state(group_id)
     }
 }
 
-impl GroupRecord {
-    fn apply_standing(&mut self, ledger: &Ledger, standing: Standing) {
+impl StoredGroup {
+    fn apply_standing(&mut self, history: &MembershipHistory, standing: Standing) {
         match standing {
             // Until a member accepts it, a joining device holds no roster or an outdated one.
             _ if self.state != GroupState::Member => {}
             Standing::Active(membership, role) => {
                 // After a departure, only the user can accept a later admission.
-                let mut missed = (ledger.roster.iter_memberships(&membership.user_id))
+                let mut missed = (history.roster.iter_memberships(&membership.user_id))
                     .filter(|missed| (self.membership..membership).contains(missed));
-                match missed.find(|missed| ledger.has_left(*missed)) {
+                match missed.find(|missed| history.has_left(*missed)) {
                     Some(left) => (self.membership, self.state) = (left, GroupState::Left),
                     None => (self.membership, self.role) = (membership, role),
                 }
             }
             Standing::Removed(membership) => {
                 self.membership = membership;
-                self.state = if ledger.has_left(membership) {
+                self.state = if history.has_left(membership) {
                     GroupState::Left
                 } else {
                     GroupState::Excluded
@@ -396,11 +402,11 @@ impl GroupRecord {
 
     pub(in crate::app) fn summarize_roster(
         &mut self,
-        ledger: &Ledger,
+        history: &MembershipHistory,
         unsafe_epochs: &BTreeSet<EpochId>,
     ) {
-        let roster = &ledger.roster;
-        self.membership_fingerprint = compute_state_fingerprint(ledger.fingerprint);
+        let roster = &history.roster;
+        self.membership_fingerprint = compute_state_fingerprint(history.fingerprint);
         self.uncopied_revocations.retain(|(user_id, device_id)| {
             roster.get_device_standing(user_id, device_id) != Standing::Revoked
         });
@@ -424,9 +430,10 @@ impl GroupRecord {
             .filter(|_| self.state == GroupState::Member && self.uncopied_revocations.is_empty());
     }
 
-    /// Devices with equal digests have nothing to exchange on the control channel.
-    /// A non-member or the sender of a handover needs a verdict of its own, and a member may need secrets
-    /// of which it has only the sync keys. Such a digest is unique, and changes with whatever can change the verdict.
+    /// Devices with equal digests have nothing to exchange on the control channel. A non-member or the
+    /// sender of a handover needs an authorization result of its own, and a member may need secrets of
+    /// which it has only the sync keys. Such a digest is unique, and changes with whatever can change
+    /// the authorization result.
     fn compute_control_digest(
         &self,
         device_id: DeviceId,

@@ -7,29 +7,29 @@ use shardfeed_core::GroupId;
 use shardfeed_store::{Store, Table};
 
 use super::details::GroupDetails;
-use super::history::Ledger;
-use super::stored_group::GroupRecord;
+use super::history::MembershipHistory;
+use super::stored_group::StoredGroup;
 use crate::{Error, Result};
 
 shardfeed_store::define_tables! {
-    const GROUP_RECORDS: Table<GroupId, GroupRecord> = ("groups/v1", Copied, User);
+    const STORED_GROUPS: Table<GroupId, StoredGroup> = ("groups/v1", Copied, User);
     const GROUP_DETAILS: Table<GroupId, GroupDetails> = ("group details/v1", Copied, User);
 }
 
 struct Group {
-    record: GroupRecord,
+    record: StoredGroup,
     details: GroupDetails,
-    ledger: Option<Arc<Ledger>>,
+    history: Option<Arc<MembershipHistory>>,
 }
 
-/// Holds each group's record and details, saves every change of them, and caches its ledger.
+/// Holds each group's record and details, saves every change of them, and caches its membership history.
 #[derive(Default)]
 pub(in crate::app) struct Registry(BTreeMap<GroupId, Group>);
 
 impl Registry {
     pub(in crate::app) fn load(store: &Store) -> Result<Self> {
         let mut registry = Self::default();
-        for (_, record) in store.list_rows(GROUP_RECORDS)? {
+        for (_, record) in store.list_rows(STORED_GROUPS)? {
             let group_id = record.descriptor.compute_group_id();
             let details = store.get_row(GROUP_DETAILS, &group_id)?.unwrap_or_default();
             registry.0.insert(
@@ -37,7 +37,7 @@ impl Registry {
                 Group {
                     record,
                     details,
-                    ledger: None,
+                    history: None,
                 },
             );
         }
@@ -47,19 +47,19 @@ impl Registry {
     pub(in crate::app) fn insert(
         &mut self,
         store: &mut Store,
-        record: GroupRecord,
+        record: StoredGroup,
         details: GroupDetails,
     ) -> Result<GroupId> {
         let group_id = record.descriptor.compute_group_id();
         store.register_group(group_id, &record.descriptor.derive_announcement_key())?;
-        store.put_row(GROUP_RECORDS, &group_id, &record)?;
+        store.put_row(STORED_GROUPS, &group_id, &record)?;
         store.put_row(GROUP_DETAILS, &group_id, &details)?;
         self.0.insert(
             group_id,
             Group {
                 record,
                 details,
-                ledger: None,
+                history: None,
             },
         );
         Ok(group_id)
@@ -67,7 +67,7 @@ impl Registry {
 
     pub(in crate::app) fn remove(&mut self, store: &mut Store, group_id: GroupId) -> Result<()> {
         self.0.remove(&group_id);
-        store.delete_row(GROUP_RECORDS, &group_id)?;
+        store.delete_row(STORED_GROUPS, &group_id)?;
         store.delete_row(GROUP_DETAILS, &group_id)?;
         Ok(())
     }
@@ -81,7 +81,7 @@ impl Registry {
     }
 
     /// Iterates in the order of group ids.
-    pub(in crate::app) fn iter(&self) -> impl Iterator<Item = (GroupId, &GroupRecord)> + Clone {
+    pub(in crate::app) fn iter(&self) -> impl Iterator<Item = (GroupId, &StoredGroup)> + Clone {
         self.0
             .iter()
             .map(|(group_id, group)| (*group_id, &group.record))
@@ -103,7 +103,7 @@ impl Registry {
             .ok_or_else(|| create_not_found_error(group_id))
     }
 
-    pub(in crate::app) fn get_record(&self, group_id: GroupId) -> Result<&GroupRecord> {
+    pub(in crate::app) fn get_stored_group(&self, group_id: GroupId) -> Result<&StoredGroup> {
         Ok(&self.get_group(group_id)?.record)
     }
 
@@ -112,15 +112,15 @@ impl Registry {
     }
 
     /// Applies `update`. Returns its output and whether the record changed.
-    pub(in crate::app) fn update_record<T>(
+    pub(in crate::app) fn update_stored_group<T>(
         &mut self,
         store: &mut Store,
         group_id: GroupId,
-        update: impl FnOnce(&mut GroupRecord) -> T,
+        update: impl FnOnce(&mut StoredGroup) -> T,
     ) -> Result<(T, bool)> {
         update_value(
             store,
-            GROUP_RECORDS,
+            STORED_GROUPS,
             group_id,
             &mut self.get_group_mut(group_id)?.record,
             update,
@@ -149,18 +149,18 @@ impl Registry {
         Ok(())
     }
 
-    /// Returns the ledger that was last loaded, which may be outdated.
-    pub(super) fn get_cached_ledger(&self, group_id: GroupId) -> Option<&Arc<Ledger>> {
-        self.0.get(&group_id)?.ledger.as_ref()
+    /// Returns the membership history that was last loaded, which may be outdated.
+    pub(super) fn get_cached_history(&self, group_id: GroupId) -> Option<&Arc<MembershipHistory>> {
+        self.0.get(&group_id)?.history.as_ref()
     }
 
-    pub(in crate::app) fn set_cached_ledger(
+    pub(in crate::app) fn set_cached_history(
         &mut self,
         group_id: GroupId,
-        ledger: Option<Arc<Ledger>>,
+        history: Option<Arc<MembershipHistory>>,
     ) {
         if let Some(group) = self.0.get_mut(&group_id) {
-            group.ledger = ledger;
+            group.history = history;
         }
     }
 }

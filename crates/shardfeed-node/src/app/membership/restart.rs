@@ -11,7 +11,7 @@ use shardfeed_core::GroupId;
 use shardfeed_core::group::{AdminAction, Author, Change, GroupKind, Role};
 
 use super::GroupState;
-use super::history::Ledger;
+use super::history::MembershipHistory;
 use crate::app::chat::PartnerState;
 use crate::app::control::ControlSession;
 use crate::app::identity::DeviceState;
@@ -28,7 +28,7 @@ shardfeed_store::define_tables! {
 /// How long a recovered device waits for a former primary that is still online to admit it.
 const RESTART_DELAY: Duration = Duration::from_secs(10);
 
-impl Ledger {
+impl MembershipHistory {
     /// Whether any operation, valid or void, adds a user.
     pub(super) fn has_addition(&self) -> bool {
         let mut changes = self.graph.iter().map(|operation| &operation.change);
@@ -39,7 +39,7 @@ impl Ledger {
 impl App {
     /// Whether this device has synced a group that its user founded and never added anyone to.
     pub(in crate::app) fn holds_unshared_group(&mut self, group_id: GroupId) -> Result<bool> {
-        let record = self.get_record(group_id)?;
+        let record = self.get_stored_group(group_id)?;
         Ok(record.state == GroupState::Member
             && record.has_synced
             && match record.descriptor.kind {
@@ -55,12 +55,12 @@ impl App {
 
     /// Whether an empty roster would forget anything about another user of the group.
     pub(in crate::app) fn has_shared_history(&mut self, group_id: GroupId) -> Result<bool> {
-        let ledger = self.load_ledger(group_id)?;
-        let GroupKind::Direct(partner_id) = self.get_record(group_id)?.descriptor.kind else {
-            return Ok(ledger.has_addition());
+        let history = self.load_membership_history(group_id)?;
+        let GroupKind::Direct(partner_id) = self.get_stored_group(group_id)?.descriptor.kind else {
+            return Ok(history.has_addition());
         };
-        let mut changes = ledger.graph.iter().map(|operation| &operation.change);
-        Ok(ledger.has_addition()
+        let mut changes = history.graph.iter().map(|operation| &operation.change);
+        Ok(history.has_addition()
             || changes.any(|change| change.get_removed_user() == Some(partner_id))
             || !self.list_joined_devices(group_id, partner_id)?.is_empty())
     }
@@ -82,7 +82,7 @@ impl App {
         let device_ids = self.list_inactive_device_ids();
         if device_ids.is_empty()
             || !self.is_primary()
-            || self.get_record(group_id)?.get_partner().is_none()
+            || self.get_stored_group(group_id)?.get_partner().is_none()
         {
             return Ok(false);
         }
@@ -141,13 +141,13 @@ impl App {
         }
         tracing::info!(%group_id, "restarting a group that no other device holds");
         self.store.put_row(RESTARTED_GROUPS, &group_id, &())?;
-        self.update_record(group_id, |record| {
+        self.update_stored_group(group_id, |record| {
             record.state = GroupState::Member;
             record.uncopied_revocations.extend(removals);
         })?;
         self.start_epoch(group_id)?;
         self.restore_group_properties(group_id)?;
-        if let GroupKind::Direct(partner_id) = self.get_record(group_id)?.descriptor.kind {
+        if let GroupKind::Direct(partner_id) = self.get_stored_group(group_id)?.descriptor.kind {
             self.offer_invitation(group_id, partner_id.into(), Role::Member)?;
         }
         self.announce_message_log(group_id)
@@ -159,7 +159,10 @@ impl App {
         if !self.is_marked_unshared(group_id)? {
             return Ok(());
         }
-        let initial = (self.get_record(group_id)?.descriptor.name.clone(), false);
+        let initial = (
+            self.get_stored_group(group_id)?.descriptor.name.clone(),
+            false,
+        );
         let shared = self.read_group_properties(group_id)?.unwrap_or(initial);
         let group = self.get_group(group_id)?;
         match (group.name, group.only_admins_post) {
@@ -196,7 +199,7 @@ impl App {
         let group = self.get_group(group_id)?;
         // `seal_group_content` would call `confirm_restart`.
         if name != group.name
-            && let Some(key) = self.get_record(group_id)?.get_current_key()
+            && let Some(key) = self.get_stored_group(group_id)?.get_current_key()
             && let Some(sealed_name) = key.seal_content(&self.get_user_id(), name.as_bytes())
         {
             self.administer_group(group_id, AdminAction::Rename(sealed_name))?;
@@ -212,7 +215,7 @@ impl App {
     /// In a direct conversation that can be the partner, so the cut-offs wait for the first sync or
     /// [`Self::confirm_restarted_chat`].
     pub(in crate::app) fn confirm_restart(&mut self, group_id: GroupId) -> Result<()> {
-        let record = self.get_record(group_id)?;
+        let record = self.get_stored_group(group_id)?;
         if !record.has_synced
             && record.get_partner().is_none()
             && self.is_group_restarted(group_id)?
@@ -229,7 +232,7 @@ impl App {
         session: &ControlSession,
         peer: &Author,
     ) -> Result<()> {
-        let record = self.get_record(session.group_id)?;
+        let record = self.get_stored_group(session.group_id)?;
         if session.peer_state == DeviceState::Revoked
             && peer.membership == record.membership
             && record.state == GroupState::Member
@@ -243,12 +246,14 @@ impl App {
     }
 
     fn is_restart_candidate(&self, group_id: GroupId) -> Result<bool> {
-        Ok(self.get_record(group_id)?.state == GroupState::Joining
-            && self.is_device_linked()
-            && self.is_marked_unshared(group_id)?
-            && (self.is_successor_primary()
-                || !self.has_other_live_device()
-                || self.is_group_lost(group_id)?
-                || self.is_chat_of_removed_device(group_id)?))
+        Ok(
+            self.get_stored_group(group_id)?.state == GroupState::Joining
+                && self.is_device_linked()
+                && self.is_marked_unshared(group_id)?
+                && (self.is_successor_primary()
+                    || !self.has_other_live_device()
+                    || self.is_group_lost(group_id)?
+                    || self.is_chat_of_removed_device(group_id)?),
+        )
     }
 }

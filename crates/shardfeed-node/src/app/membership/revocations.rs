@@ -16,8 +16,8 @@ use shardfeed_core::{DeviceId, GroupId, Topic, UserId};
 use shardfeed_store::{LogFilter, LogKind, LogRow};
 
 use super::GroupState;
-use super::history::{Ledger, is_leaf};
-use super::stored_group::GroupRecord;
+use super::history::{MembershipHistory, is_leaf};
+use super::stored_group::StoredGroup;
 use crate::Result;
 use crate::app::App;
 use crate::app::identity::DeviceState;
@@ -61,8 +61,11 @@ impl App {
         let Some(cut_off) = self.store.get_late_cut_off(log)? else {
             return Ok(None);
         };
-        let (author, ledger) = (self.get_log_author(log)?, self.load_ledger(group_id)?);
-        Ok(is_device_revoked(&ledger.roster, &author).then_some(cut_off))
+        let (author, history) = (
+            self.get_log_author(log)?,
+            self.load_membership_history(group_id)?,
+        );
+        Ok(is_device_revoked(&history.roster, &author).then_some(cut_off))
     }
 
     /// Called after this device suspended, retired or revoked `device_ids` in its user's root.
@@ -96,9 +99,9 @@ impl App {
                 continue;
             }
             let mut removals = Vec::new();
-            let ledger = self.load_ledger(group_id)?;
+            let history = self.load_membership_history(group_id)?;
             for &device_id in device_ids {
-                let mut copies = ledger.roster.iter_revocations(&user_id);
+                let mut copies = history.roster.iter_revocations(&user_id);
                 let needs_cut_offs = self.may_name_cut_offs(group_id, user_id, device_id)?;
                 let is_revoked = self.is_revoked_in_root(device_id)?;
                 if !copies.any(|copy| {
@@ -109,7 +112,7 @@ impl App {
                     removals.push((user_id, device_id));
                 }
             }
-            self.update_record(group_id, |record| {
+            self.update_stored_group(group_id, |record| {
                 record.uncopied_revocations.extend(removals)
             })?;
             self.copy_urgent_revocations(group_id)?;
@@ -121,10 +124,10 @@ impl App {
     pub(super) fn reconcile_revocations(
         &mut self,
         group_id: GroupId,
-        ledger: &Ledger,
+        history: &MembershipHistory,
     ) -> Result<()> {
-        self.update_root_watches(group_id, ledger)?;
-        self.restore_root_removals(ledger)?;
+        self.update_root_watches(group_id, history)?;
+        self.restore_root_removals(history)?;
         self.copy_urgent_revocations(group_id)?;
         self.append_missing_cut_offs(group_id)
     }
@@ -133,7 +136,7 @@ impl App {
     /// which tells the members that visit it. So do a joiner and the watcher of a root, because
     /// that user's primary may not be in the group.
     fn copy_urgent_revocations(&mut self, group_id: GroupId) -> Result<()> {
-        let (record, user_id) = (self.get_record(group_id)?, self.get_user_id());
+        let (record, user_id) = (self.get_stored_group(group_id)?, self.get_user_id());
         let mut uncopied = record.uncopied_revocations.iter();
         let is_joiner =
             !record.has_synced && !self.is_own_devices_group(group_id) && self.is_device_linked();
@@ -154,11 +157,11 @@ impl App {
     }
 
     /// Copies into the user's root the removals that a recovery from an outdated root missed.
-    fn restore_root_removals(&mut self, ledger: &Ledger) -> Result<()> {
+    fn restore_root_removals(&mut self, history: &MembershipHistory) -> Result<()> {
         if !self.is_successor_primary() {
             return Ok(());
         }
-        for operation in ledger.roster.iter_valid_operations(&ledger.graph) {
+        for operation in history.roster.iter_valid_operations(&history.graph) {
             if let Change::RevokeDevice(revocation) = &operation.change
                 && !revocation.is_suspension
                 && revocation.user_id == self.get_user_id()
@@ -167,17 +170,17 @@ impl App {
                 self.restore_removal(revocation)?;
             }
         }
-        self.restore_root_suspensions(ledger)
+        self.restore_root_suspensions(history)
     }
 
     /// Copies into the user's root the suspensions that a primary on a losing branch put on the roster.
     /// Only a confirmation ends them, and the user is asked only about devices that the root suspends.
-    fn restore_root_suspensions(&mut self, ledger: &Ledger) -> Result<()> {
+    fn restore_root_suspensions(&mut self, history: &MembershipHistory) -> Result<()> {
         if !self.is_successor_primary() {
             return Ok(());
         }
         let user_id = self.get_user_id();
-        (ledger.roster.iter_revocations(&user_id))
+        (history.roster.iter_revocations(&user_id))
             .filter(|removal| removal.is_suspension)
             .try_for_each(|suspension| self.restore_removal(suspension))
     }
@@ -185,8 +188,8 @@ impl App {
     /// Ends the roster's removals of the devices that the user has confirmed since: all of them
     /// on the primary, and otherwise that of this device.
     fn resume_confirmed_devices(&mut self, group_id: GroupId) -> Result<()> {
-        let (user_id, ledger) = (self.get_user_id(), self.load_ledger(group_id)?);
-        for removal in ledger.roster.iter_revocations(&user_id) {
+        let (user_id, history) = (self.get_user_id(), self.load_membership_history(group_id)?);
+        for removal in history.roster.iter_revocations(&user_id) {
             if (self.is_successor_primary() || removal.device_id == self.get_device_id())
                 && let Some(certificate) = self.store.certify_device(&user_id, removal.device_id)?
             {
@@ -207,9 +210,9 @@ impl App {
             certificate.root_entry.user_id,
             certificate.proof.device_id(),
         );
-        if self.get_record(group_id)?.state == GroupState::Member
+        if self.get_stored_group(group_id)?.state == GroupState::Member
             && self
-                .load_ledger(group_id)?
+                .load_membership_history(group_id)?
                 .roster
                 .is_resumed_by(certificate)
             && !self.is_device_removed(&user_id, &device_id)?
@@ -266,7 +269,10 @@ impl App {
                 .map(|certificate| certificate.proof().device_id()),
         );
         for group_id in group_ids {
-            if self.get_record(group_id).is_ok_and(GroupRecord::is_active) {
+            if self
+                .get_stored_group(group_id)
+                .is_ok_and(StoredGroup::is_active)
+            {
                 let mut device_ids = self.list_joined_devices(group_id, user_id)?;
                 device_ids.extend(self.list_offered_devices(group_id, user_id));
                 device_ids.extend(&certified_ids);
@@ -291,7 +297,7 @@ impl App {
         for group_id in self.groups.registry.list_ids() {
             let is_resumed =
                 is_confirmed(self.get_device_id()) || self.is_suspension_outranked(group_id)?;
-            let is_changed = self.update_record(group_id, |record| {
+            let is_changed = self.update_stored_group(group_id, |record| {
                 let previous = (record.state, record.uncopied_revocations.len());
                 record
                     .uncopied_revocations
@@ -305,17 +311,17 @@ impl App {
             if is_changed {
                 self.recompute_group_state(group_id)?;
             }
-            if !self.get_record(group_id)?.is_active() {
+            if !self.get_stored_group(group_id)?.is_active() {
                 self.share_revoked_departure(group_id)?;
                 self.adopt_departure(group_id)?;
                 continue;
             }
             self.check_revocations(group_id, user_id, &device_ids)?;
-            if self.get_record(group_id)?.state == GroupState::Member {
+            if self.get_stored_group(group_id)?.state == GroupState::Member {
                 self.confirm_own_device(group_id)?;
                 self.recompute_outdated_group_state(group_id)?;
-                let ledger = self.load_ledger(group_id)?;
-                self.restore_root_suspensions(&ledger)?;
+                let history = self.load_membership_history(group_id)?;
+                self.restore_root_suspensions(&history)?;
                 self.append_missing_cut_offs(group_id)?;
             }
             self.update_group_channels(group_id)?;
@@ -326,16 +332,20 @@ impl App {
 
     /// Whether this device is excluded from the group by a suspension that its primary role ends.
     fn is_suspension_outranked(&mut self, group_id: GroupId) -> Result<bool> {
-        if self.get_record(group_id)?.state != GroupState::Excluded || !self.is_successor_primary()
+        if self.get_stored_group(group_id)?.state != GroupState::Excluded
+            || !self.is_successor_primary()
         {
             return Ok(false);
         }
         let certificate = self
             .store
             .certify_device(&self.get_user_id(), self.get_device_id())?;
-        let ledger = self.load_ledger(group_id)?;
-        Ok(certificate
-            .is_some_and(|held| ledger.roster.is_resumed_by(&DeviceCertificate::from(&held))))
+        let history = self.load_membership_history(group_id)?;
+        Ok(certificate.is_some_and(|held| {
+            history
+                .roster
+                .is_resumed_by(&DeviceCertificate::from(&held))
+        }))
     }
 
     /// A root's head and its fork markers are marker rows. The entries behind a head, which may link
@@ -374,17 +384,17 @@ impl App {
         user_id: UserId,
         device_ids: &[DeviceId],
     ) -> Result<()> {
-        let ledger = self.load_ledger(group_id)?;
+        let history = self.load_membership_history(group_id)?;
         if self.groups.root_watches.contains_user(user_id) {
-            self.update_root_watches(group_id, &ledger)?;
+            self.update_root_watches(group_id, &history)?;
         }
         let mut uncopied = Vec::new();
         for device_id in device_ids {
             if matches!(
-                ledger.roster.get_device_standing(&user_id, device_id),
+                history.roster.get_device_standing(&user_id, device_id),
                 Standing::Active(..)
             ) && !self
-                .get_record(group_id)?
+                .get_stored_group(group_id)?
                 .uncopied_revocations
                 .contains(&(user_id, *device_id))
                 && self
@@ -398,7 +408,7 @@ impl App {
         if uncopied.is_empty() {
             return Ok(());
         }
-        self.update_record(group_id, |record| {
+        self.update_stored_group(group_id, |record| {
             record.uncopied_revocations.extend(uncopied)
         })?;
         self.recompute_group_state(group_id)
@@ -419,8 +429,11 @@ impl App {
     /// suspension that has ended.
     pub(super) fn confirm_own_device(&mut self, group_id: GroupId) -> Result<()> {
         self.resume_confirmed_devices(group_id)?;
-        let (author, ledger) = (self.get_own_author(group_id)?, self.load_ledger(group_id)?);
-        let (user_id, roster) = (author.membership.user_id, &ledger.roster);
+        let (author, history) = (
+            self.get_own_author(group_id)?,
+            self.load_membership_history(group_id)?,
+        );
+        let (user_id, roster) = (author.membership.user_id, &history.roster);
         if roster.is_device_barred(&author)
             && self.get_peer_standing(group_id, &author)? != Standing::Revoked
             && let Some(certificate) = self.store.certify_device(&user_id, author.device_id)?
@@ -437,7 +450,7 @@ impl App {
 
     /// Appends an operation for each revocation that the roster lacks.
     pub(super) fn copy_revocations(&mut self, group_id: GroupId) -> Result<()> {
-        let uncopied = self.update_record(group_id, |record| {
+        let uncopied = self.update_stored_group(group_id, |record| {
             std::mem::take(&mut record.uncopied_revocations)
         })?;
         uncopied.into_iter().try_for_each(|(user_id, device_id)| {
@@ -447,7 +460,7 @@ impl App {
     }
 
     pub(in crate::app) fn mark_group_synced(&mut self, group_id: GroupId) -> Result<()> {
-        self.update_record(group_id, |record| record.has_synced = true)?;
+        self.update_stored_group(group_id, |record| record.has_synced = true)?;
         self.append_missing_cut_offs(group_id)
     }
 
@@ -464,11 +477,11 @@ impl App {
             return Ok(());
         }
         let (user_id, own_id) = (self.get_user_id(), self.get_device_id());
-        let ledger = self.load_ledger(group_id)?;
+        let history = self.load_membership_history(group_id)?;
         let mut device_ids = BTreeSet::from_iter(self.list_joined_devices(group_id, user_id)?);
-        device_ids.extend((ledger.roster.iter_revocations(&user_id)).map(|held| held.device_id));
+        device_ids.extend((history.roster.iter_revocations(&user_id)).map(|held| held.device_id));
         for revoked_id in device_ids {
-            let ledger = self.load_ledger(group_id)?;
+            let history = self.load_membership_history(group_id)?;
             let has_cut_offs = |held: &Revocation| {
                 held.device_id == revoked_id && !held.is_retirement && held.cut_offs.is_some()
             };
@@ -477,9 +490,9 @@ impl App {
                 operation.source.author.device_id == own_id
                     && matches!(&operation.change, Change::RevokeDevice(held) if has_cut_offs(held))
             };
-            if !ledger.roster.iter_revocations(&user_id).any(has_cut_offs)
+            if !history.roster.iter_revocations(&user_id).any(has_cut_offs)
                 && self.may_name_cut_offs(group_id, user_id, revoked_id)?
-                && !ledger.graph.iter().any(is_own_attempt)
+                && !history.graph.iter().any(is_own_attempt)
             {
                 self.append_revocation(group_id, user_id, revoked_id, true)?;
                 self.start_epoch(group_id)?;
@@ -511,7 +524,7 @@ impl App {
         user_id: UserId,
         device_id: DeviceId,
     ) -> Result<bool> {
-        let record = self.get_record(group_id)?;
+        let record = self.get_stored_group(group_id)?;
         Ok(record.has_synced
             && record.state == GroupState::Member
             && user_id == self.get_user_id()

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use shardfeed_core::group::{Membership, Standing};
 use shardfeed_core::{GroupId, Topic, UserId};
 
-use super::history::{Ledger, is_leaf};
+use super::history::{MembershipHistory, is_leaf};
 use crate::{App, Result};
 
 shardfeed_store::define_tables! {
@@ -58,8 +58,12 @@ impl App {
     }
 
     /// Watches the inviter if it used a secondary device, and ends the watches that are not needed.
-    pub(super) fn update_root_watches(&mut self, group_id: GroupId, ledger: &Ledger) -> Result<()> {
-        let record = self.get_record(group_id)?;
+    pub(super) fn update_root_watches(
+        &mut self,
+        group_id: GroupId,
+        history: &MembershipHistory,
+    ) -> Result<()> {
+        let record = self.get_stored_group(group_id)?;
         let is_active = record.is_active();
         let inviter_id = record.invitation.as_ref().and_then(|invitation| {
             let certificate = &invitation.proof.certificate;
@@ -71,7 +75,7 @@ impl App {
             .filter(|watch| watch.1 == group_id)
             .map(|watch| watch.0);
         for user_id in BTreeSet::from_iter(watched_ids.chain(inviter_id)) {
-            let is_watched = match ledger.roster.get_user_standing(&user_id) {
+            let is_watched = match history.roster.get_user_standing(&user_id) {
                 Standing::Active(membership, _) if is_active => {
                     !self.has_primary_joined(group_id, membership)?
                 }

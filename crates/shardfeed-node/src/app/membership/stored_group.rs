@@ -35,7 +35,7 @@ pub enum GroupState {
 
 /// The durable state. It holds enough of the roster to start and to write without loading it.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub(in crate::app) struct GroupRecord {
+pub(in crate::app) struct StoredGroup {
     pub(in crate::app) descriptor: GroupDescriptor,
     pub(in crate::app) state: GroupState,
     pub(in crate::app) membership: Membership,
@@ -63,7 +63,7 @@ pub(in crate::app) struct GroupRecord {
     pub(in crate::app) has_synced: bool,
 }
 
-impl GroupRecord {
+impl StoredGroup {
     pub(in crate::app) fn new(
         descriptor: GroupDescriptor,
         state: GroupState,
@@ -105,7 +105,7 @@ impl GroupRecord {
 
 impl App {
     /// Stores the record of a group that this device did not know.
-    pub(in crate::app) fn insert_record(&mut self, record: GroupRecord) -> Result<GroupId> {
+    pub(in crate::app) fn insert_stored_group(&mut self, record: StoredGroup) -> Result<GroupId> {
         let is_mirror = record.descriptor.is_mirror_form() && self.config.is_relay;
         let limit = if is_mirror {
             MAX_MIRRORED_GROUPS
@@ -130,7 +130,7 @@ impl App {
     }
 
     /// Forgets a group whose channels are closed.
-    pub(in crate::app) fn delete_record(&mut self, group_id: GroupId) -> Result<()> {
+    pub(in crate::app) fn delete_stored_group(&mut self, group_id: GroupId) -> Result<()> {
         self.groups.deadlines.remove(&group_id);
         self.delete_handover_progress(group_id)?;
         self.delete_refusal_source(group_id)?;
@@ -141,8 +141,8 @@ impl App {
         self.groups.registry.remove(&mut self.store, group_id)
     }
 
-    pub(in crate::app) fn get_record(&self, group_id: GroupId) -> Result<&GroupRecord> {
-        self.groups.registry.get_record(group_id)
+    pub(in crate::app) fn get_stored_group(&self, group_id: GroupId) -> Result<&StoredGroup> {
+        self.groups.registry.get_stored_group(group_id)
     }
 
     pub(in crate::app) fn get_details(&self, group_id: GroupId) -> Result<&GroupDetails> {
@@ -150,19 +150,19 @@ impl App {
     }
 
     /// Applies `update`, and emits an event if the record changed.
-    pub(in crate::app) fn update_record<T>(
+    pub(in crate::app) fn update_stored_group<T>(
         &mut self,
         group_id: GroupId,
-        update: impl FnOnce(&mut GroupRecord) -> T,
+        update: impl FnOnce(&mut StoredGroup) -> T,
     ) -> Result<T> {
         let count_read_keys =
-            |record: &GroupRecord| record.keys.iter().filter(|(_, key)| key.can_read()).count();
-        let previous_count = count_read_keys(self.get_record(group_id)?);
+            |record: &StoredGroup| record.keys.iter().filter(|(_, key)| key.can_read()).count();
+        let previous_count = count_read_keys(self.get_stored_group(group_id)?);
         let (output, has_changed) =
             self.groups
                 .registry
-                .update_record(&mut self.store, group_id, update)?;
-        if has_changed && count_read_keys(self.get_record(group_id)?) != previous_count {
+                .update_stored_group(&mut self.store, group_id, update)?;
+        if has_changed && count_read_keys(self.get_stored_group(group_id)?) != previous_count {
             self.reset_sealed_cursor();
         }
         if has_changed {

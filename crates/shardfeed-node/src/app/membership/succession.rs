@@ -7,7 +7,7 @@ use shardfeed_core::group::{Change, CutOff, Membership, OperationBody, Role, Sta
 use shardfeed_core::{GroupId, Topic};
 use shardfeed_store::LogKind;
 
-use super::history::Ledger;
+use super::history::MembershipHistory;
 use crate::{App, Result};
 
 shardfeed_store::define_tables! {
@@ -19,17 +19,17 @@ shardfeed_store::define_tables! {
 const MAX_PENDING_INVITEES: usize = 256;
 
 /// Lists the users on the roster that are not mirrors, admins first and then by seniority.
-fn list_by_precedence(ledger: &Ledger) -> Vec<(Membership, Role)> {
-    let mut members = Vec::from_iter(ledger.roster.iter_members());
+fn list_by_precedence(history: &MembershipHistory) -> Vec<(Membership, Role)> {
+    let mut members = Vec::from_iter(history.roster.iter_members());
     members.retain(|(_, role)| *role >= Role::Member);
-    members.sort_by_cached_key(|(member, _)| ledger.roster.get_precedence(member));
+    members.sort_by_cached_key(|(member, _)| history.roster.get_precedence(member));
     members
 }
 
 impl App {
     /// Lists the most senior users on the roster that have not joined.
     pub(super) fn list_pending_invitees(&mut self, group_id: GroupId) -> Result<Vec<Membership>> {
-        let (ledger, mut invitees) = (self.load_ledger(group_id)?, Vec::new());
+        let (history, mut invitees) = (self.load_membership_history(group_id)?, Vec::new());
         // Without any message log, every user would seem not to have joined.
         if (self
             .store
@@ -38,7 +38,7 @@ impl App {
         {
             return Ok(invitees);
         }
-        for (member, _) in list_by_precedence(&ledger) {
+        for (member, _) in list_by_precedence(&history) {
             if invitees.len() < MAX_PENDING_INVITEES && !self.has_any_log(group_id, member)? {
                 invitees.push(member);
             }
@@ -70,18 +70,18 @@ impl App {
         group_id: GroupId,
         pending_invitees: &[Membership],
     ) -> Result<()> {
-        let ledger = self.load_ledger(group_id)?;
-        let roster = &ledger.roster;
+        let history = self.load_membership_history(group_id)?;
+        let roster = &history.roster;
         let is_admin = |member: &Membership| {
             roster.get_role(member) == Some(Role::Admin) && !roster.is_removed(member)
         };
-        if !is_admin(&self.get_record(group_id)?.membership) {
+        if !is_admin(&self.get_stored_group(group_id)?.membership) {
             return Ok(());
         }
         for &invitee in pending_invitees {
             if is_admin(&invitee)
                 && !roster.was_pending_invitee(&invitee)
-                && let Some(appointment) = roster.iter_valid_operations(&ledger.graph).rfind(
+                && let Some(appointment) = roster.iter_valid_operations(&history.graph).rfind(
                     |operation| matches!(operation.change, Change::Appoint(member) if member == invitee),
                 )
                 && !is_admin(&appointment.get_signer().membership)
@@ -100,8 +100,8 @@ impl App {
         cut_offs: Vec<CutOff>,
         pending_invitees: Vec<Membership>,
     ) -> Result<()> {
-        let role =
-            (self.load_ledger(group_id)?.roster).get_role(&self.get_record(group_id)?.membership);
+        let role = (self.load_membership_history(group_id)?.roster)
+            .get_role(&self.get_stored_group(group_id)?.membership);
         if pending_invitees.is_empty() || role != Some(Role::Admin) {
             return self.append_statement(group_id, statement, cut_offs);
         }
@@ -118,13 +118,13 @@ impl App {
 
     /// If this user is the only admin, appoints the most senior member that has joined.
     pub(super) fn appoint_successor(&mut self, group_id: GroupId) -> Result<()> {
-        let (ledger, own) = (
-            self.load_ledger(group_id)?,
-            self.get_record(group_id)?.membership,
+        let (history, own) = (
+            self.load_membership_history(group_id)?,
+            self.get_stored_group(group_id)?.membership,
         );
-        let admins = (ledger.roster.iter_members()).filter(|(_, role)| *role == Role::Admin);
+        let admins = (history.roster.iter_members()).filter(|(_, role)| *role == Role::Admin);
         if admins.eq([(own, Role::Admin)])
-            && let Some(successor) = self.find_successor(group_id, &ledger)?
+            && let Some(successor) = self.find_successor(group_id, &history)?
         {
             self.append_statement(group_id, Statement::Appointed(successor), Vec::new())?;
         }
@@ -133,8 +133,12 @@ impl App {
 
     /// Appoints this user if no admin has joined and it is the most senior member that has. Returns
     /// whether it did.
-    pub(super) fn claim_succession(&mut self, group_id: GroupId, ledger: &Ledger) -> Result<bool> {
-        let (record, roster) = (self.get_record(group_id)?, &ledger.roster);
+    pub(super) fn claim_succession(
+        &mut self,
+        group_id: GroupId,
+        history: &MembershipHistory,
+    ) -> Result<bool> {
+        let (record, roster) = (self.get_stored_group(group_id)?, &history.roster);
         if record.role != Role::Member {
             return Ok(false);
         }
@@ -146,7 +150,7 @@ impl App {
             }
         }
         let own = record.membership;
-        if self.find_successor(group_id, ledger)? != Some(own) {
+        if self.find_successor(group_id, history)? != Some(own) {
             return Ok(false);
         }
         let body = OperationBody::Attest {
@@ -165,8 +169,12 @@ impl App {
     }
 
     /// Returns the most senior ordinary member that has joined.
-    fn find_successor(&self, group_id: GroupId, ledger: &Ledger) -> Result<Option<Membership>> {
-        for (member, role) in list_by_precedence(ledger) {
+    fn find_successor(
+        &self,
+        group_id: GroupId,
+        history: &MembershipHistory,
+    ) -> Result<Option<Membership>> {
+        for (member, role) in list_by_precedence(history) {
             if role == Role::Member && self.has_any_log(group_id, member)? {
                 return Ok(Some(member));
             }

@@ -9,7 +9,7 @@ use utoipa::ToSchema;
 
 use super::GroupState;
 use super::registry::create_not_found_error;
-use super::stored_group::GroupRecord;
+use super::stored_group::StoredGroup;
 use crate::Result;
 use crate::app::App;
 use crate::app::chat::UnreadableLogs;
@@ -204,10 +204,12 @@ impl App {
                 .as_ref()
                 .map(|invitation| invitation.get_signer().user_id),
             refusal: None,
-            is_deleted: self.is_deleted_twin(group_id)
+            is_deleted: self.is_deleted_duplicate_chat(group_id)
                 || details.is_deleted
-                    && (self.list_merged_groups(group_id).into_iter())
-                        .all(|id| self.get_details(id).is_ok_and(|twin| twin.is_deleted)),
+                    && (self.list_merged_groups(group_id).into_iter()).all(|id| {
+                        self.get_details(id)
+                            .is_ok_and(|duplicate_chat| duplicate_chat.is_deleted)
+                    }),
             is_departure_unverified: self.is_departure_unverified(group_id)?,
             refused_members: self.list_refused_members(group_id)?,
             epoch_id: record.current_epoch,
@@ -225,22 +227,23 @@ impl App {
     fn find_merged_waiting_reason(
         &self,
         group_id: GroupId,
-        record: &GroupRecord,
+        record: &StoredGroup,
     ) -> Option<WaitingFor> {
         self.find_waiting_reason(group_id, record).or_else(|| {
-            let mut twin_ids = self.list_merged_groups(group_id).into_iter();
-            twin_ids.find_map(|twin_id| {
-                let twin = self.get_record(twin_id).ok()?;
-                (self.find_waiting_reason(twin_id, twin)).filter(|reason| {
-                    (*reason == WaitingFor::Delivery || self.has_unreadable_message(twin_id, twin))
-                        && twin.is_active() == record.is_active()
-                        && !self.is_deleted_twin(twin_id)
+            let mut duplicate_chat_ids = self.list_merged_groups(group_id).into_iter();
+            duplicate_chat_ids.find_map(|duplicate_chat_id| {
+                let duplicate_chat = self.get_stored_group(duplicate_chat_id).ok()?;
+                (self.find_waiting_reason(duplicate_chat_id, duplicate_chat)).filter(|reason| {
+                    (*reason == WaitingFor::Delivery
+                        || self.has_unreadable_message(duplicate_chat_id, duplicate_chat))
+                        && duplicate_chat.is_active() == record.is_active()
+                        && !self.is_deleted_duplicate_chat(duplicate_chat_id)
                 })
             })
         })
     }
 
-    fn find_waiting_reason(&self, group_id: GroupId, record: &GroupRecord) -> Option<WaitingFor> {
+    fn find_waiting_reason(&self, group_id: GroupId, record: &StoredGroup) -> Option<WaitingFor> {
         let lacks_key = record.current_epoch.is_none()
             || record.role != Role::Mirror && record.keys.iter().any(|(_, key)| !key.can_read());
         let is_unsent =
@@ -271,7 +274,7 @@ impl App {
         }
     }
 
-    fn has_unreadable_message(&self, group_id: GroupId, record: &GroupRecord) -> bool {
+    fn has_unreadable_message(&self, group_id: GroupId, record: &StoredGroup) -> bool {
         record.state == GroupState::Member
             && UnreadableLogs::load(&self.store, group_id)
                 .and_then(|logs| logs.has_stored_entry(&self.store))
@@ -285,8 +288,8 @@ impl App {
         }
         self.get_listed_record(group_id)?;
         let mut members = Vec::new();
-        for twin_id in self.list_shown_twins(group_id) {
-            members.extend(self.list_single_group_members(twin_id)?);
+        for duplicate_chat_id in self.list_shown_duplicate_chats(group_id) {
+            members.extend(self.list_single_group_members(duplicate_chat_id)?);
         }
         members.sort_by_key(|member| member.user_id);
         members.dedup_by_key(|member| member.user_id);
@@ -297,8 +300,8 @@ impl App {
     }
 
     fn list_single_group_members(&mut self, group_id: GroupId) -> Result<Vec<MemberView>> {
-        let ledger = self.load_ledger(group_id)?;
-        let members = ledger.roster.iter_members();
+        let history = self.load_membership_history(group_id)?;
+        let members = history.roster.iter_members();
         members
             .map(|(membership, role)| {
                 let user_id = membership.user_id;
@@ -309,25 +312,25 @@ impl App {
                     role: role.into(),
                     mirror_state: mirror_state.transpose()?,
                     name: self.get_profile(user_id)?.name,
-                    is_poster: ledger.roster.get_moderation().is_poster(&membership),
+                    is_poster: history.roster.get_moderation().is_poster(&membership),
                     is_invited: !self.has_joined(group_id, membership)?,
                 })
             })
             .collect()
     }
 
-    /// Like `get_record`, but a group that [`Self::is_listed`] omits is not found.
-    pub(in crate::app) fn get_listed_record(&self, group_id: GroupId) -> Result<&GroupRecord> {
+    /// Like `get_stored_group`, but a group that [`Self::is_listed`] omits is not found.
+    pub(in crate::app) fn get_listed_record(&self, group_id: GroupId) -> Result<&StoredGroup> {
         if !self.is_listed(group_id)? {
             return Err(create_not_found_error(group_id));
         }
-        self.get_record(group_id)
+        self.get_stored_group(group_id)
     }
 
     /// Omits the group of own devices, deleted chats that await no handover, and the unanswered invitations of blocked
     /// users. Those are not declined, because that would tell the inviter.
     pub(crate) fn is_listed(&self, group_id: GroupId) -> Result<bool> {
-        let record = self.get_record(group_id)?;
+        let record = self.get_stored_group(group_id)?;
         Ok(match &record.invitation {
             Some(invitation) if record.state == GroupState::Invited => {
                 !self.store.is_blocked(&invitation.get_signer().user_id)?

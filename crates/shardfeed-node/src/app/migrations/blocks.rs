@@ -36,7 +36,7 @@ impl App {
 
     pub(super) fn migrate_blocks(&mut self) -> Result<()> {
         self.migrate_dropped_invitations()?;
-        self.migrate_leaver_messages()?;
+        self.migrate_departed_member_messages()?;
         let user_ids = self.store.take_migrated_blocks()?;
         if user_ids.is_empty() {
             return Ok(());
@@ -97,7 +97,7 @@ impl App {
         let Some(group_id) = self.get_own_devices_group_id() else {
             return Ok(positions);
         };
-        let keys = &self.get_record(group_id)?.keys;
+        let keys = &self.get_stored_group(group_id)?.keys;
         for log in self.store.list_topic_logs(&Topic::Group(group_id))? {
             self.store
                 .visit_entries(log.key, 1..=log.head.sequence, |entry| {

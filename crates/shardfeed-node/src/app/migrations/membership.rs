@@ -20,15 +20,15 @@ impl App {
         }
         let is_disk_full = self.store.is_disk_nearly_full();
         for group_id in self.groups.registry.list_ids() {
-            let mut record = self.get_record(group_id)?.clone();
+            let mut record = self.get_stored_group(group_id)?.clone();
             let previous_epoch = record.current_epoch;
             if previous_epoch.is_none() || !self.is_group_state_outdated(group_id)? {
                 continue;
             }
-            record.summarize_roster(&*self.load_ledger(group_id)?, &BTreeSet::new());
+            record.summarize_roster(&*self.load_membership_history(group_id)?, &BTreeSet::new());
             if record.current_epoch == previous_epoch {
-                // A relay has too many groups to keep every ledger in memory.
-                self.groups.registry.set_cached_ledger(group_id, None);
+                // A relay has too many groups to keep every membership history in memory.
+                self.groups.registry.set_cached_history(group_id, None);
             } else if is_disk_full {
                 self.groups.registry.clear_current_epoch(group_id)?;
                 self.update_group_channels(group_id)?;
@@ -52,8 +52,8 @@ impl App {
             return Ok(());
         }
         for group_id in self.list_joined_group_ids() {
-            let ledger = self.load_ledger(group_id)?;
-            self.update_known_removals(group_id, &ledger)?;
+            let history = self.load_membership_history(group_id)?;
+            self.update_known_removals(group_id, &history)?;
         }
         Ok(self.store.put_row(KNOWN_REMOVAL_MIGRATION, &(), &())?)
     }

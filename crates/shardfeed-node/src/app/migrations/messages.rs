@@ -23,12 +23,12 @@ impl App {
             return Ok(());
         }
         for group_id in self.list_active_group_ids() {
-            if (self.get_record(group_id)?.require_role(Role::Member)).is_ok()
+            if (self.get_stored_group(group_id)?.require_role(Role::Member)).is_ok()
                 && (self.store.list_topic_logs(&Topic::Group(group_id))?.iter())
                     .any(|log| log.visible_limit.is_some())
             {
-                let ledger = self.load_ledger(group_id)?;
-                self.save_posting_right(group_id, &ledger.roster)?;
+                let history = self.load_membership_history(group_id)?;
+                self.save_posting_right(group_id, &history.roster)?;
                 self.update_group_visibility(group_id)?;
             }
         }
@@ -42,7 +42,7 @@ impl App {
         }
         for group_id in self.groups.registry.list_ids() {
             // Damage to a current store can also make the upgrade pending.
-            if self.get_record(group_id)?.state != GroupState::Left
+            if self.get_stored_group(group_id)?.state != GroupState::Left
                 || self.has_departure_record(group_id)?
             {
                 continue;

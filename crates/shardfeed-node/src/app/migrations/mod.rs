@@ -7,7 +7,7 @@
 //! | `migrate_requests` | `invitations::invite_urls::stored` | `start_join_requests` |
 //! | `migrate_left_chats` | `migrations::messages` | `start_groups`, before it opens the channels |
 //! | `migrate_device_trust` | `identity::revocation` | `start_groups`, at its end |
-//! | `migrate_leaver_messages` | `chat::late` | `migrate_blocks` |
+//! | `migrate_departed_member_messages` | `chat::late` | `migrate_blocks` |
 //! | `migrate_dropped_invitations` | `migrations::blocks` | `migrate_blocks` |
 //! | `migrate_mirror_descriptors` | `settings::shared_state` | `App::open`, at its end |
 //! | `migrate_chat_deletion` | `settings::chat_deletions` | `settings::departure_waits`, for one group |

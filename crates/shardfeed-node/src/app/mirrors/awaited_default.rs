@@ -44,14 +44,14 @@ impl App {
 
     /// Does nothing if the group has a mirror, or if this user no longer administers it.
     fn add_first_mirrors(&mut self, group_id: GroupId, mirror_ids: &[UserId]) -> Result<()> {
-        let Ok(record) = self.get_record(group_id) else {
+        let Ok(record) = self.get_stored_group(group_id) else {
             return Ok(());
         };
         if record.require_role(Role::Admin).is_err() || !self.list_mirror_ids(group_id)?.is_empty()
         {
             return Ok(());
         }
-        let roster = &self.load_ledger(group_id)?.roster;
+        let roster = &self.load_membership_history(group_id)?.roster;
         let is_unknown = |user_id: &UserId| roster.get_user_standing(user_id) == Standing::Unknown;
         let mirror_ids = mirror_ids.iter().copied().filter(is_unknown).collect();
         self.add_mirrors(group_id, &mirror_ids)

@@ -40,10 +40,16 @@ impl App {
             Error::Conflict("only a linked, live device sets the default mirrors".into())
         })?;
         let mirror_ids = self.validate_mirror_ids(mirror_ids)?;
-        if let Some(initial_key) = self.get_record(group_id)?.descriptor.derive_initial_key()
+        if let Some(initial_key) = self
+            .get_stored_group(group_id)?
+            .descriptor
+            .derive_initial_key()
             && let epoch_id = initial_key.compute_epoch_id()
             && !mirror_ids.is_empty()
-            && !self.load_ledger(group_id)?.roster.is_known_epoch(&epoch_id)
+            && !self
+                .load_membership_history(group_id)?
+                .roster
+                .is_known_epoch(&epoch_id)
         {
             // A mirror takes only the keys that an operation commits to.
             let removal_digest = Hash::default();
@@ -65,12 +71,14 @@ impl App {
             .require_role(Role::Admin)?;
         self.require_active_device()?;
         let mirror_ids = self.validate_mirror_ids(mirror_ids)?;
-        for twin_id in self.list_active_twins(group_id) {
-            let permission = self.get_record(twin_id)?.require_role(Role::Admin);
-            let has_other_mirror =
-                (self.list_mirror_ids(twin_id)?.iter()).any(|id| !mirror_ids.contains(id));
+        for duplicate_chat_id in self.list_active_duplicate_chats(group_id) {
+            let permission = self
+                .get_stored_group(duplicate_chat_id)?
+                .require_role(Role::Admin);
+            let has_other_mirror = (self.list_mirror_ids(duplicate_chat_id)?.iter())
+                .any(|id| !mirror_ids.contains(id));
             if permission.is_ok() || has_other_mirror {
-                permission.and_then(|()| self.replace_mirrors(twin_id, &mirror_ids))?;
+                permission.and_then(|()| self.replace_mirrors(duplicate_chat_id, &mirror_ids))?;
             }
         }
         self.replace_mirrors(group_id, &mirror_ids)
@@ -83,9 +91,13 @@ impl App {
         self.validate_mirror_ids(
             &[self.list_merged_mirror_ids(group_id)?, vec![user_id]].concat(),
         )?;
-        for twin_id in self.list_active_twins(group_id) {
-            if self.get_record(twin_id)?.require_role(Role::Admin).is_ok() {
-                self.invite_mirror(twin_id, user_id)?;
+        for duplicate_chat_id in self.list_active_duplicate_chats(group_id) {
+            if self
+                .get_stored_group(duplicate_chat_id)?
+                .require_role(Role::Admin)
+                .is_ok()
+            {
+                self.invite_mirror(duplicate_chat_id, user_id)?;
             }
         }
         self.invite_mirror(group_id, user_id)

@@ -71,15 +71,18 @@ impl App {
         let mut groups = Vec::new();
         for (group_id, requester_id, size_bytes) in hosted {
             let requester_name = self.get_profile(requester_id)?.name;
-            groups.extend(self.get_record(group_id).map(|record| HostedGroupView {
-                group_id,
-                state: record.state,
-                member_count: record.member_count - record.mirror_count,
-                requester_id,
-                requester_name,
-                size_bytes,
-                requester_bytes: bytes_by_requester[&requester_id],
-            }));
+            groups.extend(
+                self.get_stored_group(group_id)
+                    .map(|record| HostedGroupView {
+                        group_id,
+                        state: record.state,
+                        member_count: record.member_count - record.mirror_count,
+                        requester_id,
+                        requester_name,
+                        size_bytes,
+                        requester_bytes: bytes_by_requester[&requester_id],
+                    }),
+            );
         }
         Ok(HostedGroupList {
             groups,
@@ -95,7 +98,7 @@ impl App {
             self.config.mirrors.quota_bytes,
         );
         let is_invited = |group_id| {
-            self.get_record(group_id)
+            self.get_stored_group(group_id)
                 .is_ok_and(|record| record.state == GroupState::Invited)
         };
         let is_near_quota = |used_bytes: &&u64| **used_bytes >= quota_bytes - quota_bytes / 10;

@@ -10,7 +10,7 @@ use shardfeed_store::Refusal;
 
 use super::join_queue::{Join, JoinQueue, is_large};
 use super::protocol::{Decision, GroupRequest};
-use crate::app::membership::{GroupRecord, GroupState};
+use crate::app::membership::{GroupState, StoredGroup};
 use crate::app::{Action, Service, Timer};
 use crate::{App, Result};
 
@@ -110,7 +110,7 @@ impl App {
             if sponsor_id.is_some() && self.is_request_unfinished(group_id) {
                 self.extend_request(group_id);
             }
-            let record = self.get_record(group_id)?;
+            let record = self.get_stored_group(group_id)?;
             if matches!(state, GroupState::Excluded | GroupState::Left)
                 || record.member_count == record.mirror_count
             {
@@ -130,7 +130,7 @@ impl App {
             return self.apply_mirror_request(requester, request);
         };
         // An admin invites a mirror in the same admission if its removal or its addition was void.
-        let record = self.get_record(request.descriptor.compute_group_id());
+        let record = self.get_stored_group(request.descriptor.compute_group_id());
         if record.is_ok_and(|record| {
             record.invitation.is_some() && record.membership.admission == request.admission
         }) {
@@ -157,7 +157,7 @@ impl App {
             requester.membership.user_id,
             join.descriptor.compute_group_id(),
         );
-        let Ok(record) = self.get_record(group_id) else {
+        let Ok(record) = self.get_stored_group(group_id) else {
             return self.decide_new_group(user_id, join);
         };
         // Only an id that a mirror cannot verify can have two descriptors.
@@ -197,7 +197,9 @@ impl App {
         let group_id = join.descriptor.compute_group_id();
         let is_replaceable = match self.is_request_unfinished(group_id) {
             true => !self.groups.mirrors.hosting.verified_ids.contains(&group_id),
-            false => self.get_record(group_id)?.has_ended() && !self.is_handing_over(group_id)?,
+            false => {
+                self.get_stored_group(group_id)?.has_ended() && !self.is_handing_over(group_id)?
+            }
         };
         if !is_verified && !is_replaceable {
             return Ok(Decision::Refused);
@@ -299,16 +301,16 @@ impl App {
             self.set_sponsor(group_id, user_id)?;
         }
         if self.groups.registry.contains(&group_id) {
-            // Only a member's verdict shows which request was genuine, so the last one applies.
-            self.update_record(group_id, |record| {
+            // Only a member's authorization result shows which request was genuine, so the last one applies.
+            self.update_stored_group(group_id, |record| {
                 (record.descriptor, record.membership, record.state) =
                     (descriptor, membership, state);
                 (record.remover, record.is_checking_removal) = (None, false);
             })?;
         } else {
-            self.insert_record(GroupRecord {
+            self.insert_stored_group(StoredGroup {
                 role: Role::Mirror,
-                ..GroupRecord::new(descriptor, state, membership)
+                ..StoredGroup::new(descriptor, state, membership)
             })?;
         }
         self.recompute_group_state(group_id)?;
@@ -342,11 +344,14 @@ impl App {
             return Ok(Decision::Accepted);
         }
         // The quota of a former member must not stop the group.
-        let (ledger, user_id) = (self.load_ledger(group_id)?, requester.membership.user_id);
+        let (history, user_id) = (
+            self.load_membership_history(group_id)?,
+            requester.membership.user_id,
+        );
         if self.groups.mirrors.quotas.is_full(group_id)
             && let Some(sponsor_id) = self.groups.mirrors.quotas.get_sponsor_id(group_id)
             && !matches!(
-                ledger.roster.get_user_standing(&sponsor_id),
+                history.roster.get_user_standing(&sponsor_id),
                 Standing::Active(..)
             )
             && self.has_quota_for_group(user_id)?
@@ -368,7 +373,7 @@ impl App {
 
     /// Whether this node was asked to mirror the group and has received nothing of it.
     fn is_request_unfinished(&self, group_id: GroupId) -> bool {
-        self.get_record(group_id).is_ok_and(|record| {
+        self.get_stored_group(group_id).is_ok_and(|record| {
             record.role == Role::Mirror
                 && matches!(record.state, GroupState::Invited | GroupState::Joining)
                 && record.keys.is_empty()
@@ -415,11 +420,11 @@ impl App {
             .is_none()
         {
             // It came by an invitation, which names nobody else to charge.
-            let founder_id = self.get_record(group_id)?.descriptor.founder;
+            let founder_id = self.get_stored_group(group_id)?.descriptor.founder;
             self.charge_group(group_id, founder_id, None)?;
             self.open_mirror_service();
         }
-        let record = self.get_record(group_id)?;
+        let record = self.get_stored_group(group_id)?;
         if !record.is_active() || record.state == GroupState::Member && record.has_synced {
             self.finish_hosted_join(group_id);
         }
@@ -454,20 +459,20 @@ impl App {
     /// Deletes the groups that removed this mirror or have no member left, and frees rosters.
     pub(in crate::app) fn handle_hosting_timeout(&mut self) -> Result<()> {
         for group_id in std::mem::take(&mut self.groups.mirrors.hosting.changed_ids) {
-            self.groups.registry.set_cached_ledger(group_id, None);
-            let Ok(record) = self.get_record(group_id) else {
+            self.groups.registry.set_cached_history(group_id, None);
+            let Ok(record) = self.get_stored_group(group_id) else {
                 continue;
             };
             match record.state {
                 _ if record.role != Role::Mirror => self.release_hosted_group(group_id)?,
-                // No receiver is left, and a leaver's `GroupEmpty` does not count.
+                // No receiver is left, and a departed member's `GroupEmpty` does not count.
                 GroupState::Excluded
                     if !record.keys.is_empty()
                         && record.member_count == record.mirror_count
                         && self.is_handing_over(group_id)? =>
                 {
                     match self.has_voidable_departure(group_id)? {
-                        true => self.groups.registry.set_cached_ledger(group_id, None),
+                        true => self.groups.registry.set_cached_history(group_id, None),
                         false => self.delete_ended_group(group_id)?,
                     }
                 }
@@ -476,13 +481,13 @@ impl App {
                 GroupState::Excluded => self.delete_ended_group(group_id)?,
                 GroupState::Member if record.member_count == record.mirror_count => {
                     match self.has_voidable_departure(group_id)? {
-                        true => self.groups.registry.set_cached_ledger(group_id, None),
+                        true => self.groups.registry.set_cached_history(group_id, None),
                         false => self.delete_ended_group(group_id)?,
                     }
                 }
                 GroupState::Member => {
                     self.notify_secret_holders(group_id)?;
-                    self.groups.registry.set_cached_ledger(group_id, None);
+                    self.groups.registry.set_cached_history(group_id, None);
                 }
                 _ => {}
             }
@@ -500,7 +505,7 @@ impl App {
         self.push_action(Action::RemoveService(Service::GroupControl(group_id)));
         self.push_action(Action::Unsubscribe(Topic::Group(group_id)));
         self.purge_unselected(Topic::Group(group_id), None)?;
-        self.delete_record(group_id)
+        self.delete_stored_group(group_id)
     }
 
     fn release_hosted_group(&mut self, group_id: GroupId) -> Result<()> {

@@ -82,11 +82,15 @@ impl App {
         group_id: GroupId,
         partition: u8,
     ) -> Result<Vec<DeviceCertificate>> {
-        let keys = self.get_record(group_id)?.keys.iter();
+        let keys = self.get_stored_group(group_id)?.keys.iter();
         let epoch_ids = BTreeSet::from_iter(keys.map(|(epoch_id, _)| *epoch_id));
         let packages = self.read_key_packages(group_id, &build_record_name(partition))?;
         let (mut recipients, mut covered) = (Vec::new(), Vec::new());
-        for (membership, role) in self.load_ledger(group_id)?.roster.iter_members() {
+        for (membership, role) in self
+            .load_membership_history(group_id)?
+            .roster
+            .iter_members()
+        {
             let user_id = membership.user_id;
             if role == Role::Mirror || compute_partition(&user_id) != partition {
                 continue;

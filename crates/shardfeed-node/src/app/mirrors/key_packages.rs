@@ -12,7 +12,7 @@ use shardfeed_core::crypto::{EncryptionKey, MultiRecipientCiphertext};
 use shardfeed_core::group::{Author, EpochId, EpochKey, Role, Standing};
 use shardfeed_core::tree::DeviceCertificate;
 use shardfeed_core::{GroupId, Topic, UserId};
-use shardfeed_store::{LogKind, RecordOwner, StoreError};
+use shardfeed_store::{AttributeOwner, LogKind, StoreError};
 use zeroize::Zeroizing;
 
 use super::key_gaps::PartitionMask;
@@ -69,7 +69,7 @@ impl App {
         certificates: Vec<DeviceCertificate>,
         is_held: impl Fn(&EpochId) -> bool,
     ) -> Result<Vec<KeyPackage>> {
-        let (record, user_id) = (self.get_record(group_id)?, peer.membership.user_id);
+        let (record, user_id) = (self.get_stored_group(group_id)?, peer.membership.user_id);
         let mut packages = match (record.role, peer_role) {
             (Role::Mirror, Role::Mirror) => self.read_key_packages(group_id, RECORD_PREFIX)?,
             // A member holds packages if it has been a mirror.
@@ -101,7 +101,7 @@ impl App {
         group_id: GroupId,
         packages: Vec<KeyPackage>,
     ) -> Result<()> {
-        if self.get_record(group_id)?.role != Role::Mirror {
+        if self.get_stored_group(group_id)?.role != Role::Mirror {
             return Ok(());
         }
         packages
@@ -116,7 +116,7 @@ impl App {
         group_id: GroupId,
         mut package: KeyPackage,
     ) -> Result<()> {
-        let roster = &self.load_ledger(group_id)?.roster;
+        let roster = &self.load_membership_history(group_id)?.roster;
         let stored = self.read_key_packages(group_id, &build_record_name(package.partition))?;
         package.epoch_ids.retain(|epoch_id| {
             roster.is_known_epoch(epoch_id)
@@ -134,7 +134,7 @@ impl App {
         &mut self,
         group_id: GroupId,
     ) -> Result<Vec<KeyPackage>> {
-        let record = self.get_record(group_id)?;
+        let record = self.get_stored_group(group_id)?;
         match record.role {
             Role::Mirror => self.read_key_packages(group_id, RECORD_PREFIX),
             _ if record.mirror_count == 0 => Ok(Vec::new()),
@@ -159,7 +159,7 @@ impl App {
         group_id: GroupId,
         packages: &[KeyPackage],
     ) -> Result<Vec<EpochKey>> {
-        if packages.is_empty() || self.get_record(group_id)?.role == Role::Mirror {
+        if packages.is_empty() || self.get_stored_group(group_id)?.role == Role::Mirror {
             return Ok(Vec::new());
         }
         self.save_decryption_key()?;
@@ -196,7 +196,7 @@ impl App {
         let values = self.store.list_rows(UNOPENED_PACKAGES)?.into_iter();
         let mut packages = Vec::from_iter(values.map(|(_, value)| value));
         packages.retain(|(group_id, _)| {
-            self.get_record(*group_id)
+            self.get_stored_group(*group_id)
                 .is_ok_and(|record| record.is_active())
         });
         Ok(packages)
@@ -234,14 +234,14 @@ impl App {
         &self,
         group_id: GroupId,
     ) -> Result<BTreeSet<EpochId>> {
-        let record = self.get_record(group_id)?;
+        let record = self.get_stored_group(group_id)?;
         if record.role != Role::Mirror {
             let readable = record.keys.iter().filter(|(_, key)| key.can_read());
             return Ok(readable.map(|(epoch_id, _)| *epoch_id).collect());
         }
         let bytes = self
             .store
-            .get_record(RecordOwner::Topic(Topic::Group(group_id)), EPOCHS_RECORD)?;
+            .get_attribute(AttributeOwner::Topic(Topic::Group(group_id)), EPOCHS_RECORD)?;
         Ok(bytes
             .map_or(Ok(BTreeSet::new()), |bytes| decode_value(&bytes))
             .map_err(StoreError::from)?)
@@ -271,7 +271,11 @@ impl App {
         let authors = self.list_log_authors(group_id)?;
         let mut seen_ids = BTreeSet::from_iter(authors.iter().map(|author| author.device_id));
         let mut certificates = Vec::new();
-        for (membership, role) in self.load_ledger(group_id)?.roster.iter_members() {
+        for (membership, role) in self
+            .load_membership_history(group_id)?
+            .roster
+            .iter_members()
+        {
             if role != Role::Mirror && certificates.len() < MAX_NAMED_RECIPIENTS {
                 let recipients = self.store.certify_recipients(&membership.user_id)?;
                 let unseen = recipients
@@ -332,11 +336,11 @@ impl App {
 
     /// Lists the recorded epochs whose secrets this device holds.
     pub(super) fn list_sealable_epochs(&mut self, group_id: GroupId) -> Result<BTreeSet<EpochId>> {
-        let (ledger, mut epoch_ids) = (
-            self.load_ledger(group_id)?,
+        let (history, mut epoch_ids) = (
+            self.load_membership_history(group_id)?,
             self.list_available_epochs(group_id)?,
         );
-        epoch_ids.retain(|epoch_id| ledger.roster.is_known_epoch(epoch_id));
+        epoch_ids.retain(|epoch_id| history.roster.is_known_epoch(epoch_id));
         Ok(epoch_ids)
     }
 
@@ -348,7 +352,7 @@ impl App {
         epoch_ids: BTreeSet<EpochId>,
         recipients: Vec<([u8; 32], EncryptionKey)>,
     ) -> Result<KeyPackage> {
-        let keys = &self.get_record(group_id)?.keys;
+        let keys = &self.get_stored_group(group_id)?.keys;
         let keys = Vec::from_iter(epoch_ids.iter().filter_map(|epoch_id| keys.get(epoch_id)));
         let (plaintext, context) = (Zeroizing::new(encode_value(&keys)), build_context(group_id));
         let ciphertext =
@@ -383,16 +387,16 @@ impl App {
         {
             certificates.extend(self.store.certify_recipients(&user_id)?);
         }
-        let ledger = self.load_ledger(group_id)?;
+        let history = self.load_membership_history(group_id)?;
         for certificate in certificates {
             let user_id = certificate.authority().user_id;
             if let Some(device) = certificate
                 .record()
                 .filter(|device| device.status.is_live())
-                && let Standing::Active(_, Role::Member | Role::Admin) = ledger
+                && let Standing::Active(_, Role::Member | Role::Admin) = history
                     .roster
                     .get_device_standing(&user_id, &device.device_id)
-                && ledger
+                && history
                     .roster
                     .is_certifier_trusted(user_id, (&DeviceCertificate::from(&certificate)).into())
                 && !self.is_device_removed(&user_id, &device.device_id)?
@@ -409,16 +413,16 @@ impl App {
         group_id: GroupId,
         epoch_ids: &BTreeSet<EpochId>,
     ) -> Result<()> {
-        let owner = RecordOwner::Topic(Topic::Group(group_id));
+        let owner = AttributeOwner::Topic(Topic::Group(group_id));
         Ok(self
             .store
-            .put_record(owner, EPOCHS_RECORD, &encode_value(epoch_ids))?)
+            .put_attribute(owner, EPOCHS_RECORD, &encode_value(epoch_ids))?)
     }
 
     /// Adds the epochs of each mirrored group's packages to their record, which a rebuild may have lost.
     pub(in crate::app) fn restore_packaged_epochs(&mut self) -> Result<()> {
         for group_id in self.store.list_stored_groups()? {
-            if (self.get_record(group_id)).is_ok_and(|record| record.role == Role::Mirror) {
+            if (self.get_stored_group(group_id)).is_ok_and(|record| record.role == Role::Mirror) {
                 let packages = self.read_key_packages(group_id, RECORD_PREFIX)?;
                 self.add_packaged_epochs(group_id, &packages)?;
             }
@@ -433,7 +437,7 @@ impl App {
         packages: &[KeyPackage],
     ) -> Result<BTreeSet<EpochId>> {
         let mut epoch_ids = self.list_available_epochs(group_id)?;
-        let record = self.get_record(group_id)?;
+        let record = self.get_stored_group(group_id)?;
         epoch_ids.extend(
             (packages.iter().flat_map(|package| &package.epoch_ids))
                 .filter(|epoch_id| record.keys.get(epoch_id).is_some()),
@@ -445,7 +449,7 @@ impl App {
     /// Replaces the packages of its partition that hold no other epoch.
     fn store_key_package(&mut self, group_id: GroupId, package: KeyPackage) -> Result<()> {
         let (owner, name) = (
-            RecordOwner::Topic(Topic::Group(group_id)),
+            AttributeOwner::Topic(Topic::Group(group_id)),
             build_record_name(package.partition),
         );
         let epoch_ids = self.add_packaged_epochs(group_id, std::slice::from_ref(&package))?;
@@ -461,7 +465,7 @@ impl App {
         });
         Ok(self
             .store
-            .put_record(owner, &name, &encode_value(&packages))?)
+            .put_attribute(owner, &name, &encode_value(&packages))?)
     }
 
     pub(super) fn read_key_packages(
@@ -472,7 +476,7 @@ impl App {
         let mut packages = Vec::new();
         for (_, bytes) in self
             .store
-            .list_records(RecordOwner::Topic(Topic::Group(group_id)), prefix)?
+            .list_records(AttributeOwner::Topic(Topic::Group(group_id)), prefix)?
         {
             packages.extend(decode_value::<Vec<KeyPackage>>(&bytes).map_err(StoreError::from)?);
         }

@@ -12,7 +12,7 @@ use shardfeed_core::crypto::{EncryptionKey, compute_hash};
 use shardfeed_core::group::{Attestation, Author, Change, EpochId, Membership, Role, Standing};
 use shardfeed_core::tree::DeviceCertificate;
 use shardfeed_core::{GroupId, Topic, UserId};
-use shardfeed_store::{RecordOwner, StoreError};
+use shardfeed_store::{AttributeOwner, StoreError};
 
 use super::KeyPackage;
 use crate::app::control::{ControlSession, Hello, blind_id};
@@ -64,7 +64,7 @@ impl App {
     ) -> Result<Vec<KeyPackage>> {
         let group_id = session.group_id;
         let epochs = BTreeSet::from_iter(&hello.epochs);
-        let keys = self.get_record(group_id)?.keys.iter();
+        let keys = self.get_stored_group(group_id)?.keys.iter();
         let missing_ids = BTreeSet::from_iter(
             keys.map(|(epoch_id, _)| *epoch_id)
                 .filter(|id| epochs.contains(&(blind_id(&session.handshake_hash, &id.0), false))),
@@ -97,8 +97,9 @@ impl App {
         hello: &Hello,
     ) -> Result<Vec<Requester>> {
         let (group_id, held) = (session.group_id, BTreeSet::from_iter(&hello.epochs));
-        let ledger = self.load_ledger(group_id)?;
-        let requests = self.list_answerable_requests(group_id, ledger.has_left(peer.membership))?;
+        let history = self.load_membership_history(group_id)?;
+        let requests =
+            self.list_answerable_requests(group_id, history.has_left(peer.membership))?;
         let mut invitation_count = 0;
         let (records, mut requesters) = (
             self.read_requester_records(group_id, RECORD_PREFIX)?,
@@ -141,10 +142,10 @@ impl App {
         group_id: GroupId,
         has_left: bool,
     ) -> Result<BTreeMap<EncryptionKey, BTreeSet<EpochId>>> {
-        let ledger = self.load_ledger(group_id)?;
-        let mut requests = self.list_open_requests(group_id, &ledger)?;
+        let history = self.load_membership_history(group_id)?;
+        let mut requests = self.list_open_requests(group_id, &history)?;
         if !has_left && !requests.is_empty() {
-            for (membership, _) in ledger.roster.iter_members() {
+            for (membership, _) in history.roster.iter_members() {
                 let packaged_ids = self.list_packaged_epochs(group_id, membership.user_id)?;
                 for epoch_ids in requests.values_mut() {
                     epoch_ids.retain(|epoch_id| !packaged_ids.contains(epoch_id));
@@ -188,9 +189,9 @@ impl App {
         if records.is_empty() {
             return Ok(());
         }
-        let (ledger, owner) = (
-            self.load_ledger(group_id)?,
-            RecordOwner::Topic(Topic::Group(group_id)),
+        let (history, owner) = (
+            self.load_membership_history(group_id)?,
+            AttributeOwner::Topic(Topic::Group(group_id)),
         );
         let requests = [
             self.list_answerable_requests(group_id, false)?,
@@ -200,7 +201,7 @@ impl App {
         let mut started_ids = BTreeMap::from_iter(
             (authors.iter()).map(|author| (author.membership.user_id, BTreeSet::new())),
         );
-        for operation in ledger.graph.iter() {
+        for operation in history.graph.iter() {
             if let Change::StartEpoch { epoch_id, .. } = operation.change {
                 let user_id = operation.source.author.membership.user_id;
                 started_ids.entry(user_id).or_default().insert(epoch_id);
@@ -208,11 +209,11 @@ impl App {
         }
         let mut notified_count = 0;
         for (user_id, mut held_ids) in started_ids {
-            let Standing::Removed(membership) = ledger.roster.get_user_standing(&user_id) else {
+            let Standing::Removed(membership) = history.roster.get_user_standing(&user_id) else {
                 continue;
             };
             held_ids.extend(self.list_packaged_epochs(group_id, user_id)?);
-            let requests = &requests[usize::from(ledger.has_left(membership))];
+            let requests = &requests[usize::from(history.has_left(membership))];
             let mut needs = Vec::new();
             for record in &records {
                 let device = record.certificate.proof.record();
@@ -227,7 +228,9 @@ impl App {
             }
             let name = [CHECK_RECORD_PREFIX, &user_id.0].concat();
             let digest = compute_hash("shardfeed v1 needed secrets", &[&encode_value(&needs)]);
-            if needs.is_empty() || self.store.get_record(owner, &name)? == Some(digest.0.to_vec()) {
+            if needs.is_empty()
+                || self.store.get_attribute(owner, &name)? == Some(digest.0.to_vec())
+            {
                 continue;
             }
             if notified_count == MAX_CHECK_REQUEST_COUNT {
@@ -235,7 +238,7 @@ impl App {
                 break;
             }
             notified_count += 1;
-            self.store.put_record(owner, &name, &digest.0)?;
+            self.store.put_attribute(owner, &name, &digest.0)?;
             let mut keys = BTreeSet::new();
             for author in (authors.iter()).filter(|author| author.membership.user_id == user_id) {
                 let certificate =
@@ -272,14 +275,14 @@ impl App {
         group_id: GroupId,
         requester: Requester,
     ) -> Result<Option<([u8; 32], EncryptionKey)>> {
-        let ledger = self.load_ledger(group_id)?;
+        let history = self.load_membership_history(group_id)?;
         let certifier = (&requester.certificate).into();
         let Ok(certificate) = requester.certificate.verify() else {
             return Ok(None);
         };
         let user_id = certificate.authority().user_id;
         let Some(device) = (certificate.record()).filter(|device| {
-            device.status.is_live() && ledger.roster.is_certifier_trusted(user_id, certifier)
+            device.status.is_live() && history.roster.is_certifier_trusted(user_id, certifier)
         }) else {
             return Ok(None);
         };
@@ -300,7 +303,8 @@ impl App {
                 _ => return Ok(None),
             }
             let invitation = invitations.next();
-            match invitation.and_then(|signed| ledger.verify_invitation(group_id, &invitee, signed))
+            match invitation
+                .and_then(|signed| history.verify_invitation(group_id, &invitee, signed))
             {
                 Some((inviter, Role::Member | Role::Admin)) => invitee = inviter,
                 _ => return Ok(None),
@@ -354,7 +358,7 @@ impl App {
         group_id: GroupId,
         prefix: &[u8],
     ) -> Result<Vec<RequesterRecord>> {
-        let owner = RecordOwner::Topic(Topic::Group(group_id));
+        let owner = AttributeOwner::Topic(Topic::Group(group_id));
         let records = self.store.list_records(owner, prefix)?.into_iter();
         records
             .map(|(_, bytes)| Ok(decode_value(&bytes).map_err(StoreError::from)?))
@@ -367,9 +371,11 @@ impl App {
         record: &RequesterRecord,
     ) -> Result<()> {
         let (owner, name) = (
-            RecordOwner::Topic(Topic::Group(group_id)),
+            AttributeOwner::Topic(Topic::Group(group_id)),
             build_record_name(&record.author),
         );
-        Ok(self.store.put_record(owner, &name, &encode_value(record))?)
+        Ok(self
+            .store
+            .put_attribute(owner, &name, &encode_value(record))?)
     }
 }

@@ -52,7 +52,8 @@ impl App {
         self.start_mirror_requests()?;
         // The records of release 0.1.0 count mirrors without naming them.
         for group_id in self.list_active_group_ids() {
-            if self.get_record(group_id)?.mirror_count > self.list_mirror_ids(group_id)?.len() {
+            if self.get_stored_group(group_id)?.mirror_count > self.list_mirror_ids(group_id)?.len()
+            {
                 self.recompute_group_state(group_id)?;
             }
         }

@@ -205,12 +205,12 @@ impl App {
     /// refuses it may still be on the roster.
     pub fn list_departed_mirrors(&mut self, group_id: GroupId) -> Result<Vec<UserId>> {
         self.get_listed_record(group_id)?;
-        let ledger = self.load_ledger(group_id)?;
+        let history = self.load_membership_history(group_id)?;
         let mut mirror_ids = self.list_refusing_mirrors(group_id)?;
-        for operation in ledger.roster.iter_valid_operations(&ledger.graph) {
+        for operation in history.roster.iter_valid_operations(&history.graph) {
             if let Change::Remove { membership, .. } = operation.change
                 && operation.is_departure()
-                && ledger.roster.get_role(&membership) == Some(Role::Mirror)
+                && history.roster.get_role(&membership) == Some(Role::Mirror)
                 && !self
                     .list_mirror_ids(group_id)?
                     .contains(&membership.user_id)

@@ -18,7 +18,7 @@ use super::key_gaps::PartitionMask;
 use super::protocol::{Decision, GroupRequest, MAX_REQUESTED_GROUPS};
 use super::start_ids::StartId;
 use crate::app::attachments::Keeper;
-use crate::app::membership::{GroupState, Ledger};
+use crate::app::membership::{GroupState, MembershipHistory};
 use crate::app::{Action, Service, Timer};
 use crate::{App, Result};
 
@@ -85,12 +85,12 @@ impl App {
     pub(in crate::app) fn update_mirror_contacts(
         &mut self,
         group_id: GroupId,
-        ledger: &Ledger,
+        history: &MembershipHistory,
     ) -> Result<()> {
         self.mark_inventory_changed(group_id);
         let members = self
             .is_reader(group_id)
-            .then(|| ledger.roster.iter_members());
+            .then(|| history.roster.iter_members());
         let mirrors = members
             .into_iter()
             .flatten()
@@ -278,7 +278,10 @@ impl App {
             }
             let (audit, file_tags) = self.start_audit(group_id, mirror_id)?;
             let request = GroupRequest {
-                descriptor: self.get_record(group_id)?.descriptor.to_request_form(),
+                descriptor: self
+                    .get_stored_group(group_id)?
+                    .descriptor
+                    .to_request_form(),
                 admission: self.load_audit_record(group_id, mirror_id)?.admission,
                 member_count: self.count_group_members(group_id) as u32,
                 file_tags,
@@ -448,7 +451,7 @@ impl App {
 
     /// Whether this device is a member of the group, and not its mirror.
     pub(super) fn is_reader(&self, group_id: GroupId) -> bool {
-        self.get_record(group_id)
+        self.get_stored_group(group_id)
             .is_ok_and(|record| record.state == GroupState::Member && record.role != Role::Mirror)
     }
 

@@ -12,7 +12,7 @@ use super::MirrorState;
 use super::protocol::{Decision, GroupRequest};
 use crate::app::CircuitInput;
 use crate::app::control::{ControlMessage, compute_challenge, compute_epoch_proof};
-use crate::app::membership::{GroupRecord, GroupState, NewGroup};
+use crate::app::membership::{GroupState, NewGroup, StoredGroup};
 use crate::testing::{Network, NodeIndex};
 
 const MIRROR: NodeIndex = NodeIndex(0);
@@ -33,7 +33,7 @@ fn create_network() -> (Network, GroupDescriptor) {
             name: "a".into(),
             ..NewGroup::default()
         })?;
-        Ok(app.get_record(group_id)?.descriptor.to_mirror_form())
+        Ok(app.get_stored_group(group_id)?.descriptor.to_mirror_form())
     });
     (network, descriptor.unwrap())
 }
@@ -72,7 +72,7 @@ fn forge_descriptor(other: &GroupDescriptor, group_id: GroupId) -> GroupDescript
 
 fn get_state(network: &mut Network, group_id: GroupId) -> Option<GroupState> {
     network
-        .call(MIRROR, |app| Ok(app.get_record(group_id)?.state))
+        .call(MIRROR, |app| Ok(app.get_stored_group(group_id)?.state))
         .ok()
 }
 
@@ -170,7 +170,7 @@ fn control_session_stays_in_order_when_another_completes_the_join() {
 
     // The peer proves the current key and one that the mirror lacks.
     let messages = network.call(MIRROR, |app| {
-        let key = app.get_record(group_id)?.get_current_key().unwrap();
+        let key = app.get_stored_group(group_id)?.get_current_key().unwrap();
         let proof = compute_epoch_proof(key, &compute_challenge(group_id, &handshake_hash, true));
         let message = ControlMessage::EpochProofs([proof, [0; 8]].into());
         app.handle_control_circuit(circuit, group_id, CircuitInput::Message(message.encode()))?;
@@ -194,9 +194,9 @@ fn control_session_stays_in_order_when_another_completes_the_join() {
 fn create_mirrored_group(network: &mut Network, node: NodeIndex, descriptor: GroupDescriptor) {
     let mirror_id = get_user_id(network, MIRROR);
     let result = network.call(node, |app| {
-        let group_id = app.insert_record(GroupRecord {
+        let group_id = app.insert_stored_group(StoredGroup {
             has_synced: true,
-            ..GroupRecord::new(descriptor, GroupState::Member, app.get_user_id().into())
+            ..StoredGroup::new(descriptor, GroupState::Member, app.get_user_id().into())
         })?;
         app.start_epoch(group_id)?;
         app.set_mirrors(group_id, &[mirror_id])
@@ -233,7 +233,9 @@ fn occupy_group_id(network: &mut Network, group_id: GroupId) -> GroupDescriptor 
 #[track_caller]
 fn assert_founder_is_hosted(network: &mut Network, group_id: GroupId) {
     let [hosted, expected] = [MIRROR, FOUNDER].map(|node| {
-        let descriptor = network.call(node, |app| Ok(app.get_record(group_id)?.descriptor.clone()));
+        let descriptor = network.call(node, |app| {
+            Ok(app.get_stored_group(group_id)?.descriptor.clone())
+        });
         descriptor.unwrap()
     });
     assert_eq!(

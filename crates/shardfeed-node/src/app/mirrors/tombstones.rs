@@ -13,7 +13,7 @@ use shardfeed_core::group::{
 };
 use shardfeed_store::Store;
 
-use crate::app::membership::{GroupState, Ledger};
+use crate::app::membership::{GroupState, MembershipHistory};
 use crate::{App, Result};
 
 shardfeed_store::define_tables! {
@@ -76,12 +76,15 @@ impl App {
     /// Called before the group is deleted. A mirror without a key never had the roster, and the
     /// removals among a user's own devices remain in that user's root.
     pub(super) fn save_tombstone(&mut self, group_id: GroupId) -> Result<()> {
-        let (ledger, record) = (self.load_ledger(group_id)?, self.get_record(group_id)?);
+        let (history, record) = (
+            self.load_membership_history(group_id)?,
+            self.get_stored_group(group_id)?,
+        );
         if record.keys.is_empty() || record.descriptor.kind == GroupKind::OwnDevices {
             return Ok(());
         }
         // The admission in `record` may come from an unverified request.
-        let next = ledger.roster.get_next_membership(&self.get_user_id());
+        let next = history.roster.get_next_membership(&self.get_user_id());
         let tombstone = Tombstone {
             admission: record.membership.admission.min(next.admission),
             is_addition_void: record.remover.is_some()
@@ -90,10 +93,10 @@ impl App {
         let key = compute_key(&record.descriptor);
         let mut removals: BlindedRemovals =
             (self.store.get_row(BLINDED_REMOVALS, &key)?).unwrap_or_default();
-        removals.insert_removals(&record.descriptor, &ledger.roster, &ledger.graph);
+        removals.insert_removals(&record.descriptor, &history.roster, &history.graph);
         let mut additions: BlindedVoidAdditions =
             (self.store.get_row(BLINDED_VOID_ADDITIONS, &key)?).unwrap_or_default();
-        additions.insert_additions(&record.descriptor, &ledger.roster, &ledger.graph);
+        additions.insert_additions(&record.descriptor, &history.roster, &history.graph);
         self.store.put_row(BLINDED_REMOVALS, &key, &removals)?;
         if additions != BlindedVoidAdditions::default() {
             self.store
@@ -103,18 +106,18 @@ impl App {
     }
 
     /// Whether this mirror deleted with the group an operation that removed `peer` or voided its
-    /// addition, and `ledger` lacks it.
+    /// addition, and `history` lacks it.
     pub(in crate::app) fn has_deleted_removal(
         &self,
         group_id: GroupId,
         peer: &Author,
-        ledger: &Ledger,
+        history: &MembershipHistory,
     ) -> Result<bool> {
-        let record = self.get_record(group_id)?;
+        let record = self.get_stored_group(group_id)?;
         if record.role != Role::Mirror {
             return Ok(false);
         }
-        let (descriptor, graph) = (&record.descriptor, &ledger.graph);
+        let (descriptor, graph) = (&record.descriptor, &history.graph);
         let key = compute_key(descriptor);
         let Some(removals) = self.store.get_row(BLINDED_REMOVALS, &key)? else {
             return Ok(false);
@@ -133,7 +136,7 @@ impl App {
 
     /// Called when this node has joined the group.
     pub(in crate::app) fn delete_tombstone(&mut self, group_id: GroupId) -> Result<()> {
-        let record = self.get_record(group_id)?;
+        let record = self.get_stored_group(group_id)?;
         if record.role == Role::Mirror {
             let key = compute_key(&record.descriptor);
             self.store.delete_row(TOMBSTONES, &key)?;
@@ -141,14 +144,14 @@ impl App {
         Ok(())
     }
 
-    /// Whether this mirror is joining a group that it has deleted, and `ledger` has no removal,
+    /// Whether this mirror is joining a group that it has deleted, and `history` has no removal,
     /// valid or void, of the admission that ended.
     pub(in crate::app) fn precedes_tombstone(
         &self,
         group_id: GroupId,
-        ledger: &Ledger,
+        history: &MembershipHistory,
     ) -> Result<bool> {
-        let Ok(record) = self.get_record(group_id) else {
+        let Ok(record) = self.get_stored_group(group_id) else {
             return Ok(false);
         };
         if (record.state, record.role) != (GroupState::Joining, Role::Mirror) {
@@ -160,7 +163,7 @@ impl App {
                 admission: tombstone.admission,
                 ..record.membership
             };
-            !tombstone.is_addition_void && !ledger.has_removal_of(ended)
+            !tombstone.is_addition_void && !history.has_removal_of(ended)
         }))
     }
 }

@@ -10,10 +10,10 @@ use shardfeed_core::group::{Author, CutOff, Membership, OperationSource, Removal
 use shardfeed_core::{DeviceId, GroupId, Hash};
 
 use super::register::{MEMBERSHIP_HEAD_TAG, REGISTERS, Register, Setting, Settings};
-use crate::app::membership::{Ledger, MAX_CUT_OFFS};
+use crate::app::membership::{MAX_CUT_OFFS, MembershipHistory};
 use crate::{App, Result};
 
-impl Ledger {
+impl MembershipHistory {
     /// Lists the last operation in each log that used its author's rights and `is_included`.
     pub(super) fn list_rights_heads(
         &self,
@@ -46,16 +46,16 @@ impl App {
     pub(in crate::app) fn announce_membership_heads(
         &mut self,
         group_id: GroupId,
-        ledger: &Ledger,
+        history: &MembershipHistory,
     ) -> Result<()> {
         if self.is_own_devices_group(group_id)
-            || self.get_record(group_id)?.role == Role::Mirror
+            || self.get_stored_group(group_id)?.role == Role::Mirror
             || self.require_active_device().is_err()
         {
             return Ok(());
         }
         let device_id = self.get_device_id();
-        let heads = ledger.list_rights_heads(|source| source.author.device_id == device_id);
+        let heads = history.list_rights_heads(|source| source.author.device_id == device_id);
         let registers = Vec::from_iter(heads.into_iter().map(|(author, head)| Register {
             version: head.sequence,
             setting: Setting::MembershipHead(group_id, author, head),
@@ -88,7 +88,7 @@ impl App {
     /// Reports that this device has left, after its heads, for a device that recovers the account.
     pub(in crate::app) fn publish_device_departure(&mut self, group_id: GroupId) -> Result<()> {
         let author = self.get_own_author(group_id)?;
-        if self.get_record(group_id)?.role == Role::Mirror
+        if self.get_stored_group(group_id)?.role == Role::Mirror
             || self.require_active_device().is_err()
             || self.has_device_departure(group_id, author.device_id)?
         {
@@ -101,8 +101,8 @@ impl App {
     /// Publishes every known head, also those that the user's only device has merely stored. Called
     /// when the user leaves, because a recovered device may have to append that departure.
     fn publish_heads_for_recovery(&mut self, group_id: GroupId) -> Result<()> {
-        let ledger = self.load_ledger(group_id)?;
-        self.announce_membership_heads(group_id, &ledger)?;
+        let history = self.load_membership_history(group_id)?;
+        self.announce_membership_heads(group_id, &history)?;
         let heads = self.read_announced_heads(group_id)?;
         let registers = heads.into_iter().map(|(author, head)| Register {
             version: head.sequence,
@@ -111,22 +111,22 @@ impl App {
         self.publish_settings(Settings(registers.collect()))
     }
 
-    /// Stores the cut-offs in the `removal_proof` of a departure by `leaver`, a device of this user.
+    /// Stores the cut-offs in the `removal_proof` of a departure by `departed_member`, a device of this user.
     pub(in crate::app) fn save_departure_cut_offs(
         &mut self,
         group_id: GroupId,
-        leaver: Author,
+        departed_member: Author,
         removal_proof: &RemovalProof,
     ) -> Result<()> {
         if self
-            .list_announced_heads(group_id, leaver.membership)?
+            .list_announced_heads(group_id, departed_member.membership)?
             .len()
             >= MAX_CUT_OFFS / 2
         {
             return Ok(());
         }
         removal_proof.iter_cut_offs().try_for_each(|head| {
-            let setting = Setting::MembershipHead(group_id, leaver, head);
+            let setting = Setting::MembershipHead(group_id, departed_member, head);
             self.merge_register(&Register {
                 version: head.sequence,
                 setting,
@@ -155,15 +155,16 @@ impl App {
         Ok(cut_offs)
     }
 
-    /// Lists the ids of the announced operations that `ledger` lacks.
+    /// Lists the ids of the announced operations that `history` lacks.
     pub(in crate::app) fn list_missing_head_ids(
         &self,
         group_id: GroupId,
-        ledger: &Ledger,
+        history: &MembershipHistory,
     ) -> Result<Vec<Hash>> {
-        let heads = self.list_announced_heads(group_id, self.get_record(group_id)?.membership)?;
+        let heads =
+            self.list_announced_heads(group_id, self.get_stored_group(group_id)?.membership)?;
         let ids = heads.into_iter().map(|head| head.hash);
-        Ok(ids.filter(|id| ledger.graph.get(id).is_none()).collect())
+        Ok(ids.filter(|id| history.graph.get(id).is_none()).collect())
     }
 
     pub(in crate::app) fn list_announced_heads(

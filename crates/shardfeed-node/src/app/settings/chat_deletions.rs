@@ -47,7 +47,7 @@ impl App {
 
     /// Whether this device has left on a deletion, and the user's departure is not decided.
     pub(in crate::app) fn is_chat_deletion_pending(&self, group_id: GroupId) -> Result<bool> {
-        let record = self.get_record(group_id)?;
+        let record = self.get_stored_group(group_id)?;
         Ok(record.state == GroupState::Left
             && record.remover.is_none()
             && self.store.get_row(PENDING_DELETIONS, &group_id)?
@@ -58,14 +58,14 @@ impl App {
     /// Whether the user has left, and a deletion of the conversation is valid. The departure may have
     /// arrived first, and then no deletion is pending.
     pub(in crate::app) fn has_left_deleted_chat(&mut self, group_id: GroupId) -> Result<bool> {
-        Ok(self.get_record(group_id)?.state == GroupState::Left
+        Ok(self.get_stored_group(group_id)?.state == GroupState::Left
             && !self.list_valid_deletions(group_id)?.is_empty())
     }
 
     /// Leaves on a valid deletion, and joins again once none is valid. Returns whether it has
     /// recomputed the group.
     pub(in crate::app) fn reconcile_chat_deletion(&mut self, group_id: GroupId) -> Result<bool> {
-        let record = self.get_record(group_id)?;
+        let record = self.get_stored_group(group_id)?;
         let (is_active, membership) = (record.is_active(), record.membership);
         if !matches!(record.descriptor.kind, GroupKind::Direct(_))
             || !is_active && !self.is_chat_deletion_pending(group_id)?
@@ -147,7 +147,7 @@ impl App {
             {
                 continue;
             }
-            let (keys, mut registers) = (&self.get_record(group_id)?.keys, Vec::new());
+            let (keys, mut registers) = (&self.get_stored_group(group_id)?.keys, Vec::new());
             (self.store).visit_entries(log.key, scanned_sequence + 1..=last_sequence, |entry| {
                 if let Ok((_, body)) = PayloadHeader::split_payload(&entry.payload)
                     && let Some(content) = keys.open_content(&log.author, body)
@@ -180,7 +180,7 @@ impl App {
         };
         self.store.delete_row(LEGACY_DELETIONS, &group_id)?;
         if self.is_departure_pending(group_id)?
-            && self.get_record(group_id)?.membership == membership
+            && self.get_stored_group(group_id)?.membership == membership
             && self.require_active_device().is_ok()
         {
             let heads = self.list_held_heads(group_id, |id| held_ids.contains(id))?;
@@ -207,7 +207,7 @@ impl App {
     ) -> Result<()> {
         self.store
             .put_row(PENDING_DELETIONS, &group_id, &(group_id, membership))?;
-        self.update_record(group_id, |record| {
+        self.update_stored_group(group_id, |record| {
             (record.state, record.remover) = (GroupState::Left, None);
             record.is_checking_removal = false;
         })
@@ -224,11 +224,11 @@ impl App {
         group_id: GroupId,
         is_included: impl Fn(&Hash) -> bool,
     ) -> Result<Vec<CutOff>> {
-        let (ledger, membership) = (
-            self.load_ledger(group_id)?,
-            self.get_record(group_id)?.membership,
+        let (history, membership) = (
+            self.load_membership_history(group_id)?,
+            self.get_stored_group(group_id)?.membership,
         );
-        let heads = ledger.list_rights_heads(|source| {
+        let heads = history.list_rights_heads(|source| {
             source.author.membership == membership && is_included(&source.id)
         });
         Ok(heads.into_iter().map(|(_, head)| head).collect())
@@ -242,12 +242,12 @@ impl App {
         if registers.is_empty() {
             return Ok(Vec::new());
         }
-        let membership = self.get_record(group_id)?.membership;
-        let ledger = self.load_ledger(group_id)?;
+        let membership = self.get_stored_group(group_id)?.membership;
+        let history = self.load_membership_history(group_id)?;
         let mut known_heads = self.list_announced_heads(group_id, membership)?;
-        known_heads.retain(|head| ledger.graph.get(&head.hash).is_none());
+        known_heads.retain(|head| history.graph.get(&head.hash).is_none());
         known_heads.extend(self.list_held_heads(group_id, |id| {
-            ledger.graph.get(id).is_some_and(|operation| {
+            history.graph.get(id).is_some_and(|operation| {
                 matches!(operation.change, Change::Add { role, .. } | Change::Admit { role, .. } if role != Role::Mirror)
             })
         })?);

@@ -61,7 +61,7 @@ impl App {
     /// Applies the user's deletion of the chat to this device's list, and returns whether the user
     /// has asked to erase the messages that it holds.
     pub(in crate::app) fn apply_chat_retention(&mut self, group_id: GroupId) -> Result<bool> {
-        match self.get_record(group_id)?.state {
+        match self.get_stored_group(group_id)?.state {
             GroupState::Left => {}
             // A new invitation can overtake the deletion of the earlier membership's chat.
             GroupState::Invited => {
@@ -91,7 +91,7 @@ impl App {
 
     /// Does nothing on a device that cannot write a setting now.
     fn share_retention(&mut self, group_id: GroupId, retention: Retention) -> Result<()> {
-        let record = self.get_record(group_id)?;
+        let record = self.get_stored_group(group_id)?;
         if record.role == Role::Mirror
             || self.require_active_device().is_err()
             || self.store.is_disk_full()
@@ -104,7 +104,10 @@ impl App {
     }
 
     fn read_present_retention(&self, group_id: GroupId) -> Result<Option<Retention>> {
-        self.read_retention(group_id, self.get_record(group_id)?.membership.admission)
+        self.read_retention(
+            group_id,
+            self.get_stored_group(group_id)?.membership.admission,
+        )
     }
 
     fn read_retention(&self, group_id: GroupId, admission: u32) -> Result<Option<Retention>> {

@@ -10,13 +10,13 @@ use shardfeed_core::tree::DeviceCertificate;
 
 use super::register::{Register, Setting, SharedGroup};
 use super::shared_state::compute_progress;
-use crate::app::membership::{GroupState, Ledger};
+use crate::app::membership::{GroupState, MembershipHistory};
 use crate::{App, Result};
 
 impl App {
     /// Tells the user's other devices that this one has just declined the invitation.
     pub(in crate::app) fn share_decline(&mut self, group_id: GroupId) -> Result<()> {
-        let record = self.get_record(group_id)?;
+        let record = self.get_stored_group(group_id)?;
         let group = SharedGroup {
             descriptor: record.descriptor.clone(),
             membership: record.membership,
@@ -51,17 +51,17 @@ impl App {
         if let Setting::Group(group) = &register.setting
             && group.state == GroupState::Joining
             && let group_id = group.descriptor.compute_group_id()
-            && (self.get_record(group_id)).is_ok_and(|record| {
+            && (self.get_stored_group(group_id)).is_ok_and(|record| {
                 (record.state, record.membership) == (GroupState::Left, group.membership)
             })
             && self.is_declined(group_id)?
             && register.version > self.compute_decline_version(group_id, group)?
             && !self
-                .load_ledger(group_id)?
+                .load_membership_history(group_id)?
                 .roster
                 .is_removed(&group.membership)
         {
-            self.update_record(group_id, |record| record.state = GroupState::Invited)?;
+            self.update_stored_group(group_id, |record| record.state = GroupState::Invited)?;
         }
         Ok(())
     }
@@ -69,14 +69,17 @@ impl App {
     /// Makes the invitation open again if the user has declined it, and this device knows of no
     /// appended departure. An acceptance then counts as concurrent with another device's decline.
     pub(in crate::app) fn withdraw_pending_decline(&mut self, group_id: GroupId) -> Result<()> {
-        let record = self.get_record(group_id)?;
+        let record = self.get_stored_group(group_id)?;
         let membership = record.membership;
         let is_shared_decline = (record.state, record.remover) == (GroupState::Left, None)
             && self.is_declined(group_id)?
-            && !self.load_ledger(group_id)?.roster.is_removed(&membership);
+            && !self
+                .load_membership_history(group_id)?
+                .roster
+                .is_removed(&membership);
         if is_shared_decline || self.is_decline_pending(group_id)? {
             self.delete_sharer_ids(group_id)?;
-            self.update_record(group_id, |record| {
+            self.update_stored_group(group_id, |record| {
                 (record.state, record.remover) = (GroupState::Invited, None);
                 record.is_checking_removal = false;
             })?;
@@ -84,18 +87,18 @@ impl App {
         Ok(())
     }
 
-    /// Joins instead of declining if `ledger` shows that another live device has accepted.
+    /// Joins instead of declining if `history` shows that another live device has accepted.
     pub(in crate::app) fn reconsider_pending_decline(
         &mut self,
         group_id: GroupId,
-        ledger: &Ledger,
+        history: &MembershipHistory,
     ) -> Result<()> {
         if self.is_decline_pending(group_id)?
-            && self.has_live_operation(group_id, ledger)?
+            && self.has_live_operation(group_id, history)?
             && self.require_active_device().is_ok()
         {
             self.withdraw_pending_decline(group_id)?;
-            self.update_record(group_id, |record| record.state = GroupState::Joining)?;
+            self.update_stored_group(group_id, |record| record.state = GroupState::Joining)?;
             self.share_group(group_id)?;
         }
         Ok(())
@@ -104,12 +107,12 @@ impl App {
     /// Called after a join. Only the membership logs can show the acceptance to a device of this user
     /// that has no relay, and declines while this one is off.
     pub(in crate::app) fn record_acceptance(&mut self, group_id: GroupId) -> Result<()> {
-        let (ledger, user_id) = (self.load_ledger(group_id)?, self.get_user_id());
-        let record = self.get_record(group_id)?;
+        let (history, user_id) = (self.load_membership_history(group_id)?, self.get_user_id());
+        let record = self.get_stored_group(group_id)?;
         if record.role != Role::Mirror
             && record.membership != record.descriptor.founder.into()
             && self.has_other_live_device()
-            && !self.has_live_operation(group_id, &ledger)?
+            && !self.has_live_operation(group_id, &history)?
             && self.require_active_device().is_ok()
             && let Some(certificate) = self.store.certify_device(&user_id, self.get_device_id())?
         {
@@ -124,13 +127,16 @@ impl App {
         Ok(self.is_departure_pending(group_id)? && self.is_declined(group_id)?)
     }
 
-    /// Whether `ledger` has an operation that a live device wrote in this user's present membership.
-    fn has_live_operation(&self, group_id: GroupId, ledger: &Ledger) -> Result<bool> {
+    /// Whether `history` has an operation that a live device wrote in this user's present membership.
+    fn has_live_operation(&self, group_id: GroupId, history: &MembershipHistory) -> Result<bool> {
         let (membership, inactive_ids) = (
-            self.get_record(group_id)?.membership,
+            self.get_stored_group(group_id)?.membership,
             self.list_inactive_device_ids(),
         );
-        let mut authors = ledger.graph.iter().map(|operation| operation.source.author);
+        let mut authors = history
+            .graph
+            .iter()
+            .map(|operation| operation.source.author);
         Ok(authors.any(|author| {
             author.membership == membership && !inactive_ids.contains(&author.device_id)
         }))

@@ -41,7 +41,7 @@ impl App {
         self.store
             .put_row(DEPARTURE_WAITS, &group_id, &(group_id, 0_u64))?;
         self.store.delete_row(REMAINING_TIMES, &group_id)?;
-        let record = self.get_record(group_id)?;
+        let record = self.get_stored_group(group_id)?;
         if record.role == Role::Admin || record.state == GroupState::Invited {
             return Ok(());
         }
@@ -66,7 +66,7 @@ impl App {
         &self,
         group_id: GroupId,
     ) -> Result<Option<Duration>> {
-        if self.get_record(group_id)?.state != GroupState::Left
+        if self.get_stored_group(group_id)?.state != GroupState::Left
             || (self.store).get_row(DEPARTURE_WAITS, &group_id)?.is_none()
         {
             return Ok(None);
@@ -160,7 +160,9 @@ impl App {
             self.get_own_author(group_id)?,
             self.list_inactive_device_ids(),
         );
-        let mut heads = self.load_ledger(group_id)?.list_rights_heads(|_| true);
+        let mut heads = self
+            .load_membership_history(group_id)?
+            .list_rights_heads(|_| true);
         heads.extend(self.read_announced_heads(group_id)?);
         Ok(heads.iter().any(|(author, _)| {
             author.membership == own.membership

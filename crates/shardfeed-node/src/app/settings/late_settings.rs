@@ -233,7 +233,7 @@ impl App {
             return Ok(departures);
         }
         for group_id in self.list_active_group_ids() {
-            let membership = self.get_record(group_id)?.membership;
+            let membership = self.get_stored_group(group_id)?.membership;
             for operation in self.read_device_operations(group_id, &inactive_ids)?.iter() {
                 if operation.is_departure() && operation.source.author.membership == membership {
                     departures.extend(self.describe_departure(

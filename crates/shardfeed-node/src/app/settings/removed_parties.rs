@@ -10,7 +10,7 @@ use shardfeed_core::{GroupId, UserId};
 
 pub(in crate::app) use self::refused_peers::RefusedPeers;
 use super::register::{REGISTERS, Register, Setting};
-use crate::app::membership::{GroupState, Ledger, RefusedMember, RemovalKind};
+use crate::app::membership::{GroupState, MembershipHistory, RefusedMember, RemovalKind};
 use crate::app::{Action, Service};
 use crate::{App, Error, Result};
 
@@ -73,18 +73,18 @@ impl App {
         ))
     }
 
-    /// Records `peer` if it is on the roster of `ledger`, which it sent, and was reported as removed.
+    /// Records `peer` if it is on the roster of `history`, which it sent, and was reported as removed.
     pub(in crate::app) fn record_refused_peer(
         &mut self,
         group_id: GroupId,
         peer: &Author,
-        ledger: &Ledger,
+        history: &MembershipHistory,
     ) -> Result<()> {
-        if !self.is_reported_removed(group_id, peer, ledger)? {
+        if !self.is_reported_removed(group_id, peer, history)? {
             return Ok(());
         }
         let standing =
-            (ledger.roster).get_device_standing(&peer.membership.user_id, &peer.device_id);
+            (history.roster).get_device_standing(&peer.membership.user_id, &peer.device_id);
         let (_, parties) = self.read_removed_parties(group_id)?;
         let mut peers = RefusedPeers::load(&self.store, group_id)?;
         if matches!(standing, Standing::Active(..))
@@ -99,12 +99,12 @@ impl App {
         &mut self,
         group_id: GroupId,
     ) -> Result<RemovedParties> {
-        let ledger = self.load_ledger(group_id)?;
-        let reporter = self.get_record(group_id)?.membership;
+        let history = self.load_membership_history(group_id)?;
+        let reporter = self.get_stored_group(group_id)?.membership;
         Ok(RemovedParties::collect(
             reporter,
-            &ledger.roster,
-            &ledger.graph,
+            &history.roster,
+            &history.graph,
         ))
     }
 
@@ -114,7 +114,7 @@ impl App {
         group_id: GroupId,
         parties: RemovedParties,
     ) -> Result<()> {
-        if self.get_record(group_id)?.state == GroupState::Member
+        if self.get_stored_group(group_id)?.state == GroupState::Member
             || parties == RemovedParties::default()
         {
             return Ok(());
@@ -149,16 +149,16 @@ impl App {
         Ok(())
     }
 
-    /// Whether this device is joining, and `ledger` lacks a removal of `peer` that it was told of.
+    /// Whether this device is joining, and `history` lacks a removal of `peer` that it was told of.
     pub(in crate::app) fn is_reported_removed(
         &self,
         group_id: GroupId,
         peer: &Author,
-        ledger: &Ledger,
+        history: &MembershipHistory,
     ) -> Result<bool> {
         Ok(self.is_joining(group_id) && {
             let (_, parties) = self.read_removed_parties(group_id)?;
-            parties.is_removal_missing(peer, &ledger.roster, &ledger.graph)
+            parties.is_removal_missing(peer, &history.roster, &history.graph)
         })
     }
 

@@ -10,7 +10,7 @@ use super::register::{
     GROUP_SETTING_TAG, REGISTERS, Register, Setting, Settings, SharedGroup, Version,
     encode_registers,
 };
-use crate::app::membership::{GroupRecord, GroupState, is_device_revoked};
+use crate::app::membership::{GroupState, StoredGroup, is_device_revoked};
 use crate::app::{Action, App};
 use crate::{Error, Event, Result};
 
@@ -49,11 +49,11 @@ impl App {
         if self.groups.registry.contains(&group_id) {
             return Ok(());
         }
-        let mut record = GroupRecord::new(descriptor, GroupState::Member, user_id.into());
+        let mut record = StoredGroup::new(descriptor, GroupState::Member, user_id.into());
         if let Some(key) = record.descriptor.derive_initial_key() {
             record.keys.insert(key);
         }
-        self.insert_record(record)?;
+        self.insert_stored_group(record)?;
         self.recompute_group_state(group_id)
     }
 
@@ -144,14 +144,14 @@ impl App {
 
     /// Tells this user's other devices about the user's current relation to the group.
     pub(in crate::app) fn share_group(&mut self, group_id: GroupId) -> Result<()> {
-        let GroupRecord {
+        let StoredGroup {
             descriptor,
             membership,
             state,
             role,
             invitation,
             ..
-        } = self.get_record(group_id)?.clone();
+        } = self.get_stored_group(group_id)?.clone();
         let state = if state == GroupState::Member {
             GroupState::Joining
         } else {
@@ -214,7 +214,7 @@ impl App {
                 group.descriptor = descriptor.clone();
                 self.store.put_row(REGISTERS, &key, &register)?;
             }
-            self.update_record(group_id, |record| record.descriptor = descriptor)?;
+            self.update_stored_group(group_id, |record| record.descriptor = descriptor)?;
             self.update_details(group_id, |details| details.name = None)?;
         }
         Ok(())
@@ -295,7 +295,7 @@ impl App {
     pub(crate) fn append_shared_state(&mut self, content: &[u8]) -> Result<()> {
         if let Some(group_id) = self.groups.own_devices_group_id
             && (self.get_local_device_state().is_some()
-                || self.get_record(group_id)?.get_current_key().is_some())
+                || self.get_stored_group(group_id)?.get_current_key().is_some())
         {
             // The own-devices group has excluded a removed device, and its error would name that group.
             let (spec, body) =
@@ -380,7 +380,7 @@ impl App {
             Setting::Group(group) => {
                 group.state == GroupState::Joining
                     && !self
-                        .get_record(group.descriptor.compute_group_id())
+                        .get_stored_group(group.descriptor.compute_group_id())
                         .is_ok_and(|record| {
                             record.is_active()
                                 || record.has_ended()
@@ -440,7 +440,7 @@ impl App {
             device_id: writer_id,
         };
         Ok(is_device_revoked(
-            &self.load_ledger(group_id)?.roster,
+            &self.load_membership_history(group_id)?.roster,
             &writer,
         ))
     }
@@ -549,10 +549,10 @@ impl App {
     fn apply_shared_group(&mut self, group: SharedGroup) -> Result<()> {
         let group_id = group.descriptor.compute_group_id();
         // An earlier release's keyring copy of a register has no invitation, and may arrive first.
-        if self.get_record(group_id).is_ok_and(|record| {
+        if self.get_stored_group(group_id).is_ok_and(|record| {
             record.invitation.is_none() && record.membership == group.membership
         }) {
-            self.update_record(group_id, |record| {
+            self.update_stored_group(group_id, |record| {
                 record.invitation = group.invitation.clone()
             })?;
         }
@@ -569,7 +569,7 @@ impl App {
         &self,
         group_id: GroupId,
     ) -> Result<Option<SharedGroup>> {
-        let admission = self.get_record(group_id)?.membership.admission;
+        let admission = self.get_stored_group(group_id)?.membership.admission;
         let key = encode_value(&(GROUP_SETTING_TAG, group_id.0));
         let register = self.store.get_row(REGISTERS, &key)?;
         Ok(match register.map(|register| register.setting) {
@@ -584,7 +584,7 @@ impl App {
         let Some(group) = self.read_later_admission(group_id)? else {
             return Ok(false);
         };
-        let record = self.get_record(group_id)?;
+        let record = self.get_stored_group(group_id)?;
         if record.has_ended() {
             return self.advance_membership(group);
         }
@@ -624,7 +624,7 @@ impl App {
             invitation,
         } = group;
         let group_id = descriptor.compute_group_id();
-        match self.get_record(group_id) {
+        match self.get_stored_group(group_id) {
             Ok(record)
                 if compute_progress(record.membership, record.state)
                     >= compute_progress(membership, state) =>
@@ -644,12 +644,14 @@ impl App {
             }
             // A former mirror may be invited as a member, and then needs the whole descriptor.
             Ok(record) if record.descriptor.is_mirror_form() => {
-                self.update_record(group_id, |record| record.descriptor = descriptor)?
+                self.update_stored_group(group_id, |record| record.descriptor = descriptor)?
             }
             Ok(_) => {}
-            Err(_) => _ = self.insert_record(GroupRecord::new(descriptor, state, membership))?,
+            Err(_) => {
+                _ = self.insert_stored_group(StoredGroup::new(descriptor, state, membership))?
+            }
         }
-        self.update_record(group_id, |record| {
+        self.update_stored_group(group_id, |record| {
             // An earlier release's keyring copy of a register has no invitation.
             if invitation.is_some() || record.membership != membership {
                 record.invitation = invitation;
@@ -684,8 +686,8 @@ mod tests {
                 "growers".into(),
             );
             let record =
-                GroupRecord::new(descriptor, GroupState::Joining, app.get_user_id().into());
-            let group_id = app.insert_record(GroupRecord {
+                StoredGroup::new(descriptor, GroupState::Joining, app.get_user_id().into());
+            let group_id = app.insert_stored_group(StoredGroup {
                 role: Role::Mirror,
                 ..record
             })?;
@@ -696,7 +698,7 @@ mod tests {
         network.start_node(relay, store).unwrap();
         let stored = network.call(relay, |app| {
             let registers = app.store.list_rows(REGISTERS)?;
-            Ok(encode_value(&(app.get_record(group_id)?, registers)))
+            Ok(encode_value(&(app.get_stored_group(group_id)?, registers)))
         });
         assert_eq!(memchr::memmem::find(&stored.unwrap(), b"growers"), None);
     }

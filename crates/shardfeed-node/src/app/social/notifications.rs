@@ -160,7 +160,8 @@ impl Notifications {
             record_eviction(store, &evicted)?;
         }
         let record = self.records[&sequence].clone();
-        self.save_record(store, sequence, record).map(|()| is_new)
+        self.save_stored_group(store, sequence, record)
+            .map(|()| is_new)
     }
 
     /// Returns the record that `record` repeats, with its sequence.
@@ -241,7 +242,7 @@ impl Notifications {
         for (sequence, mut record) in self.records.clone() {
             if std::mem::take(&mut record.is_unread) {
                 marked.push(record.clone());
-                self.save_record(store, sequence, record)?;
+                self.save_stored_group(store, sequence, record)?;
             }
         }
         Ok(marked)
@@ -261,7 +262,12 @@ impl Notifications {
         records
     }
 
-    fn save_record(&mut self, store: &mut Store, sequence: u64, record: Record) -> Result<()> {
+    fn save_stored_group(
+        &mut self,
+        store: &mut Store,
+        sequence: u64,
+        record: Record,
+    ) -> Result<()> {
         store.put_row(NOTIFICATIONS, &sequence, &(sequence, record.clone()))?;
         self.records.insert(sequence, record);
         Ok(())

@@ -324,7 +324,7 @@ impl Engine {
         if !matches!(audience, Audience::Mirrors(_)) {
             self.app
                 .charge_file(reference.clone(), Some(durable_size.unwrap_or(query.size)))?;
-        } else if durable_size.is_some() || self.has_room_to_keep(&reference, query.size)? {
+        } else if durable_size.is_some() || self.has_capacity_to_keep(&reference, query.size)? {
             // An upload that never ends must not take quota, so a mirror charges only complete files.
             self.app.save_reference(&reference)?;
             self.app.charge_sealed_copy(reference.blob_id)?;
@@ -369,7 +369,7 @@ impl Engine {
         self.send_keeper(route, codec, Some(keeper), &tags);
     }
 
-    fn has_room_to_keep(&self, reference: &Reference, size: u64) -> Result<bool> {
+    fn has_capacity_to_keep(&self, reference: &Reference, size: u64) -> Result<bool> {
         Ok((reference.is_own || size <= MAX_REPLICA_BYTES)
             && self.app.has_capacity_for_file(reference, size)?)
     }
@@ -427,7 +427,7 @@ impl Engine {
         let is_admitted = copy.read_durable_size().is_some()
             || !is_busy
                 && (matches!(audience, Audience::Mirrors(_))
-                    || self.has_room_to_keep(&reference, query.size)?);
+                    || self.has_capacity_to_keep(&reference, query.size)?);
         Ok(is_admitted.then_some(reference))
     }
 }

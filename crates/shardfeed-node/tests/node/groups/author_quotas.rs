@@ -72,23 +72,23 @@ fn mirror_takes_the_deletion_and_the_departure_of_a_member_at_its_quota() {
         });
         let reader = fixture.add_member(LEFT_RELAY);
         fixture.add_left_mirror();
-        let leaver = fixture.add_device(LEFT_RELAY, Default::default());
+        let departed_member = fixture.add_device(LEFT_RELAY, Default::default());
         if is_refused_before_join {
-            publish_posts(&mut fixture.network, leaver, 4, 100_000);
+            publish_posts(&mut fixture.network, departed_member, 4, 100_000);
         }
-        let invite = fixture.call_with_user(FOUNDER, App::invite_member, leaver);
+        let invite = fixture.call_with_user(FOUNDER, App::invite_member, departed_member);
         fixture.network.run_for(DELIVERY_TIMEOUT);
-        fixture.call(leaver, |app, _| app.join_group_by_code(&invite));
+        fixture.call(departed_member, |app, _| app.join_group_by_code(&invite));
         fixture.network.run_for(DELIVERY_TIMEOUT);
         fixture.network.disconnect(reader, LEFT_RELAY);
-        fixture.send_message(leaver, "deleted");
+        fixture.send_message(departed_member, "deleted");
         fixture.wait_for_texts(FOUNDER, &["deleted"]);
-        publish_posts(&mut fixture.network, leaver, 4, 100_000);
+        publish_posts(&mut fixture.network, departed_member, 4, 100_000);
         fixture.network.run_for(DELIVERY_TIMEOUT);
 
-        let entry_id = fixture.list_entries(leaver)[0].entry_id;
-        fixture.call(leaver, |app, _| app.delete_entry(entry_id));
-        fixture.call(leaver, App::leave_group);
+        let entry_id = fixture.list_entries(departed_member)[0].entry_id;
+        fixture.call(departed_member, |app, _| app.delete_entry(entry_id));
+        fixture.call(departed_member, App::leave_group);
         fixture.wait_for_value(3, |fixture| fixture.list_user_ids(LEFT_RELAY).len());
         fixture.send_message(FOUNDER, "later");
         swap_online_device(fixture, FOUNDER, reader);

@@ -75,19 +75,19 @@ fn members_that_follow_nobody_see_each_others_names() {
 #[test]
 fn events_are_positioned_among_the_messages() {
     let mut fixture = Fixture::new(2);
-    let [leaver, decliner] =
+    let [departed_member, decliner] =
         [RIGHT_RELAY; 2].map(|relay| fixture.add_device(relay, IdentitySource::NewUser));
-    set_name(&mut fixture, leaver, "Leaver");
-    for node in [leaver, decliner] {
+    set_name(&mut fixture, departed_member, "Leaver");
+    for node in [departed_member, decliner] {
         fixture.call_with_user(FOUNDER, App::invite_member, node);
     }
     fixture.send_message(FOUNDER, "before the join");
-    fixture.accept_invitation(leaver);
+    fixture.accept_invitation(departed_member);
     let excluded = fixture.add_member(LEFT_RELAY);
     fixture.network.run_for(DELIVERY_TIMEOUT);
     rename_group(&mut fixture, FOUNDER, "Harvest");
     for (node, operation) in [
-        (leaver, App::leave_group as fn(&mut App, _) -> _),
+        (departed_member, App::leave_group as fn(&mut App, _) -> _),
         (decliner, App::decline_invitation),
     ] {
         fixture.call(node, operation);
@@ -99,7 +99,7 @@ fn events_are_positioned_among_the_messages() {
     let expected = [
         (GroupEventKind::Removed, excluded),
         (GroupEventKind::Declined, decliner),
-        (GroupEventKind::Left, leaver),
+        (GroupEventKind::Left, departed_member),
         (GroupEventKind::Renamed, FOUNDER),
     ]
     .map(|(kind, node)| (kind, fixture.get_user_id(node)));

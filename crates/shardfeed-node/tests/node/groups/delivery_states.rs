@@ -1,4 +1,4 @@
-//! The delivery state that a leaver, an excluded user, and a retired or revoked device show.
+//! The delivery state that a departed member, an excluded user, and a retired or revoked device show.
 
 use std::time::Duration;
 
@@ -53,7 +53,7 @@ fn restart_node(fixture: &mut Fixture, node: NodeIndex) {
 }
 
 #[test]
-fn last_leaver_withdraws_the_receipts_of_the_mirror() {
+fn last_departed_member_withdraws_the_receipts_of_the_mirror() {
     let mut fixture = Fixture::new(1);
     fixture.add_left_mirror();
     fixture.send_message(FOUNDER, "note");
@@ -76,20 +76,26 @@ fn last_leaver_withdraws_the_receipts_of_the_mirror() {
 }
 
 #[test]
-fn leaver_withdraws_its_receipt_when_it_learns_that_no_member_remains() {
+fn departed_member_withdraws_its_receipt_when_it_learns_that_no_member_remains() {
     let mut fixture = Fixture::new(2);
-    let leaver = fixture.add_member(LEFT_RELAY);
-    fixture.send_message(leaver, "note");
-    fixture.call(leaver, App::leave_group);
+    let departed_member = fixture.add_member(LEFT_RELAY);
+    fixture.send_message(departed_member, "note");
+    fixture.call(departed_member, App::leave_group);
     fixture.network.run_for(DELIVERY_TIMEOUT);
-    assert_eq!(list_labels(&mut fixture, leaver), [Label::StoredElsewhere]);
+    assert_eq!(
+        list_labels(&mut fixture, departed_member),
+        [Label::StoredElsewhere]
+    );
     fixture.call(FOUNDER, App::leave_and_delete_group);
     fixture.network.run_for(REPETITION_TIMEOUT);
-    assert_eq!(list_labels(&mut fixture, leaver), [Label::ReceiptWithdrawn]);
+    assert_eq!(
+        list_labels(&mut fixture, departed_member),
+        [Label::ReceiptWithdrawn]
+    );
 }
 
 #[test]
-fn receipt_of_a_handover_confirms_a_leavers_file() {
+fn receipt_of_a_handover_confirms_a_departed_members_file() {
     for is_sent_offline in [false, true] {
         let mut fixture = Fixture::new(3);
         let phone = fixture.add_member(LEFT_RELAY);
@@ -111,19 +117,25 @@ fn receipt_of_a_handover_confirms_a_leavers_file() {
 }
 
 #[test]
-fn receipt_of_a_member_that_joined_later_confirms_a_leavers_file() {
+fn receipt_of_a_member_that_joined_later_confirms_a_departed_members_file() {
     let mut fixture = Fixture::new(5);
-    let leaver = fixture.add_member(LEFT_RELAY);
-    fixture.disconnect_nodes(&[leaver]);
-    let file = fixture.attach_file(leaver, Visibility::Group, PHOTO_BYTES);
-    fixture.call(leaver, App::leave_group);
+    let departed_member = fixture.add_member(LEFT_RELAY);
+    fixture.disconnect_nodes(&[departed_member]);
+    let file = fixture.attach_file(departed_member, Visibility::Group, PHOTO_BYTES);
+    fixture.call(departed_member, App::leave_group);
     let newcomer = fixture.add_member(LEFT_RELAY);
     fixture.disconnect_nodes(&[FOUNDER]);
-    fixture.reconnect_nodes(&[leaver]);
-    assert_eq!(list_labels(&mut fixture, leaver), [Label::StoredElsewhere]);
-    restart_node(&mut fixture, leaver);
-    assert_eq!(list_labels(&mut fixture, leaver), [Label::StoredElsewhere]);
-    fixture.network.stop_node(leaver);
+    fixture.reconnect_nodes(&[departed_member]);
+    assert_eq!(
+        list_labels(&mut fixture, departed_member),
+        [Label::StoredElsewhere]
+    );
+    restart_node(&mut fixture, departed_member);
+    assert_eq!(
+        list_labels(&mut fixture, departed_member),
+        [Label::StoredElsewhere]
+    );
+    fixture.network.stop_node(departed_member);
     fixture.assert_readable(newcomer, &file);
 }
 

@@ -88,13 +88,13 @@ fn unsent_messages_of_every_device_are_delivered_after_leaving() {
         fixture.send_message(phone, "sent");
         fixture.start_partition();
         fixture.send_message(phone, "unsent");
-        let leaver = if leaves_first_elsewhere {
+        let departed_member = if leaves_first_elsewhere {
             laptop
         } else {
             phone
         };
-        fixture.call(leaver, App::leave_and_delete_group);
-        fixture.wait_for_texts(leaver, &[]);
+        fixture.call(departed_member, App::leave_and_delete_group);
+        fixture.wait_for_texts(departed_member, &[]);
         let store = fixture.network.crash_node(phone);
         fixture.network.start_node(phone, store).unwrap();
         fixture.end_partition();

@@ -19,7 +19,10 @@ impl Fixture {
 }
 
 /// Returns the founder's partner and the two groups, each with the message of its creator.
-fn create_twins(fixture: &mut Fixture, mirrors: [&[NodeIndex]; 2]) -> (NodeIndex, [GroupId; 2]) {
+fn create_duplicate_chats(
+    fixture: &mut Fixture,
+    mirrors: [&[NodeIndex]; 2],
+) -> (NodeIndex, [GroupId; 2]) {
     let partner = fixture.add_device(RIGHT_RELAY, IdentitySource::NewUser);
     fixture.start_partition();
     let nodes = [FOUNDER, partner];
@@ -35,10 +38,10 @@ fn create_twins(fixture: &mut Fixture, mirrors: [&[NodeIndex]; 2]) -> (NodeIndex
 }
 
 #[test]
-fn mirrors_of_both_twins_are_listed_and_removed() {
+fn mirrors_of_both_duplicate_chats_are_listed_and_removed() {
     for index in 0..2 {
         let mut fixture = Fixture::new(1);
-        let (_, group_ids) = create_twins(&mut fixture, [&[LEFT_RELAY], &[RIGHT_RELAY]]);
+        let (_, group_ids) = create_duplicate_chats(&mut fixture, [&[LEFT_RELAY], &[RIGHT_RELAY]]);
         fixture.group_id = group_ids[index];
         assert_eq!(fixture.get_view(FOUNDER).unwrap().mirror_count, 2);
         assert_eq!(fixture.call(FOUNDER, App::list_members).len(), 4);
@@ -53,10 +56,10 @@ fn mirrors_of_both_twins_are_listed_and_removed() {
 }
 
 #[test]
-fn partner_that_returns_gets_both_twins() {
+fn partner_that_returns_gets_both_duplicate_chats() {
     for uses_group_id in [false, true] {
         let mut fixture = Fixture::new(2);
-        let (partner, group_ids) = create_twins(&mut fixture, [&[], &[]]);
+        let (partner, group_ids) = create_duplicate_chats(&mut fixture, [&[], &[]]);
         fixture.call(partner, App::leave_and_delete_group);
         fixture.network.run_for(DELIVERY_TIMEOUT);
         if uses_group_id {
@@ -76,7 +79,7 @@ fn partner_that_returns_gets_both_twins() {
 #[test]
 fn message_to_an_earlier_group_reaches_a_partner_that_started_another() {
     let mut fixture = Fixture::new(3);
-    let (partner, group_ids) = create_twins(&mut fixture, [&[], &[]]);
+    let (partner, group_ids) = create_duplicate_chats(&mut fixture, [&[], &[]]);
     fixture.call(partner, App::leave_and_delete_group);
     fixture.network.run_for(DELIVERY_TIMEOUT);
     fixture.open_chat(partner, FOUNDER);
@@ -114,16 +117,22 @@ fn restarted_chat_delivers_only_after_a_write_that_follows_the_departure() {
 }
 
 #[test]
-fn restarted_chat_delivers_a_message_that_the_leaver_lacked_whatever_the_clocks() {
-    for (is_leaver_offline, is_leaver_ahead) in [(false, true), (true, true), (true, false)] {
+fn restarted_chat_delivers_a_message_that_the_departed_member_lacked_whatever_the_clocks() {
+    for (is_departed_member_offline, is_departed_member_ahead) in
+        [(false, true), (true, true), (true, false)]
+    {
         let mut fixture = Fixture::new(22);
         let partner = fixture.add_device(LEFT_RELAY, IdentitySource::NewUser);
         let first_id = fixture.open_chat(FOUNDER, partner);
         fixture.choose_mirrors(FOUNDER, &[LEFT_RELAY]);
         fixture.accept_invitation(partner);
-        let offline_node = if is_leaver_offline { FOUNDER } else { partner };
+        let offline_node = if is_departed_member_offline {
+            FOUNDER
+        } else {
+            partner
+        };
         fixture.disconnect_nodes(&[offline_node]);
-        if is_leaver_ahead {
+        if is_departed_member_ahead {
             fixture.network.set_wall_clock(FOUNDER, 4_000_000_000_000);
         }
         fixture.call(FOUNDER, App::leave_group);
@@ -171,7 +180,7 @@ fn chat_of_a_device_that_a_stale_primary_revokes_reaches_the_partner() {
 fn every_id_of_a_direct_chat_gets_its_events() {
     for is_deleted in [false, true] {
         let mut fixture = Fixture::new(1);
-        let (partner, group_ids) = create_twins(&mut fixture, [&[], &[]]);
+        let (partner, group_ids) = create_duplicate_chats(&mut fixture, [&[], &[]]);
         if is_deleted {
             for node in [FOUNDER, partner] {
                 fixture.call(node, App::leave_group);
@@ -297,9 +306,9 @@ fn left_conversation_awaits_the_delivery_of_each_group() {
 }
 
 #[test]
-fn message_to_a_twin_without_a_mirror_reaches_the_listed_one() {
+fn message_to_a_duplicate_chat_without_a_mirror_reaches_the_listed_one() {
     let mut fixture = Fixture::new(27);
-    let (partner, group_ids) = create_twins(&mut fixture, [&[LEFT_RELAY], &[]]);
+    let (partner, group_ids) = create_duplicate_chats(&mut fixture, [&[LEFT_RELAY], &[]]);
     fixture.group_id = group_ids[1];
     fixture.disconnect_nodes(&[FOUNDER]);
     fixture.send_message(partner, "third");
@@ -348,9 +357,9 @@ fn mirror_that_is_copied_during_its_removal_is_removed_by_either_user() {
 }
 
 #[test]
-fn replacing_the_mirror_of_one_twin_keeps_that_of_the_other() {
+fn replacing_the_mirror_of_one_duplicate_chat_keeps_that_of_the_other() {
     let mut fixture = Fixture::new(28);
-    let (_, group_ids) = create_twins(&mut fixture, [&[LEFT_RELAY], &[RIGHT_RELAY]]);
+    let (_, group_ids) = create_duplicate_chats(&mut fixture, [&[LEFT_RELAY], &[RIGHT_RELAY]]);
     let new_relay = fixture.network.add_relay();
     let [old_user_id, other_user_id, new_user_id] =
         [LEFT_RELAY, RIGHT_RELAY, new_relay].map(|node| fixture.get_user_id(node));
@@ -452,7 +461,7 @@ fn phone_that_starts_and_leaves_a_chat_twice_around_a_recovery_ends_its_handover
 fn offline_write_does_not_restore_a_mirror_that_the_partner_removed() {
     for (is_replaced, is_added_again) in [(false, false), (true, false), (false, true)] {
         let mut fixture = Fixture::new(30);
-        let (partner, group_ids) = create_twins(&mut fixture, [&[LEFT_RELAY], &[]]);
+        let (partner, group_ids) = create_duplicate_chats(&mut fixture, [&[LEFT_RELAY], &[]]);
         fixture.network.disconnect(partner, RIGHT_RELAY);
         let mut mirrors = Vec::from_iter(is_replaced.then_some(RIGHT_RELAY));
         fixture.choose_mirrors(FOUNDER, &mirrors);
@@ -482,7 +491,7 @@ fn offline_write_does_not_restore_a_mirror_that_the_partner_removed() {
 #[test]
 fn message_of_a_stale_device_reaches_a_partner_that_restarted_the_chat_without_a_mirror() {
     let mut fixture = Fixture::new(32);
-    let (partner, group_ids) = create_twins(&mut fixture, [&[LEFT_RELAY], &[]]);
+    let (partner, group_ids) = create_duplicate_chats(&mut fixture, [&[LEFT_RELAY], &[]]);
     fixture.network.disconnect(partner, RIGHT_RELAY);
     fixture.call(FOUNDER, App::leave_and_delete_group);
     fixture.network.run_for(DELIVERY_TIMEOUT);

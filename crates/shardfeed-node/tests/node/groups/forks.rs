@@ -76,7 +76,7 @@ fn author_deletes_an_entry_on_a_branch() {
 }
 
 #[test]
-fn leaver_delivers_the_branches_of_an_excluded_author() {
+fn departed_member_delivers_the_branches_of_an_excluded_author() {
     let mut fixture = Fixture::new(3);
     let [author, receiver, member] = [LEFT_RELAY; 3].map(|relay| fixture.add_member(relay));
     fixture.network.run_for(DELIVERY_TIMEOUT);

@@ -17,7 +17,7 @@ use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY, RIGHT_RELAY
 #[test]
 fn member_without_an_epoch_keeps_its_checkpoints_until_it_leaves() {
     let mut fixture = Fixture::new(1);
-    let leaver = fixture.add_member(LEFT_RELAY);
+    let departed_member = fixture.add_member(LEFT_RELAY);
     fixture.network.run_for(DELIVERY_TIMEOUT);
     let has_checkpoints = |fixture: &mut Fixture| {
         let store = fixture.network.get_store(FOUNDER);
@@ -25,7 +25,7 @@ fn member_without_an_epoch_keeps_its_checkpoints_until_it_leaves() {
         state.unwrap().is_some()
     };
 
-    fixture.call(leaver, App::leave_group);
+    fixture.call(departed_member, App::leave_group);
     assert!((0..5_000).any(|_| {
         fixture.network.run_for(Duration::from_millis(1));
         fixture.get_view(FOUNDER).unwrap().epoch_id.is_none()

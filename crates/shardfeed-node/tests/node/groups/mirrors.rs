@@ -12,7 +12,7 @@ use shardfeed_node::app::groups::{
 };
 use shardfeed_node::app::identity::IdentitySource;
 use shardfeed_node::testing::NodeIndex;
-use shardfeed_store::RecordOwner;
+use shardfeed_store::AttributeOwner;
 
 use super::devices::revoke_device;
 use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY, RIGHT_RELAY};
@@ -341,7 +341,7 @@ fn mirror_learns_no_name_by_request_or_by_invitation() {
         let records = fixture.call(node, |app, group_id| {
             Ok(app
                 .get_store()
-                .list_records(RecordOwner::Topic(Topic::Group(group_id)), &[])?)
+                .list_records(AttributeOwner::Topic(Topic::Group(group_id)), &[])?)
         });
         let bytes = encode_value(&records);
         assert!(

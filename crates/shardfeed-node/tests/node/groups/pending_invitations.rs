@@ -128,11 +128,11 @@ fn accepted_invitation_to_a_deleted_chat_is_listed() {
 fn epoch_after_a_departure_is_sealed_to_a_pending_invitee() {
     let mut fixture = Fixture::new(8);
     fixture.choose_mirrors(FOUNDER, &[LEFT_RELAY]);
-    let [author, leaver] = [LEFT_RELAY; 2].map(|relay| fixture.add_member(relay));
+    let [author, departed_member] = [LEFT_RELAY; 2].map(|relay| fixture.add_member(relay));
     let invitee = fixture.add_device(LEFT_RELAY, IdentitySource::NewUser);
     fixture.call_with_user(FOUNDER, App::invite_member, invitee);
     fixture.disconnect_nodes(&[FOUNDER, invitee]);
-    fixture.call(leaver, App::leave_group);
+    fixture.call(departed_member, App::leave_group);
     fixture.wait_for_value(4, |fixture| fixture.list_user_ids(LEFT_RELAY).len());
     fixture.wait_for_value(3, |fixture| fixture.get_view(author).unwrap().member_count);
     fixture.send_message(author, "after the departure");

@@ -282,31 +282,31 @@ fn member_succeeds_an_invitee_whose_appointer_is_no_admin() {
 }
 
 #[test]
-fn post_from_a_leavers_restored_store_is_late_and_an_admin_can_hide_its_author() {
+fn post_from_a_departed_members_restored_store_is_late_and_an_admin_can_hide_its_author() {
     for is_restore_detected in [false, true] {
         let mut fixture = Fixture::new(13);
-        let [leaver, member] = [LEFT_RELAY; 2].map(|relay| fixture.add_member(relay));
-        fixture.send_message(leaver, "before");
+        let [departed_member, member] = [LEFT_RELAY; 2].map(|relay| fixture.add_member(relay));
+        fixture.send_message(departed_member, "before");
         fixture.network.run_for(DELIVERY_TIMEOUT);
-        let mut store = copy_store(&mut fixture, leaver);
+        let mut store = copy_store(&mut fixture, departed_member);
         if is_restore_detected {
             let mut rng = rand::SeedableRng::seed_from_u64(1);
             store.renew_incarnation(&mut rng).unwrap();
         }
-        fixture.call(leaver, App::leave_group);
+        fixture.call(departed_member, App::leave_group);
         fixture.assert_agreement(&[FOUNDER, member]);
-        fixture.disconnect_nodes(&[leaver]);
-        replace_store(&mut fixture, leaver, store);
-        fixture.send_message(leaver, "after");
-        fixture.reconnect_nodes(&[leaver]);
+        fixture.disconnect_nodes(&[departed_member]);
+        replace_store(&mut fixture, departed_member, store);
+        fixture.send_message(departed_member, "after");
+        fixture.reconnect_nodes(&[departed_member]);
         let newcomer = fixture.add_member(LEFT_RELAY);
         for node in [FOUNDER, member, newcomer] {
             fixture.wait_for_texts(node, &["before", "after"]);
             assert_eq!(fixture.list_late_texts(node), ["after"]);
         }
-        let leaver_id = fixture.get_user_id(leaver);
+        let departed_member_id = fixture.get_user_id(departed_member);
         fixture.call(FOUNDER, |app, group_id| {
-            app.set_author_hidden(group_id, leaver_id, true)
+            app.set_author_hidden(group_id, departed_member_id, true)
         });
         for node in [FOUNDER, member, newcomer] {
             fixture.wait_for_texts(node, &[]);

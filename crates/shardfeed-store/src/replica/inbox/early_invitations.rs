@@ -10,7 +10,7 @@ use shardfeed_core::replica::Origin;
 use shardfeed_core::{LogId, Topic, UserId};
 
 use super::EnvelopeClass;
-use crate::{LogRow, RecordOwner, Store, StoreError};
+use crate::{AttributeOwner, LogRow, Store, StoreError};
 
 /// An inbox's record of an [`EarlyInvitation`]. The envelope id follows.
 const EARLY_PREFIX: &[u8] = b"early";
@@ -37,11 +37,11 @@ impl Store {
         envelope_id: &LogId,
     ) -> Result<(), StoreError> {
         let (owner, now_ms) = (
-            RecordOwner::Topic(Topic::Inbox(*recipient)),
+            AttributeOwner::Topic(Topic::Inbox(*recipient)),
             self.wall_clock.now_ms,
         );
         let name = [EARLY_PREFIX, &envelope_id.0].concat();
-        if self.link_id_salt.is_none() || self.get_record(owner, &name)?.is_some() {
+        if self.link_id_salt.is_none() || self.get_attribute(owner, &name)?.is_some() {
             return Ok(());
         }
         let mut records = Vec::new();
@@ -53,8 +53,8 @@ impl Store {
             let Some((RECORD_LIFETIME_MS.., oldest_name)) = records.iter().max() else {
                 return Ok(());
             };
-            self.delete_record(owner, oldest_name)?;
-            self.delete_record(
+            self.delete_attribute(owner, oldest_name)?;
+            self.delete_attribute(
                 owner,
                 &[EVICTED_PREFIX, &oldest_name[EARLY_PREFIX.len()..]].concat(),
             )?;
@@ -63,21 +63,21 @@ impl Store {
             arrival_ms: now_ms,
             repetition_count: 0,
         };
-        self.put_record(owner, &name, &encode_value(&invitation))
+        self.put_attribute(owner, &name, &encode_value(&invitation))
     }
 
     /// Deletes the envelope `row`, and keeps its bytes if it is an early invitation.
     pub(super) fn evict_envelope(&mut self, row: &LogRow) -> Result<(), StoreError> {
-        let owner = RecordOwner::Topic(row.topic);
+        let owner = AttributeOwner::Topic(row.topic);
         let [name, evicted_name] =
             [EARLY_PREFIX, EVICTED_PREFIX].map(|prefix| [prefix, &row.head.log_id.0].concat());
-        if let Some(value) = self.get_record(owner, &name)?
+        if let Some(value) = self.get_attribute(owner, &name)?
             && let mut invitation = decode_value::<EarlyInvitation>(&value)?
             && invitation.repetition_count < REPETITION_COUNT_MAX
         {
             invitation.repetition_count += 1;
-            self.put_record(owner, &name, &encode_value(&invitation))?;
-            self.put_record(owner, &evicted_name, &self.get_certificate(row.key)?)?;
+            self.put_attribute(owner, &name, &encode_value(&invitation))?;
+            self.put_attribute(owner, &evicted_name, &self.get_certificate(row.key)?)?;
         }
         self.delete_log(row)
     }
@@ -89,7 +89,7 @@ impl Store {
         recipient: &UserId,
         origin: Origin,
     ) -> Result<(), StoreError> {
-        let owner = RecordOwner::Topic(Topic::Inbox(*recipient));
+        let owner = AttributeOwner::Topic(Topic::Inbox(*recipient));
         // Each insertion can evict another early invitation.
         for _ in 0..EARLY_INVITATION_COUNT {
             if !self.has_record_with_prefix(owner, EVICTED_PREFIX)? {
@@ -112,7 +112,7 @@ impl Store {
             let Some((name, sealed)) = self.list_records(owner, EVICTED_PREFIX)?.pop() else {
                 break;
             };
-            self.delete_record(owner, &name)?;
+            self.delete_attribute(owner, &name)?;
             self.store_envelope(
                 recipient,
                 &Envelope { priority, sealed },

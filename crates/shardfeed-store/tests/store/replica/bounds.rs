@@ -7,14 +7,16 @@ use shardfeed_core::tree::{
     Cutoff, DeviceCertificate, LeafSpec, Record, RootOperation, TreeWriter,
 };
 use shardfeed_core::{DeviceId, Hash};
-use shardfeed_store::{EvictedTopic, RecordOwner};
+use shardfeed_store::{AttributeOwner, EvictedTopic};
 
 use super::author::{Author, create_device_keys};
 use super::*;
 use crate::fixtures::create_store;
 
 fn measure_records(store: &Store, topic: Topic) -> usize {
-    let records = store.list_records(RecordOwner::Topic(topic), &[]).unwrap();
+    let records = store
+        .list_records(AttributeOwner::Topic(topic), &[])
+        .unwrap();
     records.iter().map(|(_, value)| value.len()).sum()
 }
 

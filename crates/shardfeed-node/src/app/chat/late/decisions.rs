@@ -66,9 +66,12 @@ impl App {
         let (topic, mut messages) = (Topic::Group(group_id), Vec::new());
         let logs = self.store.list_author_logs(&topic, &self.get_user_id())?;
         for log in logs.iter().filter(|log| has_hidden_entries(log)) {
-            let (author, ledger) = (self.get_log_author(log)?, self.load_ledger(group_id)?);
-            if ledger.roster.has_revocation_cut_offs(&author)
-                && !ledger.roster.is_excluded(&author.membership)
+            let (author, history) = (
+                self.get_log_author(log)?,
+                self.load_membership_history(group_id)?,
+            );
+            if history.roster.has_revocation_cut_offs(&author)
+                && !history.roster.is_excluded(&author.membership)
             {
                 self.push_late_messages(group_id, (author, log), usize::MAX, &mut messages)?;
             }
@@ -145,10 +148,13 @@ impl App {
         limit_per_log: usize,
         messages: &mut Vec<LateMessage>,
     ) -> Result<()> {
-        let (topic, ledger) = (Topic::Group(group_id), self.load_ledger(group_id)?);
+        let (topic, history) = (
+            Topic::Group(group_id),
+            self.load_membership_history(group_id)?,
+        );
         let logs = self.store.list_logs_of_kind(&topic, LogKind::Group)?;
         for log in logs.iter().filter(|log| has_hidden_entries(log)) {
-            let (author, roster) = (self.get_log_author(log)?, &ledger.roster);
+            let (author, roster) = (self.get_log_author(log)?, &history.roster);
             // A user that has left and returned decides on its own messages.
             let is_authors_decision = !roster.is_excluded(&author.membership)
                 && roster.iter_active_memberships(&log.author).next().is_some();

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use shardfeed_core::codec::{decode_value, encode_value};
 use shardfeed_core::{GroupId, LogId, Topic};
-use shardfeed_store::{RecordOwner, Store, StoreError};
+use shardfeed_store::{AttributeOwner, Store, StoreError};
 
 /// A group's record of its [`UnreadableLogs`].
 const RECORD_NAME: &[u8] = b"unreadable logs";
@@ -18,7 +18,7 @@ pub(in crate::app) struct UnreadableLogs {
 impl UnreadableLogs {
     pub(in crate::app) fn load(store: &Store, group_id: GroupId) -> Result<Self, StoreError> {
         let topic = Topic::Group(group_id);
-        let record = store.get_record(RecordOwner::Topic(topic), RECORD_NAME)?;
+        let record = store.get_attribute(AttributeOwner::Topic(topic), RECORD_NAME)?;
         let log_ids = record.map_or(Ok(BTreeSet::new()), |bytes| decode_value(&bytes))?;
         Ok(Self { topic, log_ids })
     }
@@ -36,7 +36,7 @@ impl UnreadableLogs {
         };
         if has_changed {
             let value = encode_value(&self.log_ids);
-            store.put_record(RecordOwner::Topic(self.topic), RECORD_NAME, &value)?;
+            store.put_attribute(AttributeOwner::Topic(self.topic), RECORD_NAME, &value)?;
         }
         Ok(has_changed)
     }

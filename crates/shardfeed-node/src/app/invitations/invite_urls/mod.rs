@@ -62,7 +62,7 @@ impl App {
             group_id,
             issuer,
             token: GroupLink::derive_token(
-                &self.get_record(group_id)?.descriptor,
+                &self.get_stored_group(group_id)?.descriptor,
                 &issuer,
                 reset_count,
             ),
@@ -87,18 +87,21 @@ impl App {
 
     /// Tells the other admins to watch this user's inbox. Returns `None` if this user is no admin.
     fn publish_request_key(&mut self, group_id: GroupId) -> Result<Option<EncryptionKey>> {
-        let record = self.get_record(group_id)?;
+        let record = self.get_stored_group(group_id)?;
         if record.role != Role::Admin {
             return Ok(None);
         }
         if !record.get_current_key().is_some_and(|key| key.can_read()) {
             self.start_epoch(group_id)?;
         }
-        let Some(key) = self.get_record(group_id)?.get_current_key().cloned() else {
+        let Some(key) = self.get_stored_group(group_id)?.get_current_key().cloned() else {
             return Ok(None);
         };
-        let (epoch_id, ledger) = (key.compute_epoch_id(), self.load_ledger(group_id)?);
-        let links = ledger.roster.get_moderation().get_published_invite_urls();
+        let (epoch_id, history) = (
+            key.compute_epoch_id(),
+            self.load_membership_history(group_id)?,
+        );
+        let links = history.roster.get_moderation().get_published_invite_urls();
         if !links.contains(&(self.get_user_id(), epoch_id)) {
             self.administer_group(group_id, AdminAction::PublishInviteUrl(epoch_id))?;
         }

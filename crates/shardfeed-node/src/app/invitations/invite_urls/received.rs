@@ -10,7 +10,7 @@ use shardfeed_core::{GroupId, UserId};
 
 use super::MAX_JOIN_REQUESTS;
 use super::stored::ReceivedRequest;
-use crate::app::membership::{GroupState, Ledger, check_member_count};
+use crate::app::membership::{GroupState, MembershipHistory, check_member_count};
 use crate::{App, Error, Result};
 
 shardfeed_store::define_tables! {
@@ -61,9 +61,9 @@ impl App {
         let user_ids = Vec::from_iter(collect_user_ids(&requests));
         check_member_count(
             group_id,
-            self.get_record(group_id)?.member_count + user_ids.len(),
+            self.get_stored_group(group_id)?.member_count + user_ids.len(),
         )?;
-        let roster = &self.load_ledger(group_id)?.roster;
+        let roster = &self.load_membership_history(group_id)?.roster;
         // `invite_member` confirms a void addition instead of starting another membership.
         let new_ids = user_ids.iter().filter(|user_id| {
             roster
@@ -136,10 +136,10 @@ impl App {
     pub(super) fn revalidate_join_requests(
         &mut self,
         group_id: GroupId,
-        ledger: &Ledger,
+        history: &MembershipHistory,
     ) -> Result<()> {
         for request in self.list_unanswered_requests(group_id)? {
-            if !self.is_invite_url_valid(group_id, &request, ledger)? {
+            if !self.is_invite_url_valid(group_id, &request, history)? {
                 self.refuse_request(group_id, request, true)?;
             }
         }
@@ -172,12 +172,12 @@ impl App {
         let Some(reset_count) = self.find_invite_url_reset_count(issuer, &request)? else {
             return Ok(());
         };
-        let ledger = self.load_ledger(group_id)?;
+        let history = self.load_membership_history(group_id)?;
         let received = ReceivedRequest {
             user_id,
             nonce: request.nonce,
             // A member that left and asks again may do so before its departure arrives.
-            admission: admission.unwrap_or(ledger.roster.get_next_membership(&user_id).admission),
+            admission: admission.unwrap_or(history.roster.get_next_membership(&user_id).admission),
             is_admission_stated: admission.is_some(),
             is_answered: false,
             reply_key: Some(reply_key),
@@ -187,18 +187,18 @@ impl App {
         let is_blocked = self.store.is_blocked(&user_id)?;
         if held.iter().any(|held| held.nonce == request.nonce)
             || is_blocked && !self.select_unanswered(group_id, held)?.is_empty()
-            || self.is_request_answered(group_id, &received, &ledger)?
-            || !self.reserve_request_slot(group_id, &ledger)?
+            || self.is_request_answered(group_id, &received, &history)?
+            || !self.reserve_request_slot(group_id, &history)?
         {
             return Ok(());
         }
-        if !self.is_invite_url_valid(group_id, &received, &ledger)? {
+        if !self.is_invite_url_valid(group_id, &received, &history)? {
             return self.refuse_request(group_id, received, true);
         }
         received.save(&mut self.store, group_id)?;
         self.emit_group_event(group_id);
         self.save_known_name(user_id, request.name)?;
-        match ledger.roster.get_user_standing(&user_id) {
+        match history.roster.get_user_standing(&user_id) {
             Standing::Active(..) => self.handle_pending_invitees(group_id),
             _ => Ok(()),
         }
@@ -220,17 +220,17 @@ impl App {
             let Some(reset_count) = self.find_invite_url_reset_count(issuer, &request)? else {
                 continue;
             };
-            let (key, ledger) = ((group_id, user_id), self.load_ledger(group_id)?);
+            let (key, history) = ((group_id, user_id), self.load_membership_history(group_id)?);
             let is_stored = (ReceivedRequest::list(&self.store, group_id, Some(user_id))?.iter())
                 .any(|stored| stored.nonce == nonce);
             let request_id = JoinRequest::compute_id(&user_id, nonce);
-            if (ledger.roster.get_moderation()).is_request_closed(&request_id) {
+            if (history.roster.get_moderation()).is_request_closed(&request_id) {
                 closed_keys.insert(key);
             } else if closed_keys.contains(&key) || stored_keys.contains(&key) && !is_stored {
                 let superseded = ReceivedRequest {
                     user_id,
                     nonce,
-                    admission: ledger.roster.get_next_membership(&user_id).admission,
+                    admission: history.roster.get_next_membership(&user_id).admission,
                     is_admission_stated: false,
                     is_answered: true,
                     reply_key: None,
@@ -251,7 +251,7 @@ impl App {
         issuer: UserId,
         request: &JoinRequest,
     ) -> Result<Option<u32>> {
-        let record = self.get_record(request.group_id).ok();
+        let record = self.get_stored_group(request.group_id).ok();
         let Some(record) =
             record.filter(|record| record.state == GroupState::Member || record.has_ended())
         else {
@@ -268,9 +268,9 @@ impl App {
         &self,
         group_id: GroupId,
         request: &ReceivedRequest,
-        ledger: &Ledger,
+        history: &MembershipHistory,
     ) -> Result<bool> {
-        let (record, roster) = (self.get_record(group_id)?, &ledger.roster);
+        let (record, roster) = (self.get_stored_group(group_id)?, &history.roster);
         Ok(request.link.is_none_or(|(issuer, reset_count)| {
             reset_count >= roster.get_moderation().count_invite_url_resets()
                 && !(record.has_ended() && issuer == record.membership.user_id)
@@ -284,9 +284,9 @@ impl App {
         &self,
         group_id: GroupId,
         request: &ReceivedRequest,
-        ledger: &Ledger,
+        history: &MembershipHistory,
     ) -> Result<bool> {
-        let roster = &ledger.roster;
+        let roster = &history.roster;
         if request.is_answered
             || roster
                 .get_moderation()
@@ -313,9 +313,9 @@ impl App {
     ) -> Result<Vec<ReceivedRequest>> {
         let mut unanswered = Vec::new();
         if !requests.is_empty() {
-            let ledger = self.load_ledger(group_id)?;
+            let history = self.load_membership_history(group_id)?;
             for request in requests {
-                if !self.is_request_answered(group_id, &request, &ledger)? {
+                if !self.is_request_answered(group_id, &request, &history)? {
                     unanswered.push(request);
                 }
             }
@@ -337,7 +337,7 @@ impl App {
         }
         for request in self.list_unanswered_requests(group_id)? {
             let standing = self
-                .load_ledger(group_id)?
+                .load_membership_history(group_id)?
                 .roster
                 .get_user_standing(&request.user_id);
             if !matches!(standing, Standing::Active(..))
@@ -350,14 +350,18 @@ impl App {
     }
 
     /// Returns whether the group can keep another request, after dropping one that is not listed if needed.
-    fn reserve_request_slot(&mut self, group_id: GroupId, ledger: &Ledger) -> Result<bool> {
+    fn reserve_request_slot(
+        &mut self,
+        group_id: GroupId,
+        history: &MembershipHistory,
+    ) -> Result<bool> {
         let requests = ReceivedRequest::list(&self.store, group_id, None)?;
         if requests.len() < MAX_JOIN_REQUESTS {
             return Ok(true);
         }
         let mut user_ids = BTreeSet::new();
         for request in requests {
-            if self.is_request_answered(group_id, &request, ledger)?
+            if self.is_request_answered(group_id, &request, history)?
                 || self.store.is_blocked(&request.user_id)?
                 || !user_ids.insert(request.user_id)
             {

@@ -169,7 +169,7 @@ impl App {
             .get_listed_record(group_id)
             .is_ok_and(|record| !record.has_ended())
         {
-            if self.get_record(group_id)?.state != GroupState::Member {
+            if self.get_stored_group(group_id)?.state != GroupState::Member {
                 let value = (link.clone(), link.request_key);
                 self.store
                     .put_row(FALLBACK_INVITE_URLS, &group_id, &value)?;
@@ -192,7 +192,7 @@ impl App {
 
     /// Sends a request through the invite URL that accepted an invitation, if that invitation was withdrawn.
     pub(in crate::app) fn send_fallback_join_request(&mut self, group_id: GroupId) -> Result<()> {
-        let state = self.get_record(group_id)?.state;
+        let state = self.get_stored_group(group_id)?.state;
         if matches!(state, GroupState::Invited | GroupState::Joining) {
             return Ok(());
         }
@@ -254,7 +254,7 @@ impl App {
             let keys = request_key
                 .into_iter()
                 .chain(devices.iter().map(|device| device.encryption_key));
-            let admission = (self.get_record(group_id)).map_or(0, |record| {
+            let admission = (self.get_stored_group(group_id)).map_or(0, |record| {
                 record
                     .membership
                     .admission

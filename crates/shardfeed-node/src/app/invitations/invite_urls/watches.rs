@@ -8,7 +8,7 @@ use shardfeed_core::group::{EpochId, JoinRequest, OpenedRequest, Role};
 use shardfeed_core::{GroupId, UserId};
 use shardfeed_store::Store;
 
-use crate::app::membership::Ledger;
+use crate::app::membership::MembershipHistory;
 use crate::{App, Result};
 
 shardfeed_store::define_tables! {
@@ -78,10 +78,13 @@ impl App {
     pub(in crate::app) fn update_invite_url_watch(
         &mut self,
         group_id: GroupId,
-        ledger: &Ledger,
+        history: &MembershipHistory,
     ) -> Result<()> {
-        self.revalidate_join_requests(group_id, ledger)?;
-        let (record, moderation) = (self.get_record(group_id)?, ledger.roster.get_moderation());
+        self.revalidate_join_requests(group_id, history)?;
+        let (record, moderation) = (
+            self.get_stored_group(group_id)?,
+            history.roster.get_moderation(),
+        );
         let mut links = moderation.get_published_invite_urls().clone();
         links.retain(|(_, epoch_id)| record.keys.get(epoch_id).is_some_and(|key| key.can_read()));
         let watch =
@@ -139,7 +142,7 @@ impl App {
     fn list_request_keys(&self, issuer: UserId) -> Result<Vec<DecryptionKey>> {
         let epochs = self.groups.invite_url_watches.iter_epochs(issuer);
         let mut keys = Vec::from_iter(epochs.filter_map(|(group_id, epoch_id)| {
-            self.get_record(group_id)
+            self.get_stored_group(group_id)
                 .ok()?
                 .keys
                 .get(&epoch_id)?

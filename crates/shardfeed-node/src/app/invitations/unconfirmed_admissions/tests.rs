@@ -63,7 +63,7 @@ impl Fixture {
 
     fn forge_invitation(&mut self, admission: u32) {
         let descriptor = self.call_node(ADMIN, |app, group_id, _| {
-            Ok(app.get_record(group_id)?.descriptor.clone())
+            Ok(app.get_stored_group(group_id)?.descriptor.clone())
         });
         let attestation = self.call_node(STRANGER, |app, group_id, user_id| {
             let statement = Statement::Invited(Membership { user_id, admission }, Role::Member);

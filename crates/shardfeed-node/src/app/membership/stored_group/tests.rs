@@ -33,12 +33,12 @@ fn a_late_key_makes_messages_searchable_behind_ones_that_stay_sealed() {
     });
     let counts = network.call(node, |app| {
         let [_, keys] = group_ids.map(|group_id| {
-            app.update_record(group_id, |record| std::mem::take(&mut record.keys))
+            app.update_stored_group(group_id, |record| std::mem::take(&mut record.keys))
                 .unwrap()
         });
         while !app.update_search_index()? {}
         let sealed_count = count_results(app)?;
-        app.update_record(group_ids[1], |record| record.keys = keys)?;
+        app.update_stored_group(group_ids[1], |record| record.keys = keys)?;
         Ok([sealed_count, count_results(app)?])
     });
     assert_eq!(counts.unwrap(), [0, 40]);

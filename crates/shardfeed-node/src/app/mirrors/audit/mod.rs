@@ -403,13 +403,13 @@ impl App {
 
     fn compute_totals(&mut self, group_id: GroupId) -> Result<Totals> {
         let fingerprint = self.store.get_fingerprint(&Topic::Group(group_id).into())?;
-        let (ledger, epoch_ids) = (
-            self.load_ledger(group_id)?,
+        let (history, epoch_ids) = (
+            self.load_membership_history(group_id)?,
             self.list_available_epochs(group_id)?,
         );
         let known_ids = epoch_ids
             .iter()
-            .filter(|epoch_id| ledger.roster.is_known_epoch(epoch_id));
+            .filter(|epoch_id| history.roster.is_known_epoch(epoch_id));
         Ok(Totals {
             weight: get_fingerprint_weight(&fingerprint),
             epoch_count: known_ids.count(),

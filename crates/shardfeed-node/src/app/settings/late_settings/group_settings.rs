@@ -14,7 +14,7 @@ use super::super::register::{Register, Setting, Settings};
 use super::{LateSetting, LateSource};
 use crate::app::chat::{GroupEvent, GroupEventKind};
 use crate::app::identity::LateKind;
-use crate::app::membership::Ledger;
+use crate::app::membership::MembershipHistory;
 use crate::{App, Result};
 
 shardfeed_store::define_tables! {
@@ -36,14 +36,14 @@ fn get_late_kind(operation: &VerifiedOperation) -> Option<LateKind> {
 
 /// Returns the last of the `candidates` with `kind` that is void and precedes no valid one of that kind.
 fn find_undecided_operation<'a>(
-    ledger: &Ledger,
+    history: &MembershipHistory,
     candidates: &[&'a VerifiedOperation],
     kind: LateKind,
 ) -> Option<&'a VerifiedOperation> {
     let mut settled_ids = BTreeSet::new();
-    for operation in ledger.roster.iter_valid_operations(&ledger.graph).rev() {
+    for operation in history.roster.iter_valid_operations(&history.graph).rev() {
         if get_late_kind(operation) == Some(kind) && settled_ids.insert(operation.source.id) {
-            settled_ids.extend(ledger.graph.collect_ancestors(operation));
+            settled_ids.extend(history.graph.collect_ancestors(operation));
         }
     }
     (candidates.iter().copied())
@@ -55,26 +55,26 @@ fn find_undecided_operation<'a>(
 
 /// Lists the last undecided operation of each kind by the barred devices of `user_id`.
 fn list_undecided_operations(
-    ledger: &Ledger,
+    history: &MembershipHistory,
     user_id: UserId,
 ) -> Vec<(LateKind, &VerifiedOperation)> {
-    let candidates = Vec::from_iter(ledger.graph.iter().filter(|operation| {
+    let candidates = Vec::from_iter(history.graph.iter().filter(|operation| {
         let author = &operation.source.author;
         author.membership.user_id == user_id
             && get_late_kind(operation).is_some()
-            && ledger.roster.is_device_barred(author)
+            && history.roster.is_device_barred(author)
     }));
-    let find_operation = |kind| Some((kind, find_undecided_operation(ledger, &candidates, kind)?));
+    let find_operation = |kind| Some((kind, find_undecided_operation(history, &candidates, kind)?));
     LATE_KINDS.into_iter().filter_map(find_operation).collect()
 }
 
 /// Returns the last valid operation that removes a device of the user who wrote `void_operation`.
 fn find_revocation<'a>(
-    ledger: &'a Ledger,
+    history: &'a MembershipHistory,
     void_operation: &VerifiedOperation,
 ) -> Option<&'a VerifiedOperation> {
     let user_id = void_operation.source.author.membership.user_id;
-    (ledger.roster.iter_valid_operations(&ledger.graph).rev()).find(|operation| {
+    (history.roster.iter_valid_operations(&history.graph).rev()).find(|operation| {
         matches!(&operation.change, Change::RevokeDevice(revocation) if revocation.user_id == user_id)
     })
 }
@@ -82,19 +82,19 @@ fn find_revocation<'a>(
 /// Returns the last operation with `kind` in the log of `head`, up to `head`, if it follows every
 /// valid one of that kind. It is then void, and repeating it replaces no newer value.
 fn find_preceding_operation<'a>(
-    ledger: &'a Ledger,
+    history: &'a MembershipHistory,
     head: &VerifiedOperation,
     kind: LateKind,
 ) -> Option<&'a VerifiedOperation> {
-    let operation = (ledger.graph.collect_ancestors(head).iter())
+    let operation = (history.graph.collect_ancestors(head).iter())
         .chain([&head.source.id])
-        .filter_map(|id| ledger.graph.get(id))
+        .filter_map(|id| history.graph.get(id))
         .filter(|operation| {
             operation.source.log_id == head.source.log_id && get_late_kind(operation) == Some(kind)
         })
         .max_by_key(|operation| operation.source.sequence)?;
-    let ancestor_ids = ledger.graph.collect_ancestors(operation);
-    (ledger.roster.iter_valid_operations(&ledger.graph))
+    let ancestor_ids = history.graph.collect_ancestors(operation);
+    (history.roster.iter_valid_operations(&history.graph))
         .all(|valid| get_late_kind(valid) != Some(kind) || ancestor_ids.contains(&valid.source.id))
         .then_some(operation)
 }
@@ -135,14 +135,14 @@ impl App {
             if self.require_group_admin(group_id).is_err() {
                 break;
             }
-            let ledger = self.load_ledger(group_id)?;
-            let Some(head) = ledger.graph.get(&head_id) else {
+            let history = self.load_membership_history(group_id)?;
+            let Some(head) = history.graph.get(&head_id) else {
                 continue;
             };
             self.store.delete_row(PRECEDING_HEADS, &name)?;
             for kind in LATE_KINDS {
                 if head.source.author.device_id == device_id
-                    && let Some(operation) = find_preceding_operation(&ledger, head, kind)
+                    && let Some(operation) = find_preceding_operation(&history, head, kind)
                     && let Some(change) = self.describe_group_setting(group_id, operation, kind)?
                 {
                     self.decide_group_setting(&change, true)?;
@@ -162,8 +162,8 @@ impl App {
             if self.require_group_admin(group_id).is_err() {
                 continue;
             }
-            let ledger = self.load_ledger(group_id)?;
-            for (kind, operation) in list_undecided_operations(&ledger, self.get_user_id()) {
+            let history = self.load_membership_history(group_id)?;
+            for (kind, operation) in list_undecided_operations(&history, self.get_user_id()) {
                 changes.extend(self.describe_group_setting(group_id, operation, kind)?);
             }
         }
@@ -176,17 +176,17 @@ impl App {
         &mut self,
         group_id: GroupId,
     ) -> Result<Vec<GroupEvent>> {
-        let (ledger, mut events) = (self.load_ledger(group_id)?, Vec::new());
-        for (membership, role) in ledger.roster.iter_members() {
+        let (history, mut events) = (self.load_membership_history(group_id)?, Vec::new());
+        for (membership, role) in history.roster.iter_members() {
             let user_id = membership.user_id;
-            if role != Role::Admin || ledger.roster.iter_revocations(&user_id).next().is_none() {
+            if role != Role::Admin || history.roster.iter_revocations(&user_id).next().is_none() {
                 continue;
             }
-            for (kind, operation) in list_undecided_operations(&ledger, user_id) {
+            for (kind, operation) in list_undecided_operations(&history, user_id) {
                 if self
                     .describe_group_setting(group_id, operation, kind)?
                     .is_some()
-                    && let Some(revocation) = find_revocation(&ledger, operation)
+                    && let Some(revocation) = find_revocation(&history, operation)
                 {
                     events.push(GroupEvent {
                         kind: match kind {

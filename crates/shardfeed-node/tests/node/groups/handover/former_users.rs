@@ -131,7 +131,7 @@ fn returning_user_decides_on_the_message_of_a_device_revoked_after_the_departure
 }
 
 #[test]
-fn revocation_of_the_leaver_leaves_the_deletion_of_another_device_without_effect() {
+fn revocation_of_the_departed_member_leaves_the_deletion_of_another_device_without_effect() {
     let mut scenario = Scenario::new(4);
     let (fixture, phone, tablet) = (&mut scenario.fixture, scenario.phone, scenario.tablet);
     let phrase = fixture.call(phone, |app, _| app.get_recovery_phrase());
@@ -161,7 +161,7 @@ fn revocation_of_the_leaver_leaves_the_deletion_of_another_device_without_effect
 
 #[test]
 #[should_panic(expected = "messages that are shown or listed")]
-fn admin_decides_on_the_messages_of_a_leaver_revoked_during_its_handover() {
+fn admin_decides_on_the_messages_of_a_departed_member_revoked_during_its_handover() {
     const MESSAGE_COUNT: usize = 40;
     let mut scenario = Scenario::new(5);
     let (fixture, phone, tablet) = (&mut scenario.fixture, scenario.phone, scenario.tablet);

@@ -27,7 +27,7 @@ impl Fixture {
 }
 
 #[test]
-fn every_device_of_a_leaver_keeps_the_chat_read_only() {
+fn every_device_of_a_departed_member_keeps_the_chat_read_only() {
     let mut fixture = Fixture::new(1);
     let phone = fixture.add_member(LEFT_RELAY);
     let laptop = fixture.link_device(phone, RIGHT_RELAY);
@@ -82,62 +82,68 @@ fn deleting_a_left_chat_reaches_a_device_that_was_offline() {
 #[test]
 fn deleted_chat_needs_new_receipts_and_is_listed_until_then() {
     let mut fixture = Fixture::new(3);
-    let leaver = fixture.add_member(RIGHT_RELAY);
-    fixture.send_message(leaver, "last");
-    fixture.call(leaver, App::leave_group);
-    fixture.wait_for_reason(leaver, None);
+    let departed_member = fixture.add_member(RIGHT_RELAY);
+    fixture.send_message(departed_member, "last");
+    fixture.call(departed_member, App::leave_group);
+    fixture.wait_for_reason(departed_member, None);
     fixture.start_partition();
-    fixture.call(leaver, App::delete_chat);
-    fixture.assert_handing_over(leaver);
-    assert!(fixture.get_view(leaver).unwrap().is_deleted);
+    fixture.call(departed_member, App::delete_chat);
+    fixture.assert_handing_over(departed_member);
+    assert!(fixture.get_view(departed_member).unwrap().is_deleted);
     fixture.end_partition();
-    fixture.wait_until_purged(leaver);
-    assert_eq!(fixture.get_view(leaver), None);
+    fixture.wait_until_purged(departed_member);
+    assert_eq!(fixture.get_view(departed_member), None);
 }
 
 #[test]
-fn leavers_message_is_stored_elsewhere_only_after_a_receipt() {
+fn departed_members_message_is_stored_elsewhere_only_after_a_receipt() {
     for is_last_member in [false, true] {
         let mut fixture = Fixture::new(4);
-        let leaver = fixture.add_member(RIGHT_RELAY);
+        let departed_member = fixture.add_member(RIGHT_RELAY);
         if is_last_member {
             fixture.call(FOUNDER, App::leave_group);
         }
         fixture.network.run_for(DELIVERY_TIMEOUT);
         fixture.start_partition();
-        fixture.send_message(leaver, "last");
-        fixture.call(leaver, App::leave_group);
+        fixture.send_message(departed_member, "last");
+        fixture.call(departed_member, App::leave_group);
         fixture.network.run_for(DELIVERY_TIMEOUT);
-        assert!(!fixture.is_last_message_stored(leaver));
-        fixture.wait_for_reason(leaver, (!is_last_member).then_some(WaitingFor::Delivery));
+        assert!(!fixture.is_last_message_stored(departed_member));
+        fixture.wait_for_reason(
+            departed_member,
+            (!is_last_member).then_some(WaitingFor::Delivery),
+        );
         fixture.end_partition();
         fixture.network.run_for(DELIVERY_TIMEOUT);
-        assert_eq!(fixture.is_last_message_stored(leaver), !is_last_member);
-        fixture.wait_for_reason(leaver, None);
+        assert_eq!(
+            fixture.is_last_message_stored(departed_member),
+            !is_last_member
+        );
+        fixture.wait_for_reason(departed_member, None);
     }
 }
 
 #[test]
 fn repeated_offer_refills_a_restored_member_with_the_files_too() {
     let mut fixture = Fixture::new(5);
-    let leaver = fixture.add_member(LEFT_RELAY);
+    let departed_member = fixture.add_member(LEFT_RELAY);
     fixture.network.run_for(DELIVERY_TIMEOUT);
     let backup = copy_store(&mut fixture, FOUNDER);
-    let file = fixture.attach_file(leaver, Visibility::Group, PHOTO_BYTES);
-    fixture.call(leaver, App::leave_group);
-    fixture.wait_for_reason(leaver, None);
+    let file = fixture.attach_file(departed_member, Visibility::Group, PHOTO_BYTES);
+    fixture.call(departed_member, App::leave_group);
+    fixture.wait_for_reason(departed_member, None);
     fixture.network.run_for(Duration::from_mins(10));
     let expected = fixture.list_texts(FOUNDER);
     replace_store(&mut fixture, FOUNDER, backup);
     assert_ne!(fixture.list_texts(FOUNDER), expected);
     fixture.network.run_for(Duration::from_mins(20));
     assert_eq!(fixture.list_texts(FOUNDER), expected);
-    fixture.network.stop_node(leaver);
+    fixture.network.stop_node(departed_member);
     fixture.assert_readable(FOUNDER, &file);
 }
 
 #[test]
-fn leavers_of_an_empty_group_become_idle() {
+fn departed_members_of_an_empty_group_become_idle() {
     let mut fixture = Fixture::new(6);
     let member = fixture.add_member(LEFT_RELAY);
     let laptop = fixture.link_device(FOUNDER, LEFT_RELAY);
@@ -172,15 +178,15 @@ fn declining_an_invitation_keeps_the_earlier_history() {
 }
 
 #[test]
-fn leaver_deletes_its_message_on_the_members() {
+fn departed_member_deletes_its_message_on_the_members() {
     let mut fixture = Fixture::new(7);
-    let leaver = fixture.add_member(LEFT_RELAY);
-    fixture.send_message(leaver, "regretted");
-    fixture.call(leaver, App::leave_group);
+    let departed_member = fixture.add_member(LEFT_RELAY);
+    fixture.send_message(departed_member, "regretted");
+    fixture.call(departed_member, App::leave_group);
     fixture.assert_agreement(&[FOUNDER]);
     let entry_id = fixture.list_entries(FOUNDER)[0].entry_id;
-    fixture.call(leaver, |app, _| app.delete_entry(entry_id));
-    for node in [leaver, FOUNDER] {
+    fixture.call(departed_member, |app, _| app.delete_entry(entry_id));
+    for node in [departed_member, FOUNDER] {
         fixture.wait_for_texts(node, &[]);
     }
 }

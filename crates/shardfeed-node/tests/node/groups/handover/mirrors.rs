@@ -13,22 +13,25 @@ use crate::groups::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY, RIG
 
 #[test]
 fn handover_reaches_a_second_mirror_while_no_member_is_online() {
-    for is_leaver_online in [true, false] {
+    for is_departed_member_online in [true, false] {
         let mut fixture = Fixture::new(1);
-        let leaver = fixture.add_member(LEFT_RELAY);
+        let departed_member = fixture.add_member(LEFT_RELAY);
         fixture.add_left_mirror();
         fixture.call_with_user(FOUNDER, App::add_mirror, RIGHT_RELAY);
         fixture.disconnect_founder();
         fixture.start_partition();
-        let file = fixture.attach_file(leaver, Visibility::Group, PHOTO_BYTES);
-        fixture.call(leaver, App::leave_and_delete_group);
-        fixture.assert_handing_over(leaver);
-        if !is_leaver_online {
-            fixture.network.disconnect(leaver, LEFT_RELAY);
+        let file = fixture.attach_file(departed_member, Visibility::Group, PHOTO_BYTES);
+        fixture.call(departed_member, App::leave_and_delete_group);
+        fixture.assert_handing_over(departed_member);
+        if !is_departed_member_online {
+            fixture.network.disconnect(departed_member, LEFT_RELAY);
         }
         fixture.end_partition();
         fixture.network.run_for(DELIVERY_TIMEOUT);
-        assert_eq!(fixture.count_ciphertexts(leaver) == 0, is_leaver_online);
+        assert_eq!(
+            fixture.count_ciphertexts(departed_member) == 0,
+            is_departed_member_online
+        );
         fixture.network.stop_node(LEFT_RELAY);
         fixture.network.connect(FOUNDER, RIGHT_RELAY);
         fixture.network.run_for(DELIVERY_TIMEOUT);
@@ -37,14 +40,14 @@ fn handover_reaches_a_second_mirror_while_no_member_is_online() {
 }
 
 #[test]
-fn leaver_seals_a_key_again_that_only_it_can_open() {
+fn departed_member_seals_a_key_again_that_only_it_can_open() {
     let mut fixture = Fixture::new(2);
-    let [leaver, author] = [LEFT_RELAY; 2].map(|relay| fixture.add_member(relay));
+    let [departed_member, author] = [LEFT_RELAY; 2].map(|relay| fixture.add_member(relay));
     let successor = fixture.add_device(LEFT_RELAY, IdentitySource::NewUser);
     fixture.add_left_mirror();
     fixture.disconnect_founder();
     fixture.network.disconnect(successor, LEFT_RELAY);
-    fixture.call(leaver, App::leave_and_delete_group);
+    fixture.call(departed_member, App::leave_and_delete_group);
     fixture.network.run_for(DELIVERY_TIMEOUT);
     fixture.send_message(author, "last");
     fixture.call(author, App::leave_and_delete_group);
@@ -52,7 +55,7 @@ fn leaver_seals_a_key_again_that_only_it_can_open() {
     fixture.network.stop_node(author);
     let invite_code = fixture.call_with_user(FOUNDER, App::invite_member, successor);
     fixture.call(FOUNDER, App::leave_and_delete_group);
-    fixture.network.stop_node(leaver);
+    fixture.network.stop_node(departed_member);
     fixture.network.connect(FOUNDER, LEFT_RELAY);
     fixture.wait_for_value(None, |fixture| fixture.get_view(FOUNDER));
     fixture.network.stop_node(FOUNDER);
@@ -86,10 +89,10 @@ fn mirror_keeps_an_emptied_group_while_a_revocation_can_void_the_departure() {
 fn former_member_supplies_a_key_that_no_member_can_open() {
     for seed in 0..4 {
         let mut fixture = Fixture::new(seed);
-        let [leaver, author] = [LEFT_RELAY; 2].map(|relay| fixture.add_member(relay));
+        let [departed_member, author] = [LEFT_RELAY; 2].map(|relay| fixture.add_member(relay));
         fixture.add_left_mirror();
         fixture.disconnect_founder();
-        fixture.call(leaver, App::leave_and_delete_group);
+        fixture.call(departed_member, App::leave_and_delete_group);
         fixture.start_partition();
         fixture.send_message(author, "last");
         fixture.call(author, App::leave_and_delete_group);
@@ -111,15 +114,15 @@ fn former_member_supplies_a_key_that_no_member_can_open() {
 fn former_member_supplies_a_key_through_a_mirror_to_a_newcomer_that_its_roster_lacks() {
     for (seed, generation_count) in [(0, 1), (1, 1), (2, 2), (3, 2)] {
         let mut fixture = Fixture::new(seed);
-        let [leaver, author] = [LEFT_RELAY; 2].map(|relay| fixture.add_member(relay));
+        let [departed_member, author] = [LEFT_RELAY; 2].map(|relay| fixture.add_member(relay));
         fixture.add_left_mirror();
         fixture.disconnect_founder();
-        fixture.call(leaver, App::leave_and_delete_group);
+        fixture.call(departed_member, App::leave_and_delete_group);
         fixture.start_partition();
         fixture.send_message(author, "last");
         fixture.call(author, App::leave_and_delete_group);
         fixture.wait_until_purged(author);
-        fixture.network.stop_node(leaver);
+        fixture.network.stop_node(departed_member);
         fixture.network.disconnect(author, LEFT_RELAY);
         fixture.network.connect(FOUNDER, RIGHT_RELAY);
         let mut member = FOUNDER;
@@ -156,15 +159,15 @@ fn former_member_supplies_a_key_through_a_mirror_to_a_newcomer_that_its_roster_l
 fn former_member_supplies_a_key_after_its_last_check_and_any_number_of_inviters() {
     for (generation_count, is_late) in [(2, false), (6, false), (1, true)] {
         let mut fixture = Fixture::new(generation_count);
-        let [leaver, author] = [LEFT_RELAY; 2].map(|relay| fixture.add_member(relay));
+        let [departed_member, author] = [LEFT_RELAY; 2].map(|relay| fixture.add_member(relay));
         fixture.add_left_mirror();
         fixture.disconnect_founder();
-        fixture.call(leaver, App::leave_and_delete_group);
+        fixture.call(departed_member, App::leave_and_delete_group);
         fixture.start_partition();
         fixture.send_message(author, "last");
         fixture.call(author, App::leave_and_delete_group);
         fixture.wait_until_purged(author);
-        fixture.network.stop_node(leaver);
+        fixture.network.stop_node(departed_member);
         if is_late {
             fixture.network.run_for(8 * 24 * 60 * DELIVERY_TIMEOUT);
         }
@@ -226,7 +229,7 @@ fn replaced_mirror_uploads_a_file_once_over_a_slow_link() {
 }
 
 #[test]
-fn mirror_gets_the_file_of_a_leaver_that_was_hidden_when_it_joined() {
+fn mirror_gets_the_file_of_a_departed_member_that_was_hidden_when_it_joined() {
     let mut fixture = Fixture::new(9);
     let [author, reader] = [LEFT_RELAY; 2].map(|relay| fixture.add_member(relay));
     fixture.disconnect_nodes(&[reader]);
@@ -281,7 +284,7 @@ fn party_that_changes_between_mirror_and_member_keeps_serving_its_files() {
 }
 
 #[test]
-fn mirror_that_was_a_member_takes_the_file_of_a_leaver_unchanged() {
+fn mirror_that_was_a_member_takes_the_file_of_a_departed_member_unchanged() {
     let mut fixture = Fixture::new(12);
     let [author, server] = [LEFT_RELAY; 2].map(|relay| fixture.add_member(relay));
     fixture.disconnect_nodes(&[author]);

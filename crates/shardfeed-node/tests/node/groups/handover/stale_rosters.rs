@@ -38,7 +38,7 @@ fn device_that_left_on_a_setting_delivers_to_a_member_that_its_empty_roster_lack
 }
 
 #[test]
-fn leavers_do_not_report_a_group_as_empty_without_every_departure() {
+fn departed_members_do_not_report_a_group_as_empty_without_every_departure() {
     let mut fixture = Fixture::new(2);
     let laptop = fixture.link_device(FOUNDER, RIGHT_RELAY);
     let author = fixture.add_member(RIGHT_RELAY);
@@ -201,7 +201,7 @@ fn stale_device_hands_over_to_a_member_that_has_left_and_returned() {
 }
 
 #[test]
-fn invitee_of_a_leaver_awaits_no_history_after_the_handover() {
+fn invitee_of_a_departed_member_awaits_no_history_after_the_handover() {
     let mut fixture = Fixture::new(9);
     let invitee = fixture.add_device(LEFT_RELAY, IdentitySource::NewUser);
     fixture.send_message(FOUNDER, "first");
@@ -237,7 +237,7 @@ fn check_invitee_is_told_of_the_end(has_mirror: bool) {
     let newcomer = fixture.add_invitee(laptop, RIGHT_RELAY);
     assert_eq!(count_ends(&mut fixture, newcomer), 0);
     fixture.end_partition();
-    // A leaver of an empty group looks for members only at its removal checks.
+    // A departed member of an empty group looks for members only at its removal checks.
     for duration in [DELIVERY_TIMEOUT, Duration::from_hours(2) - DELIVERY_TIMEOUT] {
         fixture.network.run_for(duration);
         let state = fixture.get_view(newcomer).unwrap().state;
