@@ -8,7 +8,7 @@ Expected: a member refills the mirror (MIR4), or the message loses stored_elsewh
 Got: the mirror stays `active` without the file, the message keeps the mark, and the third member's download fails.
 
 Cause (by reading): `BlobStore::read_range` in crates/shardfeed-store/src/blobs/mod.rs keeps a file in its in-memory
-index after the file could not be opened. `build_inventory` in crates/shardfeed-node/src/app/groups/mirrors/audit.rs
+index after the file could not be opened. `build_inventory` in crates/shardfeed-node/src/app/mirrors/audit/mod.rs
 therefore reports it as present until the mirror restarts.
 """
 

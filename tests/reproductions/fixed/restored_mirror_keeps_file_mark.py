@@ -4,7 +4,7 @@ then goes offline. With --control, the relay restarts without the restore.
 
 Expected: stored_elsewhere clears when the holder is restored (DUR6), or the other member keeps the photo (FIL2).
 Got: the message is marked although only its author holds the photo, and the other member is never asked to keep it.
-Cause: by reading, handle_lost_group in crates/shardfeed-node/src/app/groups/mirrors/audit.rs resets the receipts of
+Cause: by reading, handle_lost_group in crates/shardfeed-node/src/app/mirrors/audit/mod.rs resets the receipts of
 entries but keeps Keeper::Mirror. Only an inventory removes that, and a mirror that has not joined sends none.
 """
 
