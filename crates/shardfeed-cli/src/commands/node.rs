@@ -149,7 +149,7 @@ fn format_peers(peers: &[Value]) -> String {
 pub(super) fn describe_suggested_relay(address: &str, suggested_relay: &str) -> (String, String) {
     (
         format!(
-            "None of your relays is connected. {address} is a relay that you have not added, so it exchanges no posts with this device."
+            "None of your relays is connected. {address} is a relay that you have not added, so it only forwards, and may lack posts that this device needs."
         ),
         format!(
             "If you trust its operator to see whom you follow, run `shardfeed peer add {suggested_relay}`."

@@ -1,7 +1,7 @@
 //! The `check-history` subcommand: checks the four promises on real `shardfeed` processes.
 //!
 //! Clients record every request and response while nodes are killed, paused, restored and disconnected.
-//! docs/guarantees.md lists the checks.
+//! docs/checks.md lists the checks.
 
 mod calls;
 mod changes;

@@ -36,8 +36,8 @@ pub struct PeerStatus {
     pub key_changed: bool,
     /// Whether the peer acts as a relay for this node. A device uses only relays that its user added.
     pub is_relay: bool,
-    /// Set if none of the user's relays is connected and this peer is another relay, which exchanges
-    /// no posts with the device: the `KEY@host:port` that adds it. It then learns whom the user follows.
+    /// Set if none of the user's relays is connected and this peer is another relay, which only
+    /// forwards for the device: the `KEY@host:port` that adds it. It then learns whom the user follows.
     pub suggested_relay: Option<String>,
     /// How many other relays this relay, or all of its neighbours, cannot reach. Entries from behind
     /// them may be missing, although the peer is `synced`.

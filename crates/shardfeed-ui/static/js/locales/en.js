@@ -467,9 +467,9 @@ export default {
     "This device needs your relay to reach your account. Scan its QR code or enter its address.",
   relayStepTitle: "Connect to your relay",
   relaySuggestion:
-    "Your relay is not connected. Another relay is, but it exchanges posts with you only if you add it.",
+    "Your relay is not connected. Another relay is, but posts may be missing until you add it.",
   relaySuggestionHint:
-    "You have not added this relay, so it exchanges no posts with you. If you add it, its operator can see whom you follow.",
+    "You have not added this relay, so it only passes posts on, and some may be missing. If you add it, its operator can see whom you follow.",
   remove: "Remove",
   removeMirrorHint:
     "{user} gets no further messages. Without a mirror, messages travel only while two members are online together.",
