@@ -102,6 +102,7 @@ the update counts of a child and its parent different. A parent waits for a rela
 
 The first fits the symptoms, but the large runs had no trace to confirm it. Two earlier fixes came from reading: a port that held every
 chunk was not compared with the head again, and a dropped offer was never repeated. One of the five runs concerned a public topic, which none of these explains.
+No device was left unfinished in the three full-size runs of [time-breakdown.md](time-breakdown.md).
 
 ## Tried at reduced size and not kept
 
