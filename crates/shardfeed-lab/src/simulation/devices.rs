@@ -315,7 +315,8 @@ impl Simulation<'_> {
         Ok(())
     }
 
-    /// Checks that a settled primary among `nodes` trusts no device that only revoked ones linked and retired.
+    /// Checks that a settled primary among `nodes` trusts no device that only revoked ones linked and retired,
+    /// and that all `nodes` have applied each revocation that must be in force.
     pub(super) fn check_retirements(&self, nodes: &[NodeId]) -> Result<()> {
         let model = &self.model;
         for retiree in model.nodes.values() {
@@ -336,6 +337,14 @@ impl Simulation<'_> {
                         && view.is_primary
                         && view.devices.get(&device_id) == Some(&DeviceState::Retired)),
                     "node {node} lists {device_id:?} as retired, although only revoked devices vouch for it"
+                );
+                let state = view.devices.get(&device_id);
+                require!(
+                    self,
+                    Removal,
+                    !model.is_device_revoked(device_id)
+                        || state.is_none_or(|state| *state == DeviceState::Revoked),
+                    "node {node} lists the revoked {device_id:?} as {state:?}"
                 );
             }
         }
