@@ -30,8 +30,11 @@ def count_like_entries() -> int:
 
 
 proxy.disable()
-like = {"purpose": "likes", "content": {"target": post_id}}
-like_ids = {node: node.call("POST", "/v1/entries", like)["entry_id"] for node in (phone, tablet)}
+# Deleting a like also deletes those with equal content, so the two differ.
+like_ids = {}
+for node, client in ((phone, "phone"), (tablet, "tablet")):
+    like = {"purpose": "likes", "content": {"target": post_id, "client": client}}
+    like_ids[node] = node.call("POST", "/v1/entries", like)["entry_id"]
 wait_until(lambda: count_like_notifications() == 1, "the first like is listed")
 proxy.enabled = True
 wait_until(lambda: count_like_entries() == 2, "the second like arrives")
