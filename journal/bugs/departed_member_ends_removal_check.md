@@ -3,7 +3,7 @@
 **Status:** open. **Found by** simulation seed 41001322 at cd641b12 (`review`, P4). It is a bug of the product.
 
 **Symptom.** A revoked device's unsent message is neither shown nor listed as late. The device keeps its copy.
-The script below still fails when the faults end at 19 s and 1,000 s pass before the check.
+The minimized script still fails when the faults end at 19 s and 1,000 s pass before the check.
 
 **Steps.**
 
@@ -23,38 +23,4 @@ The script below still fails when the faults end at 19 s and 1,000 s pass before
 **Fix to try.** Treat a refusal from a peer that is off the roster as inconclusive (`count_inconclusive_authorization_result`) while the device has undelivered or undecided entries.
 Add jitter to the delay, so that former members do not stay synchronized. Separately, a retired device could offer the late entries that it stores. None was built.
 
-**Test.** None in the suite. `RUST_LOG=debug shardfeed-lab simulate --scripts FILE` replays this minimized script:
-
-```ron
-(
-    seed: 41001322,
-    steps: [
-        AddRelay(node: 0, store_delay_ms: 80),
-        AddUser(node: 1),
-        AddUser(node: 2),
-        LinkDevice(node: 3, primary: 2),
-        LinkDevice(node: 4, primary: 2),
-        Connect(node: 1, listener: 0, delay_ms: 55, bytes_per_second: 1250000),
-        Connect(node: 3, listener: 1, delay_ms: 65, bytes_per_second: 32000),
-        Connect(node: 2, listener: 3, delay_ms: 71, bytes_per_second: 32000),
-        Call(2, CreateGroup(group: 1, members_can_invite: true)),
-        Call(2, Invite(group: 1, user: 0)),
-        Call(2, Invite(group: 1, user: 1)),
-        Call(1, Join(group: 1)),
-        Converge,
-        Fault(kind: FullDisk, node: 1, duration_ms: 1819),
-        Call(2, Revoke(target: 4, wipe_count: 0)),
-        Partition(side: [0, 1, 2], is_one_way: true, duration_ms: 44956),
-        Fault(kind: Fork, node: 0, duration_ms: 3000),
-        Call(3, Publish(feed: Group(1), count: 1, length: 114)),
-        LinkDevice(node: 6, primary: 2),
-        Connect(node: 6, listener: 0, delay_ms: 28, bytes_per_second: 1250000),
-        Recover(node: 7, user: 2),
-        Connect(node: 7, listener: 6, delay_ms: 21, bytes_per_second: 1250000),
-        Wait(14059),
-        Call(7, Retire(target: 2, wipe_count: 0)),
-        Call(2, Revoke(target: 3, wipe_count: 0)),
-        Call(1, Leave(group: 1)),
-    ],
-)
-```
+**Test.** `revoked_device_delivers_its_message_although_a_departed_member_answers_first` in `crates/shardfeed-lab/tests/lab/simulation.rs` is expected to fail.

@@ -1,8 +1,8 @@
 # A restored mirror makes members show a message that follows its author's exclusion
 
-**Status.** Open; no fix was attempted, and no test runs the script below.
+**Status.** Open; no fix was attempted. `restored_mirror_gives_no_effect_to_an_excluded_members_message` in `crates/shardfeed-lab/tests/lab/simulation.rs` runs its script and is expected to fail.
 
-**Found by** simulation seed 41002373 at cd641b12, in the check `removal`. The script below was reduced by hand. It fails in the same way
+**Found by** simulation seed 41002373 at cd641b12, in the check `removal`. The script was reduced by hand. It fails in the same way
 with the simulation of 0.4.0, and passes if the restore is omitted or replaced by a restart.
 
 **Steps.**
@@ -29,32 +29,3 @@ Inferred from the code, because the log does not name operations: when the exclu
 with a member other than that entry's author, and never one that it stored before that sync. Such entries stay stored, so that an admin can keep them. Its receipts for them must be checked too, since
 they would no longer imply that members show the message. This does not cover a rollback that the mirror cannot detect.
 The alternative, that no mirror witnesses an excluded author's messages, covers both, but makes an honest message that only the mirror held at the exclusion await a decision.
-
-```ron
-(
-    seed: 1,
-    steps: [
-        AddRelay(node: 0, store_delay_ms: 0),
-        AddUser(node: 1),
-        AddUser(node: 4),
-        Connect(node: 1, listener: 0, delay_ms: 21, bytes_per_second: 125000),
-        Connect(node: 4, listener: 0, delay_ms: 16, bytes_per_second: 1250000),
-        Converge,
-        Call(1, CreateGroup(group: 0, members_can_invite: false)),
-        Call(1, Invite(group: 0, user: 0)),
-        Call(0, Join(group: 0)),
-        Converge,
-        Call(1, Invite(group: 0, user: 4)),
-        Call(4, Join(group: 0)),
-        Wait(5000),
-        Fault(kind: Restore, node: 0, duration_ms: 2900),
-        Partition(side: [4], is_one_way: false, duration_ms: 3000),
-        Call(1, Exclude(group: 0, user: 4)),
-        Wait(2000),
-        Call(4, Publish(feed: Group(0), count: 1, length: 23)),
-        Wait(900),
-        Partition(side: [1], is_one_way: false, duration_ms: 15000),
-        Wait(30000),
-    ],
-)
-```
