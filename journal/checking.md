@@ -466,7 +466,9 @@ At `6a649cf`, every earlier failed seed passed except 3052418. With the last row
 | `check-history --seed N`, for 27001 and 27002 at `592f0b0` | 162 faults; 12,230 acknowledged entries | No violation; slowest delivery 13.1 s |
 | An independent model's own recorder and checker, at `c5d5635` | 24 runs with 933 faults; 17,847 acknowledged writes | No violation |
 | `simulate --seed 23000000`: 2,000 seeds at `0331c2a`, and the next 1,750 at `c2e8450` | Every kind of fault | No violation; slowest agreement 59.2 s |
+| `simulate --seed 11000000 --count 2000` at `fdb1ae72` | Every kind of fault | Two runs fail; both pass since `9c6da68f` |
+| `simulate --seed 41000000 --count 10000` at `cd641b12` | Every kind of fault; 1,700,114 entries, 99,604 faults | **Four runs fail:** [41001322](bugs/departed_member_ends_removal_check.md), [41002373](bugs/restored_mirror_witnesses_excluded_message.md), [41003099](bugs/deletion_reaches_recovered_device_late.md) and [41009788](bugs/recovered_device_misses_group_of_retired_device.md) |
 | `check-history write`, `verify` at `6ad6993` | 60 power losses on 10 machines; 65,067 acknowledged entries | No violation; slowest delivery after a restart 12.8 s |
 
-The first three ran on one virtual machine with 32 cores, beside other tests. The power losses used virtual machines
+All but the last ran on one virtual machine with 32 cores, beside other tests. The power losses used virtual machines
 with one core and ext4, which drop unsynced writes but never tear a 4 KiB block, and predate store format 2. Physical disks were not tested.

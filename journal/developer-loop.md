@@ -90,3 +90,14 @@ These builds run beside the others, and `scripts/test-reproductions` builds only
 ### Open reproductions
 
 An open script that passed was only counted. It now fails the run, unless it declares that it depends on timing. Two Firefox scripts that were open then passed in 1 and 2 of 4 runs, which is why the exception exists.
+
+## Measured times
+
+Single runs on one virtual machine with 32 cores, with the system packages and Cargo's downloads present.
+
+| Command | State | Time |
+|---|---|--:|
+| `.ci/run` at `cd641b12` | A fresh clone, which also builds four earlier releases. One reproduction failed at its 60 s timeout, off the critical path. | 887 s |
+| `scripts/check` at the same sources | After changes in every crate, beside reproductions that mostly wait | 181 s |
+
+The stages that compute had ended after 474 s, and the other reproductions after 690 s. The rest belongs to the two stages that test long timeouts. Neither command was timed on two cores.

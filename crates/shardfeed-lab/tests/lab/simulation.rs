@@ -110,3 +110,11 @@ fn restored_mirror_gives_no_effect_to_an_excluded_members_message() {
         "open_scripts/restored_mirror_witnesses_excluded_message.ron"
     ));
 }
+
+#[test]
+#[should_panic(expected = "node 7 is None in group 1")]
+fn recovered_device_gets_a_group_that_a_retired_device_created() {
+    assert_script_passes(include_str!(
+        "open_scripts/recovered_device_misses_group_of_retired_device.ron"
+    ));
+}
