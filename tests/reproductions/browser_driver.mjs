@@ -288,6 +288,8 @@ export async function createFirefoxDevice(appUrl, profileDirectory, firefoxUserP
       await navigator.serviceWorker.ready;
   });
   await device.loadApp();
+  // Without a service worker the engine comes from the relay, which the caller may stop next.
+  await device.call("GET", "/v1/status");
   return device;
 }
 
