@@ -7,7 +7,7 @@ use shardfeed_core::Instant;
 
 use super::frame::PRIORITIES;
 use super::transfer::TransferTracker;
-use super::uplink::{LinkShare, UplinkWindow};
+use super::uplink::{LinkShare, UplinkLoad, UplinkWindow};
 use super::{Link, LinkError, TransportConfig};
 use crate::{LinkId, Priority, Scheduler, TokenBucket};
 
@@ -244,6 +244,12 @@ impl EgressScheduler {
                 })
             })
             .sum()
+    }
+
+    /// Returns the load of the uplink. A waiting turn counts as two thirds of a full one.
+    pub fn get_uplink_load(&self) -> UplinkLoad {
+        let waiting_bytes = self.count_waiting_turns() * self.config.turn_bytes * 2 / 3;
+        self.uplink.get_load(waiting_bytes as u64)
     }
 
     /// While set, sessions get no turn except on backhaul links.

@@ -35,6 +35,7 @@ use self::lanes::{Reassembler, SendLanes};
 pub use self::liveness::BacklogGuard;
 use self::liveness::{Liveness, Signal};
 pub use self::release::{Features, Release, Version};
+pub use self::uplink::UplinkLoad;
 use self::window::SendWindow;
 use crate::noise::TAG_BYTES;
 use crate::{PeerInfo, Priority, Role};

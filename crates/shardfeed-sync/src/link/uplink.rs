@@ -27,6 +27,15 @@ const STEADY_GAIN: f64 = 0.25;
 /// therefore cannot keep the uplink from filling.
 const TRANSFER_HOLD: Duration = Duration::from_secs(4);
 
+/// How busy a node's uplink is.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct UplinkLoad {
+    /// The bytes in flight that keep the uplink full.
+    pub window_bytes: u64,
+    /// The bytes in flight, and an estimate of those that wait for the uplink.
+    pub pending_bytes: u64,
+}
+
 /// Sent bytes whose acknowledgement is timed.
 struct TimedRange {
     /// The stream offset of their end.
@@ -105,6 +114,13 @@ impl UplinkWindow {
         self.min_window_bytes = config
             .min_uplink_window_bytes
             .max(link_count as u64 * config.min_uplink_window_bytes_per_link);
+    }
+
+    pub(super) fn get_load(&self, waiting_bytes: u64) -> UplinkLoad {
+        UplinkLoad {
+            window_bytes: self.window_bytes.max(self.min_window_bytes),
+            pending_bytes: self.in_flight_bytes + waiting_bytes,
+        }
     }
 
     /// Whether interactive messages may start a turn.

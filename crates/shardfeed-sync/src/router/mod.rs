@@ -9,6 +9,7 @@ mod channel;
 mod circuit;
 mod config;
 mod congestion;
+mod credit;
 mod fragments;
 mod host;
 mod interest;
@@ -49,6 +50,7 @@ use crate::{BytesByCause, LinkId, Locality, PeerInfo, Priority};
 pub use channel::{ChunkId, DeltaFormat, Demand, UpdateKind};
 use circuit::Circuits;
 pub use config::RepairConfig;
+pub use credit::{DemandClass, Direction};
 pub use keys::NamedChannel;
 pub use lan::{ClaimConfig, ClaimEvent, ClaimRequest, Claimant, MAX_SHARED_BYTES, SharedChanges};
 pub use limits::{MAX_DELTA_BYTES, MAX_HELD_CHUNKS, MAX_UPDATE_BYTES};
@@ -101,6 +103,8 @@ pub struct Router {
     meter: ForwardingMeter,
     access_bytes: BytesByCause,
     congestion: congestion::Congestion,
+    /// By [`Direction`].
+    credits: [credit::Credit; 2],
     /// When each link must have answered a request. It may have done so.
     answer_deadlines: BTreeSet<(Instant, LinkId)>,
     saves: SaveSchedule,
@@ -135,6 +139,8 @@ impl Router {
             meter: ForwardingMeter::default(),
             access_bytes: BytesByCause::default(),
             congestion: Default::default(),
+            credits: [Direction::Down, Direction::Up]
+                .map(|direction| credit::Credit::new(direction, config.is_relay)),
             answer_deadlines: BTreeSet::new(),
             saves: SaveSchedule::default(),
             outbox: Outbox::default(),
@@ -194,6 +200,7 @@ impl Router {
         }
         self.neighbours.insert(link, neighbour);
         self.add_link_refusals(link);
+        self.add_credit_link(link);
         self.review_pseudonyms(link);
         if peer.locality == Locality::Local {
             self.add_lan_link(link);
@@ -215,6 +222,7 @@ impl Router {
         self.run_circuits(|circuits, io| circuits.remove_link(io, link));
         self.remove_lan_link(link);
         self.remove_link_refusals(link);
+        self.remove_credit_link(link);
         self.review_pseudonyms(link);
         self.saves.remove_link(link);
         self.sharing_links.remove(&link);
@@ -274,6 +282,7 @@ impl Router {
         self.detect_silent_links();
         self.expire_fragments();
         self.run_lan_timers();
+        self.update_credit();
         self.evaluate_channels();
         self.flush_uplink();
         self.saves.handle_timeout(now);
@@ -289,6 +298,8 @@ impl Router {
             self.unmatched.first().map(|_| self.now),
             self.answer_deadlines.first().map(|(deadline, _)| *deadline),
             self.congestion.poll_timeout(),
+            self.credits[0].poll_timeout(),
+            self.credits[1].poll_timeout(),
             self.lan.poll_timeout(),
             self.reassembler.poll_timeout(),
             self.channels.poll_timeout(),
@@ -303,6 +314,7 @@ impl Router {
         for (link, frame) in self.topology.drain_output() {
             self.outbox.send_control(link, &Frame::Topology(frame));
         }
+        self.update_credit();
         self.evaluate_channels();
         for link in std::mem::take(&mut self.direct_queue_links) {
             self.open_queued_direct_circuits(link);
@@ -386,6 +398,9 @@ impl Router {
             Frame::Forwarding(is_forwarding) => {
                 self.topology
                     .set_neighbour_forwarding(self.now, link, is_forwarding)
+            }
+            Frame::Credit { direction, signal } => {
+                self.handle_credit_signal(link, direction, signal)
             }
             Frame::LanRoute(route) => self.handle_lan_route(link, route),
             Frame::Claim { token, signal } => self.handle_claim_signal(link, token, signal),

@@ -5,6 +5,7 @@ use shardfeed_core::codec::DecodeError;
 use shardfeed_core::{Hash, Selection, Subscription};
 
 use super::channel::{ChildMessage, Digest, ParentMessage, PartnerChoice, UpdateKind};
+use super::credit::{CreditSignal, Direction};
 use super::keys::{Possession, Tag};
 use super::lan::{ClaimSignal, LanRoute, Token};
 use super::limits::MAX_CHANNELS_PER_FRAME;
@@ -131,6 +132,10 @@ pub(super) enum Frame<'a> {
     Received,
     /// Whether the sender forwards for others. A link starts with `true`.
     Forwarding(bool),
+    Credit {
+        direction: Direction,
+        signal: CreditSignal,
+    },
 }
 
 /// The parameters of a new circuit.

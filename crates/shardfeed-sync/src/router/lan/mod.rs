@@ -34,7 +34,7 @@ use super::limits::{
 use super::outbox::Class;
 use super::streams::{StreamGroup, StreamPosition};
 use super::wire::{CircuitNumber, Destination, Frame, OpenRequest};
-use super::{ChannelId, Router, RouterEvent};
+use super::{ChannelId, DemandClass, Router, RouterEvent};
 use crate::{CircuitId, LinkId, TokenBucket};
 
 /// The most bytes of batches in a holder's reply. Larger changes need a circuit.
@@ -181,6 +181,13 @@ impl Router {
                     .set_state(self.now, channel, ClaimState::Queued, None);
                 self.flush_claims();
             }
+        }
+    }
+
+    /// Moves a requested claim to `class` if that is earlier than its present one.
+    pub fn set_claim_class(&mut self, channel: ChannelId, class: DemandClass) {
+        if class < DemandClass::Backlog {
+            self.expedite_claim(channel);
         }
     }
 

@@ -269,6 +269,7 @@ impl Node {
                 self.tunnels.retain(|tunnel| *tunnel != circuit)
             }
             RouterEvent::CircuitWritable { .. }
+            | RouterEvent::CreditGranted { .. }
             | RouterEvent::PublicInterest { .. }
             | RouterEvent::UpdateFragment { .. } => {}
         }

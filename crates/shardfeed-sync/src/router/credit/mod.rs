@@ -1,0 +1,350 @@
+//! Credit: while a relay is overloaded, a backlog waits at the phone that lacks it.
+//!
+//! Such a relay *meters* its devices. Each then requests credit before it fetches, and the relay grants
+//! it in the order of a [queue], at the rate of a [pacer]. A phone that forwards for others keeps the
+//! same queue for its children and itself, and passes on the request at its head.
+//!
+//! Nothing is refused for lack of credit: a phone that ignores it gets the share of one link.
+
+mod pacer;
+mod queue;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shardfeed_core::Instant;
+
+use self::pacer::GrantPacer;
+use self::queue::DemandQueue;
+use super::outbox::Outbox;
+use super::wire::Frame;
+use super::{Router, RouterEvent};
+use crate::LinkId;
+use crate::link::UplinkLoad;
+
+/// The credit that a phone requests at once. The last fetch may overdraw it.
+const QUANTUM_BYTES: u32 = 16 * 1024;
+/// What a smaller request is charged.
+const MIN_CHARGED_BYTES: u32 = 1024;
+/// Unused credit expires after this time, so that phones cannot spend saved grants together.
+const CREDIT_LIFETIME: Duration = Duration::from_secs(2);
+
+/// What a transfer is for. An earlier class gets credit first, across all links.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum DemandClass {
+    /// Notices, direct chats, and whatever a user waits for.
+    Urgent,
+    /// The newest entry of a chat.
+    Newest,
+    /// Other entries.
+    Backlog,
+    /// Files that no user has opened.
+    File,
+}
+
+/// The direction of a transfer.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Direction {
+    /// From a relay to its devices.
+    Down,
+    /// From a device to its relay.
+    Up,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct CreditRequest {
+    class: DemandClass,
+    /// The size of the requested grant.
+    byte_count: u32,
+    /// All that the requester has yet to transfer.
+    total_bytes: u32,
+}
+
+impl CreditRequest {
+    fn get_charged_bytes(self) -> u32 {
+        self.byte_count.max(MIN_CHARGED_BYTES)
+    }
+
+    /// Whether the difference is worth no frame.
+    fn is_similar(self, other: Self) -> bool {
+        self.class == other.class
+            && self.total_bytes.abs_diff(other.total_bytes)
+                <= (self.total_bytes / 4).max(QUANTUM_BYTES)
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum CreditSignal {
+    /// Whether the sender's children need credit. A link starts with `false`.
+    Metered(bool),
+    /// Replaces or withdraws the sender's request.
+    Request(Option<CreditRequest>),
+    /// Grants the receiver's request, which ends with it.
+    Grant,
+}
+
+/// The credit that this phone may spend itself.
+#[derive(Clone, Copy)]
+struct Balance {
+    /// The latest class that may use it.
+    class: DemandClass,
+    byte_count: u32,
+    expiry: Instant,
+}
+
+/// The credit of one direction.
+pub(super) struct Credit {
+    direction: Direction,
+    /// What this node has told its neighbours.
+    is_metered: bool,
+    queue: DemandQueue,
+    /// Only a relay has one.
+    pacer: Option<GrantPacer>,
+    /// The neighbours that meter their children.
+    metering_links: BTreeSet<LinkId>,
+    /// The parent, while it meters this phone.
+    grantor: Option<LinkId>,
+    /// The request that waits at the grantor.
+    sent_request: Option<CreditRequest>,
+    own_request: Option<CreditRequest>,
+    balance: Option<Balance>,
+    file_demands: BTreeMap<(LinkId, DemandClass), u32>,
+}
+
+impl Credit {
+    pub(super) fn new(direction: Direction, is_relay: bool) -> Self {
+        Self {
+            direction,
+            is_metered: false,
+            queue: DemandQueue::default(),
+            pacer: is_relay.then(GrantPacer::default),
+            metering_links: BTreeSet::new(),
+            grantor: None,
+            sent_request: None,
+            own_request: None,
+            balance: None,
+            file_demands: BTreeMap::new(),
+        }
+    }
+
+    fn send_signal(&self, outbox: &mut Outbox, link: LinkId, signal: CreditSignal) {
+        let direction = self.direction;
+        outbox.send_control(link, &Frame::Credit { direction, signal });
+    }
+
+    /// Returns the bytes that `class` may transfer now.
+    fn get_balance(&self, now: Instant, class: DemandClass) -> u32 {
+        (self.balance)
+            .filter(|balance| class <= balance.class && now < balance.expiry)
+            .map_or(0, |balance| balance.byte_count)
+    }
+
+    fn consume_balance(&mut self, byte_count: u32) {
+        if let Some(balance) = &mut self.balance {
+            balance.byte_count = balance.byte_count.saturating_sub(byte_count);
+        }
+    }
+
+    fn get_file_request(&self) -> Option<CreditRequest> {
+        let (_, total_bytes, class) = (self.file_demands.iter())
+            .map(|((link, class), byte_count)| (*link, *byte_count, *class))
+            .find(|(link, ..)| Some(*link) == self.grantor)?;
+        Some(CreditRequest {
+            class,
+            byte_count: total_bytes.min(4 * QUANTUM_BYTES),
+            total_bytes,
+        })
+    }
+
+    /// Grants what a relay's uplink has capacity for.
+    fn grant_requests(&mut self, now: Instant, outbox: &mut Outbox) {
+        while let Some(pacer) = &mut self.pacer {
+            if !pacer.has_capacity() && self.queue.count_requests() > 0 {
+                return pacer.extend_metering(now);
+            }
+            let Some((Some(link), request)) = self.queue.pop_request(now) else {
+                return;
+            };
+            pacer.record_grant(now, request.get_charged_bytes());
+            self.send_signal(outbox, link, CreditSignal::Grant);
+        }
+    }
+
+    /// Queues this phone's own `request` unless it has credit, and tells the grantor of the queue's head.
+    fn request_credit(
+        &mut self,
+        now: Instant,
+        request: Option<CreditRequest>,
+        outbox: &mut Outbox,
+    ) {
+        let Some(grantor) = self.grantor else {
+            return;
+        };
+        let request = request.filter(|request| self.get_balance(now, request.class) == 0);
+        if std::mem::replace(&mut self.own_request, request) != request {
+            self.queue.set_request(now, None, request);
+        }
+        let head = self.queue.peek_request().map(|(_, request)| request);
+        let is_current = match (self.sent_request, head) {
+            (Some(sent), Some(head)) => sent.is_similar(head),
+            (sent, head) => sent == head,
+        };
+        if !is_current {
+            self.sent_request = head;
+            self.send_signal(outbox, grantor, CreditSignal::Request(head));
+        }
+    }
+
+    /// Gives a grant to the head of the queue, and returns whether that is this phone.
+    fn accept_grant(&mut self, now: Instant, outbox: &mut Outbox) -> bool {
+        self.sent_request = None;
+        match self.queue.pop_request(now) {
+            Some((Some(child), _)) => self.send_signal(outbox, child, CreditSignal::Grant),
+            Some((None, request)) => {
+                self.own_request = None;
+                self.balance = Some(Balance {
+                    class: request.class,
+                    byte_count: request.byte_count,
+                    expiry: now + CREDIT_LIFETIME,
+                });
+                return true;
+            }
+            None => {}
+        }
+        false
+    }
+
+    pub(super) fn poll_timeout(&self) -> Option<Instant> {
+        let expiry = self.balance.map(|balance| balance.expiry);
+        (self.pacer.as_ref()).map_or(expiry, GrantPacer::poll_timeout)
+    }
+}
+
+impl Router {
+    /// Takes the load of a relay's uplink. Call it whenever the load may have changed.
+    pub fn set_uplink_load(&mut self, now: Instant, load: UplinkLoad) {
+        self.now = now;
+        if let Some(pacer) = &mut self.credits[Direction::Down as usize].pacer {
+            pacer.set_load(now, load);
+        }
+    }
+
+    /// Sets the file bytes of `class` that wait for credit on `link`. [`RouterEvent::CreditGranted`] follows.
+    pub fn set_file_demand(
+        &mut self,
+        link: LinkId,
+        direction: Direction,
+        class: DemandClass,
+        byte_count: u32,
+    ) {
+        let demands = &mut self.credits[direction as usize].file_demands;
+        if byte_count > 0 && self.neighbours.contains_key(&link) {
+            demands.insert((link, class), byte_count);
+        } else {
+            demands.remove(&(link, class));
+        }
+    }
+
+    /// Returns whether a transfer of `byte_count` bytes may start on `link`, and if so charges it. It may
+    /// overdraw a positive balance. Only the link to a parent that meters needs credit.
+    pub fn consume_credit(
+        &mut self,
+        now: Instant,
+        link: LinkId,
+        direction: Direction,
+        class: DemandClass,
+        byte_count: u32,
+    ) -> bool {
+        let credit = &mut self.credits[direction as usize];
+        if credit.grantor != Some(link) {
+            return true;
+        }
+        let has_credit = credit.get_balance(now, class) > 0;
+        credit.consume_balance(if has_credit { byte_count } else { 0 });
+        has_credit
+    }
+
+    /// Whether this relay meters its devices, or this phone is metered. Backlogs then wait for credit.
+    pub fn is_metered(&self) -> bool {
+        self.credits.iter().any(|credit| credit.is_metered)
+    }
+
+    pub(super) fn add_credit_link(&mut self, link: LinkId) {
+        for credit in self.credits.iter().filter(|credit| credit.is_metered) {
+            if !self.neighbours[&link].is_relay() {
+                credit.send_signal(&mut self.outbox, link, CreditSignal::Metered(true));
+            }
+        }
+    }
+
+    pub(super) fn remove_credit_link(&mut self, link: LinkId) {
+        for credit in &mut self.credits {
+            credit.queue.remove_requester(Some(link));
+            credit.metering_links.remove(&link);
+            credit.file_demands.retain(|(other, _), _| *other != link);
+        }
+    }
+
+    pub(super) fn handle_credit_signal(
+        &mut self,
+        link: LinkId,
+        direction: Direction,
+        signal: CreditSignal,
+    ) {
+        let credit = &mut self.credits[direction as usize];
+        match signal {
+            CreditSignal::Metered(true) => drop(credit.metering_links.insert(link)),
+            CreditSignal::Metered(false) => {
+                credit.metering_links.remove(&link);
+                // The grantor has dropped its requests, even if it meters again in the same message.
+                credit
+                    .sent_request
+                    .take_if(|_| credit.grantor == Some(link));
+            }
+            CreditSignal::Request(request) if credit.is_metered && credit.grantor != Some(link) => {
+                credit.queue.set_request(self.now, Some(link), request)
+            }
+            CreditSignal::Grant if credit.grantor == Some(link) => {
+                if credit.accept_grant(self.now, &mut self.outbox) {
+                    self.events.push_back(RouterEvent::CreditGranted { link });
+                }
+            }
+            CreditSignal::Request(_) | CreditSignal::Grant => {}
+        }
+    }
+
+    /// Sends the announcements, grants and requests that the inputs so far call for.
+    pub(super) fn update_credit(&mut self) {
+        let (now, parent) = (self.now, self.get_uplink_link());
+        for credit in &mut self.credits {
+            credit.balance.take_if(|balance| balance.expiry <= now);
+            let is_metered = if let Some(pacer) = &mut credit.pacer {
+                pacer.handle_timeout(now);
+                credit.grant_requests(now, &mut self.outbox);
+                credit.pacer.as_ref().is_some_and(GrantPacer::is_metered)
+            } else {
+                let grantor = parent.filter(|link| credit.metering_links.contains(link));
+                let previous = std::mem::replace(&mut credit.grantor, grantor);
+                if previous != grantor {
+                    (credit.sent_request, credit.balance) = (None, None);
+                    (self.events).extend(previous.map(|link| RouterEvent::CreditGranted { link }));
+                    // A child that has become the parent no longer waits for this phone.
+                    if grantor.is_some() {
+                        credit.queue.set_request(now, grantor, None);
+                    }
+                }
+                credit.request_credit(now, credit.get_file_request(), &mut self.outbox);
+                grantor.is_some()
+            };
+            if std::mem::replace(&mut credit.is_metered, is_metered) != is_metered {
+                if !is_metered {
+                    (credit.queue, credit.own_request) = Default::default();
+                }
+                for (link, _) in (self.neighbours.iter()).filter(|(_, other)| !other.is_relay()) {
+                    credit.send_signal(&mut self.outbox, *link, CreditSignal::Metered(is_metered));
+                }
+            }
+        }
+    }
+}
