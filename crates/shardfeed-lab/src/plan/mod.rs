@@ -18,7 +18,7 @@ mod tests;
 mod topology;
 mod traffic;
 
-pub use bound::{CatchUpBound, SIGNATURE_BYTES};
+pub use bound::{BoundBytes, CatchUpBound, ComponentDemand, SIGNATURE_BYTES};
 pub use content::format_purpose;
 pub use expectation::Requirement;
 pub use faults::{DiskLoss, Faults, NodeFaults, Rejoin};

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use shardfeed_sync::ByteCause;
 
 use super::histogram::round_seconds;
 use super::resources::{LIMITING_SHARE, convert_to_bytes_per_second};
@@ -162,6 +163,8 @@ pub struct DeviceActivity {
     pub(super) linked_at_s: Option<f64>,
     work: WorkSeries,
     access: Vec<AccessUsage>,
+    /// The device's own division of what it received from relays.
+    causes: BTreeMap<ByteCause, i64>,
 }
 
 impl DeviceActivity {
@@ -169,6 +172,16 @@ impl DeviceActivity {
     pub(crate) fn add_step(&mut self, time_s: f64, times: WorkTimes, is_linked: bool) {
         self.work.add_times(time_s, times);
         self.linked_at_s = self.linked_at_s.or(is_linked.then_some(time_s));
+    }
+
+    pub(crate) fn add_causes(&mut self, changes: impl Iterator<Item = (ByteCause, i64)>) {
+        for (cause, change) in changes {
+            *self.causes.entry(cause).or_default() += change;
+        }
+    }
+
+    pub(super) fn list_causes(&self) -> impl Iterator<Item = (ByteCause, u64)> {
+        (self.causes.iter()).map(|(&cause, &byte_count)| (cause, byte_count.max(0) as u64))
     }
 
     pub(crate) fn add_sent_bytes(&mut self, time_s: f64, byte_count: usize) {

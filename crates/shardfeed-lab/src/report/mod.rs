@@ -4,6 +4,7 @@ mod activity;
 mod breakdown;
 mod causes;
 mod checks;
+mod copies;
 mod fault_window;
 mod histogram;
 mod html;
@@ -25,6 +26,7 @@ pub use self::activity::{Activities, Activity, DeviceActivity, RelayActivityRepo
 pub use self::breakdown::{
     Breakdown, HostCatchUpReport, PhaseReport, SlowDeviceReport, TailReport,
 };
+pub use self::copies::{ComponentClassReport, CopiesReport};
 pub use self::fault_window::FaultWindow;
 pub use self::histogram::Histogram;
 use self::histogram::{compute_percentile, round_seconds};
@@ -78,6 +80,8 @@ pub struct Report {
     pub violation_count: usize,
     /// One element per `rejoin` event.
     pub rejoins: Vec<RejoinReport>,
+    /// What the rejoining devices received from relays, beside the bytes of the bound.
+    pub copies: CopiesReport,
     /// The wakes of `sleep` events.
     pub wakes: WakeReport,
     /// The outcome of a `replace_relay` event.
@@ -316,6 +320,7 @@ impl Report {
             violation_count: violations.listed.len() + violations.omitted_count,
             violations: violations.listed,
             rejoins,
+            copies: copies::summarize_copies(plan, record),
             wakes: wakes::summarize_wakes(plan, &record.wakes, run.stop_s),
             replacement,
             invites: InviteReport {

@@ -4,9 +4,13 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::Serialize;
+use shardfeed_sync::ByteCause;
 
 use super::histogram::compute_percentile;
-use super::{Activities, LatencyReport, RejoinReport, Report, SlowDeviceReport, TailReport};
+use super::{
+    Activities, ComponentClassReport, CopiesReport, LatencyReport, RejoinReport, Report,
+    SlowDeviceReport, TailReport,
+};
 
 /// A longer cell does not widen the other cells of its column.
 const MAX_PADDED_WIDTH: usize = 60;
@@ -159,6 +163,61 @@ fn list_tail(tail: &TailReport) -> Rows {
     rows
 }
 
+fn format_causes(bytes: &BTreeMap<ByteCause, u64>) -> String {
+    let values = bytes.iter().map(|(cause, &count)| (cause, count as f64));
+    let causes = format_list(values, 5000.0, |count| format_megabytes(count as u64));
+    format!("{} MB: {causes}", format_megabytes(bytes.values().sum()))
+}
+
+fn list_bound_bytes(total: &ComponentClassReport) -> Rows {
+    let mut rows = create_rows(&[
+        "The bound",
+        "Entries",
+        "Logs",
+        "Content, MB",
+        "With signatures",
+    ]);
+    let parts = [
+        ("Groups", total.bound_groups),
+        ("Public topics", total.bound_public),
+    ];
+    for (name, bytes) in parts.into_iter().filter(|(_, bytes)| bytes.entry_count > 0) {
+        rows.push(vec![
+            name.to_owned(),
+            bytes.entry_count.to_string(),
+            bytes.log_count.to_string(),
+            format_megabytes(bytes.content_bytes),
+            format_megabytes(bytes.sum_bytes()),
+        ]);
+    }
+    rows
+}
+
+fn list_copies(copies: &CopiesReport) -> Rows {
+    let mut rows = create_rows(&[
+        "Devices per LAN",
+        "LANs",
+        "Bound: groups, public",
+        "Copies",
+        "10%, 50%, 90%",
+        "From relays",
+    ]);
+    let total = (copies.classes.len() > 1).then_some(&copies.total);
+    for class in copies.classes.iter().chain(total) {
+        let bounds = [class.bound_groups, class.bound_public];
+        let percentiles = class.copy_count_percentiles;
+        rows.push(vec![
+            format!("{} to {}", class.device_counts[0], class.device_counts[1]),
+            class.component_count.to_string(),
+            (bounds.map(|bytes| format_megabytes(bytes.sum_bytes()))).join(", ") + " MB",
+            format!("{:.3}", class.copy_count),
+            percentiles.map(|count| format!("{count:.2}")).join(", "),
+            format_causes(&class.relay_bytes_by_cause),
+        ]);
+    }
+    rows
+}
+
 impl Tables<'_> {
     fn write_rejoin(
         &self,
@@ -201,11 +260,7 @@ impl Tables<'_> {
                 &relay.outbound_bytes_by_cause,
                 &relay.inbound_bytes_by_cause,
             ]
-            .map(|bytes| {
-                let values = bytes.iter().map(|(cause, &count)| (cause, count as f64));
-                let causes = format_list(values, 5000.0, |count| format_megabytes(count as u64));
-                format!("{} MB: {causes}", format_megabytes(bytes.values().sum()))
-            });
+            .map(format_causes);
             let peaks = format!(
                 "{} MB held, {} MB resident, {} circuits",
                 format_megabytes(relay.peak_held_bytes),
@@ -236,6 +291,8 @@ impl fmt::Display for Tables<'_> {
         for rejoin in &report.rejoins {
             self.write_rejoin(formatter, rejoin)?;
         }
+        write_table(formatter, list_bound_bytes(&report.copies.total))?;
+        write_table(formatter, list_copies(&report.copies))?;
         let times = [
             ("Join: first message", &report.invites.first_message),
             ("Join: all announcements", &report.invites.all_announcements),

@@ -113,7 +113,8 @@ impl NodeRunner {
             };
             let times = meter.take_times().engine;
             observed_worker.record_activity(node, |activity, time_s| {
-                activity.add_step(time_s, times, is_linked)
+                activity.add_step(time_s, times, is_linked);
+                activity.add_causes(load.access_bytes.iter_changes(earlier.access_bytes));
             });
         }));
         if self.is_checked() {

@@ -80,11 +80,14 @@ fn competing_rejoins_load_without_a_warning_and_report_each_uplink() {
         "| All durable",
         "| The last 1% (1)",
         "MB held",
+        "| Devices per LAN",
     ] {
         assert!(stdout.contains(text), "{text:?} is not in {stdout}");
     }
     let (long, relay) = (&report["rejoins"][0], &report["relays"][0]);
     assert!(long["joint_bound_s"].as_f64() > long["bound_s"].as_f64());
+    let copy_count = report["copies"]["total"]["copy_count"].as_f64().unwrap();
+    assert!(copy_count >= 1.0, "{}", report["copies"]);
     assert!(relay["peak_held_bytes"].as_u64() > Some(0), "{relay}");
     for direction in ["outbound_bytes_by_cause", "inbound_bytes_by_cause"] {
         let framing_bytes = relay[direction]["framing"].as_f64().unwrap();

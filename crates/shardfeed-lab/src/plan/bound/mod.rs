@@ -3,6 +3,7 @@
 //! Each set of links that data must cross is one resource. A transfer on it is released when its
 //! author and a receiver have returned, and its catch-up time counts from the receiver's return.
 
+mod bytes;
 mod schedule;
 #[cfg(test)]
 mod tests;
@@ -12,6 +13,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use petgraph::unionfind::UnionFind;
 use rayon::prelude::*;
 
+pub use self::bytes::{BoundBytes, ComponentDemand};
 use self::schedule::{Capacity, Transfers, Window};
 use super::{EntryIndex, GroupIndex, Intervals, LinkClass, NodeIndex, Plan};
 use crate::scenario::EventKind;

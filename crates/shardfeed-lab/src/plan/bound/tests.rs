@@ -50,6 +50,12 @@ fn long_backlogs_follow_the_short_ones_in_the_joint_bound() {
     let [long_s, short_s] = [0, 1].map(|event| compute_backlog_time(&plan, event));
     assert!(1.0 < short_s && short_s < long_s);
     assert_bounds(&plan, &[[long_s, long_s + short_s], [short_s, short_s]]);
+    let demands = plan.list_component_demands().into_iter();
+    let bytes = demands.map(|demand| demand.groups.sum_bytes() + demand.public.sum_bytes());
+    assert_eq!(
+        bytes.sum::<u64>(),
+        ((long_s + short_s) * 1000.0).round() as u64
+    );
 }
 
 #[test]
