@@ -149,6 +149,16 @@ impl Export {
     }
 }
 
+/// A batch with the heads that its records end at.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct ExportedChunk {
+    /// The encoded records.
+    pub batch: Vec<u8>,
+    /// Each log in `batch`, with the sequence that the receiver then has. That is 0 after an announcement
+    /// alone. It is empty if `batch` has only proofs that later batches depend on.
+    pub heads: Vec<(LogId, u64)>,
+}
+
 /// Whether an [`Export`] sends excerpts: the newest entries of logs of which the receiver lacks many.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ExcerptMode {
@@ -333,6 +343,32 @@ pub trait Replica {
         export: &mut Export,
         target_bytes: usize,
     ) -> Result<Option<Vec<u8>>, ReplicaError>;
+
+    /// Like [`Self::export_batch`], with the heads that the batch ends at.
+    fn export_chunk(
+        &mut self,
+        export: &mut Export,
+        target_bytes: usize,
+    ) -> Result<Option<ExportedChunk>, ReplicaError> {
+        let batch = self.export_batch(export, target_bytes)?;
+        let heads = Vec::new();
+        Ok(batch.map(|batch| ExportedChunk { batch, heads }))
+    }
+
+    /// Encodes the newest message of a group's `export`, as an excerpt if the receiver lacks the entries
+    /// before it. The export still includes it.
+    fn export_newest_entry(
+        &mut self,
+        _export: &Export,
+    ) -> Result<Option<ExportedChunk>, ReplicaError> {
+        Ok(None)
+    }
+
+    /// Lists the local heads of the known logs to which the runs of `batch` may belong. If `batch` does not
+    /// attach, the missing entries follow one of them.
+    fn list_gaps(&mut self, _topic: &Topic, _batch: &[u8]) -> Result<Vec<Head>, ReplicaError> {
+        Ok(Vec::new())
+    }
 
     /// Verifies `batch` and stores what belongs to `subscription`.
     fn import_batch(

@@ -7,7 +7,7 @@ use shardfeed_core::batch::{
     BatchLength, BatchWriter, DeltaAnnouncement, MAX_BATCH_BYTES, RootHistory,
 };
 use shardfeed_core::log::{Run, RunEntry, SIGNATURE_INTERVAL_BYTES, Tombstone};
-use shardfeed_core::replica::{ExcerptMode, Export, LogRequest};
+use shardfeed_core::replica::{ExcerptMode, Export, ExportedChunk, LogRequest};
 use shardfeed_core::tree::{
     DeviceCertificate, ForkProof, MetafeedEntry, Record, RootEntry, ShardEntry, Verified,
 };
@@ -40,7 +40,7 @@ pub(super) enum Progress {
     },
 }
 
-/// The state of one call of [`export_batch`].
+/// The state of one call of [`export_chunk`].
 pub(super) struct Exporter<'a> {
     pub(super) store: &'a mut Store,
     pub(super) export: &'a mut Export,
@@ -54,32 +54,35 @@ pub(super) struct Exporter<'a> {
     new_keys: Vec<Hash>,
 }
 
-pub(super) fn export_batch(
+pub(super) fn export_chunk(
     store: &mut Store,
     export: &mut Export,
     target_bytes: usize,
-) -> Result<Option<Vec<u8>>, StoreError> {
-    let target_bytes = target_bytes.clamp(1, SIGNATURE_INTERVAL_BYTES);
-    let epoch_key = store.get_epoch_key(&export.subscription.topic);
-    let writer = (epoch_key.filter(|_| export.is_packed))
-        .map_or_else(BatchWriter::default, BatchWriter::new_packed);
-    let mut exporter = Exporter {
-        store,
-        export,
-        writer,
-        target_bytes,
-        written_logs: BTreeSet::new(),
-        has_excerpt: false,
-        new_keys: Vec::new(),
-    };
+) -> Result<Option<ExportedChunk>, StoreError> {
+    let (mut exporter, mut heads) = (Exporter::new(store, export, target_bytes), Vec::new());
     while exporter.get_remaining_bytes() > 0 && !exporter.export.is_complete() {
         let (initial_length, is_first_step) =
             (exporter.writer.get_length(), exporter.writer.is_empty());
         exporter.new_keys.clear();
         let request = exporter.export.pending[0];
-        let progress = exporter.export_request(request)?;
+        let Some(log) = exporter.find_log(&request.log_id)? else {
+            exporter.export.pending.pop_front();
+            continue;
+        };
+        let progress = exporter.export_request(&log, request)?;
         if !is_first_step && exporter.writer.len() > MAX_BATCH_BYTES {
-            return Ok(Some(exporter.undo_step(initial_length)));
+            let batch = exporter.undo_step(initial_length);
+            return Ok(Some(ExportedChunk { batch, heads }));
+        }
+        let sequence = match progress {
+            Progress::Complete | Progress::Excerpt { .. } => log.head.sequence,
+            Progress::Partial(sequence)
+            | Progress::BatchFull(sequence)
+            | Progress::Postponed(sequence) => sequence,
+        };
+        if request.remote_sequence != Some(sequence) {
+            heads.pop_if(|(log_id, _)| *log_id == request.log_id);
+            heads.push((request.log_id, sequence));
         }
         match progress {
             Progress::Excerpt {
@@ -112,7 +115,8 @@ pub(super) fn export_batch(
             }
         }
     }
-    Ok(Some(exporter.writer.into_bytes()).filter(|batch| !batch.is_empty()))
+    let batch = exporter.writer.into_bytes();
+    Ok((!batch.is_empty()).then_some(ExportedChunk { batch, heads }))
 }
 
 impl Store {
@@ -136,6 +140,23 @@ impl Store {
             writer.write_tombstone(&proof);
         }
         Ok(Some(writer.into_bytes()).filter(|batch| !batch.is_empty()))
+    }
+}
+
+impl<'a> Exporter<'a> {
+    pub(super) fn new(store: &'a mut Store, export: &'a mut Export, target_bytes: usize) -> Self {
+        let epoch_key = store.get_epoch_key(&export.subscription.topic);
+        let writer = (epoch_key.filter(|_| export.is_packed))
+            .map_or_else(BatchWriter::default, BatchWriter::new_packed);
+        Self {
+            store,
+            export,
+            writer,
+            target_bytes: target_bytes.clamp(1, SIGNATURE_INTERVAL_BYTES),
+            written_logs: BTreeSet::new(),
+            has_excerpt: false,
+            new_keys: Vec::new(),
+        }
     }
 }
 
@@ -180,33 +201,34 @@ impl Exporter<'_> {
         self.store.get_log(&self.export.subscription.topic, log_id)
     }
 
-    fn export_request(&mut self, request: LogRequest) -> Result<Progress, StoreError> {
-        let Some(log) = self.find_log(&request.log_id)? else {
-            return Ok(Progress::Complete);
-        };
+    fn export_request(
+        &mut self,
+        log: &LogRow,
+        request: LogRequest,
+    ) -> Result<Progress, StoreError> {
         let remote_sequence = request.remote_sequence.unwrap_or(0);
         match log.kind {
-            LogKind::Root | LogKind::Shard => self.export_metafeed(&log, remote_sequence),
+            LogKind::Root | LogKind::Shard => self.export_metafeed(log, remote_sequence),
             LogKind::Public | LogKind::Group
                 if self.export.refused_logs.contains_key(&request.log_id) =>
             {
-                Ok(match self.export_tombstone_proofs(&log, remote_sequence)? {
+                Ok(match self.export_tombstone_proofs(log, remote_sequence)? {
                     true => Progress::Complete,
                     false => Progress::BatchFull(remote_sequence),
                 })
             }
             LogKind::Group if self.export.is_for_full_mirror => {
-                self.export_deletions(&log, request.remote_sequence)
+                self.export_deletions(log, request.remote_sequence)
             }
             LogKind::Public | LogKind::Group | LogKind::Membership => {
                 if request.remote_sequence.is_none() {
-                    self.export_announcement(&log)?;
+                    self.export_announcement(log)?;
                 }
-                self.export_leaf(&log, request.remote_sequence)
+                self.export_leaf(log, request.remote_sequence)
             }
-            LogKind::Marker => self.export_marker(&log, request.remote_sequence),
+            LogKind::Marker => self.export_marker(log, request.remote_sequence),
             LogKind::Envelope => {
-                self.writer.write_envelope(&self.store.read_envelope(&log)?);
+                self.writer.write_envelope(&self.store.read_envelope(log)?);
                 Ok(Progress::Complete)
             }
         }

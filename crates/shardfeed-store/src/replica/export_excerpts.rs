@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 
 use shardfeed_core::batch::BatchWriter;
 use shardfeed_core::log::{EntryKind, PayloadHeader, Run};
-use shardfeed_core::replica::ExcerptMode;
+use shardfeed_core::replica::{ExcerptMode, ExportedChunk};
 use shardfeed_core::{LogId, Topic, UserId};
 
 use super::export::{Exporter, Progress};
@@ -125,6 +125,34 @@ impl Exporter<'_> {
             }
             progress => progress,
         })
+    }
+
+    /// See [`Replica::export_newest_entry`](shardfeed_core::replica::Replica::export_newest_entry).
+    pub(super) fn export_newest_entry(mut self) -> Result<Option<ExportedChunk>, StoreError> {
+        while let Some(request) = self.export.pending.pop_front() {
+            let Some(log) = (self.find_log(&request.log_id)?).filter(|log| {
+                log.kind == LogKind::Group
+                    && log.has_application_entries()
+                    && log.fork_sequence.is_none()
+                    && log.head.sequence > request.remote_sequence.unwrap_or(0)
+            }) else {
+                continue;
+            };
+            let run = self.store.read_run(&log, None, log.head.sequence, 0)?;
+            let Some(run) = run.filter(|run| run.entries[0].payload().is_some()) else {
+                continue;
+            };
+            if request.remote_sequence.is_none() {
+                self.export_announcement(&log)?;
+            }
+            let prefix_length = self.store.find_unique_prefix_length(&log)?;
+            (self.writer).write_detached_run(&run, prefix_length, &log.author);
+            return Ok(Some(ExportedChunk {
+                batch: self.writer.into_bytes(),
+                heads: vec![(log.head.log_id, log.head.sequence)],
+            }));
+        }
+        Ok(None)
     }
 
     /// Writes the run after `remote_sequence`, and skips the excerpt that the receiver has.

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use shardfeed_core::batch::CompactRun;
+use shardfeed_core::Topic;
+use shardfeed_core::batch::{BatchRecord, CompactRun, decode_batch_with_key};
 use shardfeed_core::log::{MAX_SEQUENCE, Run, verify_runs};
-use shardfeed_core::replica::{Origin, ReplicaError};
+use shardfeed_core::replica::{Head, Origin, ReplicaError};
 
 use super::Insertion;
 use super::import::{BatchState, ImportError, Importer};
@@ -72,6 +73,26 @@ pub(super) fn import_runs(
         Importer { store, batch }.count_insertion(insertion);
     }
     Ok(())
+}
+
+/// Lists the heads of the stored logs to which the runs of `batch` may belong.
+pub(super) fn list_run_heads(
+    store: &Store,
+    topic: &Topic,
+    batch: &[u8],
+) -> Result<Vec<Head>, ReplicaError> {
+    let records = decode_batch_with_key(batch, store.get_epoch_key(topic));
+    let mut heads = Vec::new();
+    for record in records.map_err(ImportError::from)? {
+        let logs = match record {
+            BatchRecord::CompactRun(run) => store.find_logs_by_prefix(topic, &run.log_prefix)?,
+            BatchRecord::ExplicitRun(run) => Vec::from_iter(store.get_log(topic, &run.log_id)?),
+            _ => continue,
+        };
+        let leaves = logs.into_iter().filter(is_leaf).take(MAX_CANDIDATES);
+        heads.extend(leaves.map(|log| log.head));
+    }
+    Ok(heads)
 }
 
 impl Importer<'_, '_> {

@@ -56,8 +56,8 @@ use std::collections::BTreeSet;
 
 use shardfeed_core::group::EpochKey;
 use shardfeed_core::replica::{
-    Cursor, Export, Head, HeadChange, ImportOutcome, LogRequest, Origin, PeerStateKind,
-    RefusalReason, Replica, ReplicaError, RootCheck,
+    Cursor, Export, ExportedChunk, Head, HeadChange, ImportOutcome, LogRequest, Origin,
+    PeerStateKind, RefusalReason, Replica, ReplicaError, RootCheck,
 };
 use shardfeed_core::{GroupId, Hash, LogId, PeerKey, Subscription, Topic, UserId};
 
@@ -234,7 +234,26 @@ impl Replica for Store {
         export: &mut Export,
         target_bytes: usize,
     ) -> Result<Option<Vec<u8>>, ReplicaError> {
-        Ok(export::export_batch(self, export, target_bytes)?)
+        Ok(export::export_chunk(self, export, target_bytes)?.map(|chunk| chunk.batch))
+    }
+
+    fn export_chunk(
+        &mut self,
+        export: &mut Export,
+        target_bytes: usize,
+    ) -> Result<Option<ExportedChunk>, ReplicaError> {
+        Ok(export::export_chunk(self, export, target_bytes)?)
+    }
+
+    fn export_newest_entry(
+        &mut self,
+        export: &Export,
+    ) -> Result<Option<ExportedChunk>, ReplicaError> {
+        Ok(export::Exporter::new(self, &mut export.clone(), usize::MAX).export_newest_entry()?)
+    }
+
+    fn list_gaps(&mut self, topic: &Topic, batch: &[u8]) -> Result<Vec<Head>, ReplicaError> {
+        import_runs::list_run_heads(self, topic, batch)
     }
 
     fn import_batch(

@@ -2,6 +2,7 @@
 
 mod author;
 mod bounds;
+mod chunks;
 mod convergence;
 mod deletion;
 mod deltas;
