@@ -18,8 +18,9 @@ fn each_chunk_names_the_heads_that_its_receiver_then_has() {
         let mut author = Author::create_user(seed);
         for _ in 0..seed * 5 {
             author.write_messages(&["text".repeat(50).as_str()]);
+            // A chunk ends only at a signature, and a pull keeps only the last one of a run.
+            pull_compact(&mut holder, &mut author.store, &GROUP.into());
         }
-        pull_compact(&mut holder, &mut author.store, &GROUP.into());
     }
     let chunks = export_chunks(&mut receiver, &mut holder);
     assert!(chunks.len() > 6);
