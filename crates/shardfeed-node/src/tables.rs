@@ -64,6 +64,7 @@ pub(crate) const TABLE_LISTS: &[&[TableInfo]] = &[
     crate::app::mirrors::key_packages::TABLES,
     crate::app::mirrors::quota::TABLES,
     crate::app::mirrors::requests::TABLES,
+    crate::app::mirrors::start_history::TABLES,
     crate::app::mirrors::tombstones::TABLES,
     crate::app::settings::chat_deletions::TABLES,
     crate::app::settings::departure_waits::TABLES,

@@ -13,7 +13,7 @@ use shardfeed_sync::link::Protocol;
 use shardfeed_sync::{LinkId, LinkKind, Priority, Role};
 
 use super::{Address, AddressKind, Engine, Output, PeerAddress, PeerCode, log_failure};
-use crate::app::mirrors::StartHint;
+use crate::app::mirrors::{MAX_HINT_COUNT, MirrorPrefix, StartHint};
 use crate::{Event, Result};
 
 shardfeed_store::define_tables! {
@@ -217,22 +217,43 @@ impl Engine {
     }
 
     pub(super) fn send_relay_info(&mut self, link: LinkId) {
+        self.send_info_and_histories(link, &[]);
+    }
+
+    fn send_info_and_histories(&mut self, link: LinkId, mirror_prefixes: &[MirrorPrefix]) {
         if self.app.config.is_relay
             && let Some(peer) = self.connections.get_peer(link)
             && (peer.kind != LinkKind::Direct || peer.role == Role::Initiator)
-            && let hints = self.app.list_start_hints(peer.kind.is_peer_relay())
-            && let Some(state) = self.links.get_link_mut(link)
-            && let Err(error) = state.send_message(
-                Priority::CatchUp,
-                Protocol::RelayInfo,
-                [&self.relay_info_message[..], &encode_value(&hints)].concat(),
-            )
+        {
+            let hints = (self.app).list_start_hints(peer.kind.is_peer_relay(), mirror_prefixes);
+            let message = [&self.relay_info_message[..], &encode_value(&hints)].concat();
+            self.queue_info_message(link, message);
+        }
+    }
+
+    fn queue_info_message(&mut self, link: LinkId, message: Vec<u8>) {
+        if let Some(state) = self.links.get_link_mut(link)
+            && let Err(error) = state.send_message(Priority::CatchUp, Protocol::RelayInfo, message)
         {
             self.close_link(link, &error);
         }
     }
 
+    /// Answers a device's request for the start histories of mirrors.
+    fn handle_history_request(&mut self, link: LinkId, message: &[u8]) {
+        match decode_value::<Vec<MirrorPrefix>>(message) {
+            Ok(mut prefixes) => {
+                prefixes.truncate(MAX_HINT_COUNT);
+                self.send_info_and_histories(link, &prefixes)
+            }
+            Err(error) => self.reject_link(link, &error),
+        }
+    }
+
     pub(super) fn handle_relay_info(&mut self, link: LinkId, message: &[u8]) {
+        if (self.connections.get_peer(link)).is_some_and(|peer| peer.kind == LinkKind::Downlink) {
+            return self.handle_history_request(link, message);
+        }
         match RelayInfo::decode(message) {
             Ok((relay_info, store_id, unreachable, hints)) => {
                 let unreachable_count = match self.app.config.is_relay {
@@ -247,9 +268,15 @@ impl Engine {
                     self.outputs.push_back(Output::Event(Event::Peers));
                 }
                 if let Some(peer) = self.connections.get_peer(link) {
-                    self.app.handle_start_hints(link, peer.kind, hints);
-                    if peer.kind.is_trusted() {
-                        let result = self.app.reset_receipts_after_restore(peer.key, store_id);
+                    let (kind, key) = (peer.kind, peer.key);
+                    match self.app.handle_start_hints(link, kind, hints) {
+                        Ok(prefixes) if kind == LinkKind::Uplink && !prefixes.is_empty() => {
+                            self.queue_info_message(link, encode_value(&prefixes))
+                        }
+                        result => log_failure("apply start hints", result.map(drop)),
+                    }
+                    if kind.is_trusted() {
+                        let result = self.app.reset_receipts_after_restore(key, store_id);
                         log_failure("reset receipts", result);
                     }
                 }

@@ -190,11 +190,10 @@ impl Engine {
             .is_some_and(|peer| peer.kind == LinkKind::Uplink)
             && let Some(state) = self.links.get_link_mut(link)
         {
-            state.set_heartbeat(
-                !self
-                    .replicator
-                    .is_synced(shardfeed_sync::session::SessionId::Link(link)),
-            );
+            let session = shardfeed_sync::session::SessionId::Link(link);
+            let is_session_synced = self.replicator.is_synced(session);
+            state.set_heartbeat(!is_session_synced);
+            self.app.set_relay_synced(link, is_session_synced);
         }
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use shardfeed_core::{GroupId, Instant};
 
 use super::audit::AuditProgress;
-use super::start_ids::StartId;
+use super::start_history::StartId;
 use super::{KeyPackage, MirrorState};
 
 /// A mirror that has not answered for this long is unreachable.
@@ -31,6 +31,20 @@ const CONNECT_TIMEOUT_MIN: Duration = Duration::from_secs(2);
 const CONNECT_TIMEOUT_MAX: Duration = Duration::from_secs(30);
 /// The wait for the answer to a request that has been sent.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// An audit that nobody waits for follows a catch-up. It checks for the end at this interval, this many times.
+const CATCH_UP_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_CATCH_UP_CHECK_COUNT: u8 = 8;
+
+/// What keeps a device from an audit that nobody waits for.
+#[derive(Clone, Copy)]
+pub(super) enum AuditObstacle {
+    /// The device has no link.
+    Offline,
+    CatchingUp,
+    /// Its relay is congested. The audit moves to the given time.
+    Congestion(Instant),
+}
 
 /// Why a circuit to the mirror is opened.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -74,7 +88,10 @@ pub(super) struct Contact {
     heard_at: Option<Instant>,
     /// When to ask about the groups for which [`Self::awaits_audit`] holds.
     audit_at: Option<Instant>,
-    is_audit_postponed: bool,
+    /// Whether that audit also learns the start id.
+    is_poll_deferred: bool,
+    /// How often it has been moved. It is [`MAX_CATCH_UP_CHECK_COUNT`] after a move for congestion.
+    postponement_count: u8,
 }
 
 impl Contact {
@@ -209,13 +226,16 @@ impl Contact {
             })
     }
 
-    /// Learns the start id at `poll_at`, unless it is then younger than `max_age` or a hint comes first.
-    pub(super) fn schedule_poll(&mut self, poll_at: Instant, max_age: Duration) {
-        if self
-            .heard_at
-            .is_none_or(|heard_at| heard_at + max_age <= poll_at)
-        {
-            self.poll_at.get_or_insert(poll_at);
+    /// Learns the start id at `poll_at`, unless a hint comes first.
+    pub(super) fn schedule_poll(&mut self, poll_at: Instant) {
+        self.poll_at.get_or_insert(poll_at);
+    }
+
+    /// The same with the priority of an audit, and only if the start id is then at least `max_age` old.
+    pub(super) fn schedule_deferred_poll(&mut self, poll_at: Instant, max_age: Duration) {
+        if (self.heard_at).is_none_or(|heard_at| heard_at + max_age <= poll_at) {
+            self.is_poll_deferred = true;
+            self.audit_at.get_or_insert(poll_at);
         }
     }
 
@@ -226,33 +246,53 @@ impl Contact {
                 .is_some_and(|group| group.start_id.is_none() && group.due_at.is_none())
     }
 
-    /// Moves an audit that is due to `audit_at`, unless it has been moved before.
-    pub(super) fn postpone_audit(&mut self, now: Instant, audit_at: Instant) {
-        if self.audit_at.is_some_and(|due_at| due_at <= now) && !self.is_audit_postponed {
-            (self.audit_at, self.is_audit_postponed) = (Some(audit_at), true);
+    /// Asks at `due_at` about the groups for which [`Self::awaits_audit`] holds, if there are any.
+    pub(super) fn schedule_audit(&mut self, due_at: Instant) {
+        if self.postponement_count == 0
+            && (self.groups.keys()).any(|group_id| self.awaits_audit(*group_id))
+        {
+            self.audit_at = self.audit_at.into_iter().chain([due_at]).min();
         }
     }
 
-    /// Schedules an audit at `due_at` of the groups whose state dates from another start of the
-    /// mirror, and returns them.
-    pub(super) fn handle_start_id(
-        &mut self,
-        now: Instant,
-        start_id: StartId,
-        due_at: Instant,
-    ) -> Vec<GroupId> {
-        (self.heard_at, self.poll_at) = (Some(now), None);
-        let groups = self.groups.iter();
-        let outdated =
-            groups.filter(|(_, group)| group.start_id.is_some_and(|known| known != start_id));
-        let outdated_ids = Vec::from_iter(outdated.map(|(group_id, _)| *group_id));
-        for &group_id in &outdated_ids {
-            self.insert_group(group_id, None);
+    /// Moves an audit that is due. Without a link it waits for [`Self::schedule_audit`].
+    pub(super) fn postpone_audit(&mut self, now: Instant, obstacle: AuditObstacle) {
+        if self.audit_at.is_none_or(|due_at| now < due_at) {
+            return;
         }
-        if !outdated_ids.is_empty() {
-            self.audit_at.get_or_insert(due_at);
+        (self.audit_at, self.postponement_count) = match obstacle {
+            AuditObstacle::Offline => (None, 0),
+            _ if self.postponement_count >= MAX_CATCH_UP_CHECK_COUNT => return,
+            AuditObstacle::CatchingUp => (
+                Some(now + CATCH_UP_CHECK_INTERVAL),
+                self.postponement_count + 1,
+            ),
+            AuditObstacle::Congestion(audit_at) => (Some(audit_at), MAX_CATCH_UP_CHECK_COUNT),
+        };
+    }
+
+    /// Whether the state of a group dates from another start of the mirror than `start_id`.
+    pub(super) fn has_other_start_id(&self, start_id: StartId) -> bool {
+        self.iter_outdated_groups(start_id).next().is_some()
+    }
+
+    fn iter_outdated_groups(&self, start_id: StartId) -> impl Iterator<Item = GroupId> {
+        (self.groups.iter())
+            .filter(move |(_, group)| group.start_id.is_some_and(|known| known != start_id))
+            .map(|(group_id, _)| *group_id)
+    }
+
+    /// Returns the groups whose state dates from another start of the mirror.
+    pub(super) fn handle_start_id(&mut self, now: Instant, start_id: StartId) -> Vec<GroupId> {
+        (self.heard_at, self.poll_at, self.is_poll_deferred) = (Some(now), None, false);
+        self.iter_outdated_groups(start_id).collect()
+    }
+
+    /// Records that the state of the group also applies to `start_id`.
+    pub(super) fn set_start_id(&mut self, group_id: GroupId, start_id: StartId) {
+        if let Some(group) = self.groups.get_mut(&group_id) {
+            group.start_id = Some(start_id);
         }
-        outdated_ids
     }
 
     pub(super) fn handle_answer(
@@ -312,9 +352,12 @@ impl Contact {
             self.unanswered_ids.extend(self.groups.keys().next());
         }
         if self.audit_at.take_if(|audit_at| *audit_at <= now).is_some() {
-            self.is_audit_postponed = false;
+            self.postponement_count = 0;
             let mut group_ids = Vec::from_iter(self.groups.keys().copied());
             group_ids.retain(|group_id| self.awaits_audit(*group_id));
+            if std::mem::take(&mut self.is_poll_deferred) && group_ids.is_empty() {
+                group_ids.extend(self.groups.keys().next());
+            }
             self.unanswered_ids.extend(group_ids);
         }
         let attempt = match self.reconnect_at {

@@ -18,6 +18,7 @@ mod protocol;
 pub(crate) mod quota;
 mod replacement;
 pub(crate) mod requests;
+pub(crate) mod start_history;
 mod start_ids;
 #[cfg(test)]
 mod tests;
@@ -32,7 +33,7 @@ pub(super) use self::key_packages::{KeyPackage, MAX_NAMED_RECIPIENTS};
 pub(super) use self::missing_secrets::Requester;
 pub use self::replacement::MirrorChange;
 pub use self::requests::MirrorState;
-pub(crate) use self::start_ids::{StartHint, StartIds};
+pub(crate) use self::start_ids::{MAX_HINT_COUNT, MirrorPrefix, StartHint, StartIds};
 use crate::{App, Result};
 
 /// Both sides of mirroring, in memory.
@@ -48,6 +49,7 @@ pub(super) struct Mirrors {
 impl App {
     pub(super) fn start_mirrors(&mut self) -> Result<()> {
         self.groups.mirrors = Mirrors::default();
+        self.load_start_history()?;
         self.start_hosting()?;
         self.start_mirror_requests()?;
         // The records of release 0.1.0 count mirrors without naming them.

@@ -18,7 +18,7 @@ use super::contact::Attempt;
 
 use super::key_gaps::PartitionMask;
 use super::key_packages::{KeyPackage, MAX_NAMED_RECIPIENTS};
-use super::start_ids::StartId;
+use super::start_history::AnswerId;
 use crate::app::{Action, CircuitInput, Service};
 use crate::{App, Error, Result};
 
@@ -58,7 +58,8 @@ pub(super) enum Decision {
 enum Message {
     Identity(Box<AuthorityProof>),
     Request(Box<AuthorityProof>, Vec<GroupRequest>),
-    Answer(StartId, Vec<Decision>),
+    /// The answer's id, the mirror's history, and one decision per requested group.
+    Answer(AnswerId, Vec<AnswerId>, Vec<Decision>),
 }
 
 struct Circuit {
@@ -176,7 +177,10 @@ impl App {
                     }
                     decisions.push(decision);
                 }
-                let answer = Message::Answer(self.start_ids.get_own_id(), decisions);
+                let own = &mut self.start_ids.own;
+                let answer_id = own.record_answer(&mut self.store)?;
+                let history = own.get_earlier_answers().to_vec();
+                let answer = Message::Answer(answer_id, history, decisions);
                 self.send_mirror_message(circuit, &answer);
                 return Ok(());
             }
@@ -199,10 +203,11 @@ impl App {
                     return Ok(());
                 }
             }
-            (Message::Answer(start_id, decisions), Some(audits))
+            (Message::Answer(answer_id, history, decisions), Some(audits))
                 if decisions.len() == audits.len() =>
             {
-                self.handle_mirror_answer(mirror_id, start_id, audits.into_iter().zip(decisions))?;
+                let decisions = audits.into_iter().zip(decisions);
+                self.handle_mirror_answer(mirror_id, answer_id, &history, decisions)?;
             }
             _ => return Err(create_protocol_error("it is out of order or too long")),
         }

@@ -167,6 +167,10 @@ impl App {
             self.store.add_mirrored_file_bytes(&topic, change);
             self.store.flush_group_sizes()?;
         }
+        // References may be missing.
+        if file_bytes < charged_bytes {
+            self.announce_mirror_damage(group_id)?;
+        }
         Ok(())
     }
 

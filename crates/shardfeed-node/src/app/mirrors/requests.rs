@@ -1,7 +1,7 @@
 //! A member's side of the mirror service: asking mirrors, and acting on their answers.
 //!
 //! A request is idempotent. Every member repeats it until the mirror holds all that the member does,
-//! and again after each start of the mirror. It is also the probe behind a mirror's state.
+//! and again after a start of the mirror that may have lost some of that. It is also the probe behind a mirror's state.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,11 +12,11 @@ use shardfeed_core::group::Role;
 use shardfeed_core::{GroupId, Instant, Topic, UserId};
 
 use super::audit::{Audit, AuditOutcome, AuditRecord};
-use super::contact::Contact;
+use super::contact::{AuditObstacle, Contact};
 use super::join_queue::is_large;
 use super::key_gaps::PartitionMask;
 use super::protocol::{Decision, GroupRequest, MAX_REQUESTED_GROUPS};
-use super::start_ids::StartId;
+use super::start_history::{AnswerId, StartId};
 use crate::app::attachments::Keeper;
 use crate::app::membership::{GroupState, MembershipHistory};
 use crate::app::{Action, Service, Timer};
@@ -73,12 +73,19 @@ impl App {
             if self.is_reader(group_id) {
                 for mirror_id in self.list_mirror_ids(group_id)?.to_vec() {
                     let record = self.load_audit_record(group_id, mirror_id)?;
-                    self.track_mirror(group_id, mirror_id, &record);
+                    // An admin may be the only member who knows of a new mirror.
+                    let is_awaited = !record.has_seen_copy()
+                        && self.get_stored_group(group_id)?.role == Role::Admin
+                        || record.unchecked_partitions != 0;
+                    match record.verified_start_id.is_some() || is_awaited {
+                        true => self.track_mirror(group_id, mirror_id, &record),
+                        false => self.get_contact_mut(mirror_id).insert_group(group_id, None),
+                    }
                 }
             }
         }
-        self.apply_start_hints();
-        Ok(())
+        self.schedule_audits();
+        self.apply_start_hints()
     }
 
     /// Starts and stops asking the mirrors that joined or left the group's roster.
@@ -194,9 +201,8 @@ impl App {
             if self.get_contact_mut(mirror_id).awaits_audit(group_id) {
                 self.schedule_mirror_request(group_id, mirror_id, REQUEST_DELAY);
             }
-            if self.start_ids.has_links() && self.start_ids.iter_hints(mirror_id).next().is_none() {
-                self.get_contact_mut(mirror_id)
-                    .schedule_poll(poll_at, Duration::ZERO);
+            if self.start_ids.has_links() && !self.start_ids.has_hint(mirror_id) {
+                self.get_contact_mut(mirror_id).schedule_poll(poll_at);
                 self.set_requests_timer();
             }
         }
@@ -207,19 +213,24 @@ impl App {
     pub(super) fn schedule_mirror_polls(&mut self) {
         for (mirror_id, contact) in &mut self.groups.mirrors.contacts.0 {
             contact.expedite_reconnect(self.now + RECONNECT_DELAY);
-            if self.start_ids.iter_hints(*mirror_id).next().is_none() {
-                contact.schedule_poll(self.now + POLL_DELAY, LINK_POLL_INTERVAL);
+            if !self.start_ids.has_hint(*mirror_id) {
+                contact.schedule_deferred_poll(self.now + POLL_DELAY, LINK_POLL_INTERVAL);
             }
         }
+        self.schedule_audits();
+    }
+
+    /// Schedules the audits that nobody waits for.
+    fn schedule_audits(&mut self) {
+        let due_at = self.compute_batch_time(REQUEST_DELAY, BATCH_INTERVAL_MS);
+        (self.groups.mirrors.contacts.0.values_mut())
+            .for_each(|contact| contact.schedule_audit(due_at));
         self.set_requests_timer();
     }
 
-    pub(super) fn apply_start_hints(&mut self) {
-        for mirror_id in Vec::from_iter(self.groups.mirrors.contacts.0.keys().copied()) {
-            for start_id in Vec::from_iter(self.start_ids.iter_hints(mirror_id)) {
-                self.handle_start_id(mirror_id, start_id);
-            }
-        }
+    /// Iterates over the mirrors of the groups that this device reads.
+    pub(super) fn iter_contacted_mirrors(&self) -> impl Iterator<Item = UserId> {
+        self.groups.mirrors.contacts.0.keys().copied()
     }
 
     /// Called when the mirror has kept or declined a file.
@@ -304,7 +315,8 @@ impl App {
     pub(super) fn handle_mirror_answer(
         &mut self,
         mirror_id: UserId,
-        start_id: StartId,
+        answer_id: AnswerId,
+        history: &[AnswerId],
         decisions: impl Iterator<Item = (Audit, Decision)>,
     ) -> Result<()> {
         for (audit, decision) in decisions {
@@ -313,11 +325,10 @@ impl App {
                     .get_contact_mut(mirror_id)
                     .contains_group(audit.group_id)
             {
-                self.handle_decision(mirror_id, start_id, &audit, &decision)?;
+                self.handle_decision(mirror_id, answer_id, &audit, &decision)?;
             }
         }
-        self.handle_start_id(mirror_id, start_id);
-        Ok(())
+        self.handle_start_id(mirror_id, answer_id.start_id, history)
     }
 
     /// Called when a circuit closes before its request is answered.
@@ -329,15 +340,20 @@ impl App {
     }
 
     pub(in crate::app) fn handle_mirror_requests_timeout(&mut self) {
-        let (now, is_relay_congested) = (self.now, self.is_relay_congested);
-        let late_audit_at = self.compute_batch_time(
-            CONGESTED_AUDIT_DELAY,
-            CONGESTED_AUDIT_DELAY.as_millis() as u64,
-        );
+        let now = self.now;
+        let obstacle = if !self.start_ids.has_links() {
+            Some(AuditObstacle::Offline)
+        } else if self.is_relay_congested {
+            let interval_ms = CONGESTED_AUDIT_DELAY.as_millis() as u64;
+            let audit_at = self.compute_batch_time(CONGESTED_AUDIT_DELAY, interval_ms);
+            Some(AuditObstacle::Congestion(audit_at))
+        } else {
+            (self.start_ids.is_catching_up()).then_some(AuditObstacle::CatchingUp)
+        };
         for mirror_id in Vec::from_iter(self.groups.mirrors.contacts.0.keys().copied()) {
             let contact = self.get_contact_mut(mirror_id);
-            if is_relay_congested {
-                contact.postpone_audit(now, late_audit_at);
+            if let Some(obstacle) = obstacle {
+                contact.postpone_audit(now, obstacle);
             }
             if let Some(attempt) = contact.start_due_requests(now) {
                 self.connect_mirror(mirror_id, attempt);
@@ -353,11 +369,11 @@ impl App {
     fn handle_decision(
         &mut self,
         mirror_id: UserId,
-        start_id: StartId,
+        answer_id: AnswerId,
         audit: &Audit,
         decision: &Decision,
     ) -> Result<()> {
-        let (now, group_id) = (self.now, audit.group_id);
+        let (now, group_id, start_id) = (self.now, audit.group_id, answer_id.start_id);
         let mut record = self.load_audit_record(group_id, mirror_id)?;
         let outcome = match decision {
             Decision::Holding(inventory) => {
@@ -403,6 +419,9 @@ impl App {
         }
         record.verified_start_id = (state == MirrorState::Active).then_some(start_id);
         self.save_audit_record(group_id, mirror_id, &record)?;
+        let is_complete = state == MirrorState::Active && outcome == Some(AuditOutcome::Complete);
+        let complete = is_complete.then_some((answer_id, audit));
+        self.save_complete_audit(group_id, mirror_id, complete)?;
         let contact = self.get_contact_mut(mirror_id);
         contact.handle_answer(
             now,
@@ -435,18 +454,27 @@ impl App {
         self.update_invitation_mirrors(group_id)
     }
 
-    fn handle_start_id(&mut self, mirror_id: UserId, start_id: StartId) {
-        let (now, due_at) = (
-            self.now,
-            self.compute_batch_time(REQUEST_DELAY, BATCH_INTERVAL_MS),
-        );
-        for group_id in self
-            .get_contact_mut(mirror_id)
-            .handle_start_id(now, start_id, due_at)
-        {
-            self.emit_group_event(group_id);
+    /// Audits the groups that the mirror may have lost in part before its start `start_id`.
+    pub(super) fn handle_start_id(
+        &mut self,
+        mirror_id: UserId,
+        start_id: StartId,
+        history: &[AnswerId],
+    ) -> Result<()> {
+        let now = self.now;
+        let outdated_ids = (self.get_contact_mut(mirror_id)).handle_start_id(now, start_id);
+        for &group_id in &outdated_ids {
+            if self.extend_audit(group_id, mirror_id, start_id, history)? {
+                (self.get_contact_mut(mirror_id)).set_start_id(group_id, start_id);
+            } else {
+                self.get_contact_mut(mirror_id).insert_group(group_id, None);
+                self.emit_group_event(group_id);
+            }
         }
-        self.set_requests_timer();
+        if !outdated_ids.is_empty() {
+            self.schedule_audits();
+        }
+        Ok(())
     }
 
     /// Whether this device is a member of the group, and not its mirror.
@@ -471,6 +499,7 @@ impl App {
     fn remove_mirror_state(&mut self, group_id: GroupId, mirror_id: UserId) -> Result<()> {
         self.get_contact_mut(mirror_id).remove_group(group_id);
         self.forget_declined_files(group_id, mirror_id, u64::MAX)?;
+        self.save_complete_audit(group_id, mirror_id, None)?;
         self.save_audit_record(group_id, mirror_id, &AuditRecord::default())
     }
 
@@ -513,7 +542,7 @@ impl App {
 
     /// Returns the time of the first batch after `delay`.
     fn compute_batch_time(&self, delay: Duration, interval_ms: u64) -> Instant {
-        let [low, middle, high] = self.start_ids.get_own_id();
+        let [low, middle, high] = self.start_ids.own.get_start_id();
         let phase_ms = u64::from(u32::from_le_bytes([low, middle, high, 0]));
         let due_ms = (self.now + delay - Instant::ZERO).as_millis() as u64;
         Instant::ZERO

@@ -1,9 +1,10 @@
 //! Tells members that a mirror has restarted, and may therefore have lost data.
 //!
 //! A mirror draws a start id at each start. Relays exchange these ids along the shortest paths and
-//! give their devices the list. It is only a hint to ask the mirror, so it is not signed.
+//! give their devices the list. It is only a hint to ask the mirror, so it is not signed. A device that
+//! sees a new id first requests the mirror's [history](super::start_history) from its relay.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::RngExt;
@@ -11,11 +12,12 @@ use serde::{Deserialize, Serialize};
 use shardfeed_core::{Instant, UserId};
 use shardfeed_sync::{LinkId, LinkKind};
 
-use crate::App;
+use super::start_history::{AnswerConditions, AnswerId, MAX_HISTORY_LENGTH, StartHistory, StartId};
 use crate::app::{Action, Timer};
+use crate::{App, Result};
 
 /// The most mirrors in one list. The nearest ones are kept.
-const MAX_HINT_COUNT: usize = 128;
+pub(crate) const MAX_HINT_COUNT: usize = 128;
 const MAX_HOP_COUNT: u8 = 12;
 /// Changes within this time are announced together.
 const ANNOUNCEMENT_DELAY: Duration = Duration::from_millis(500);
@@ -23,23 +25,30 @@ const ANNOUNCEMENT_DELAY: Duration = Duration::from_millis(500);
 const BROADCAST_INTERVAL: Duration = Duration::from_secs(30);
 const BROADCAST_BURST_COUNT: u32 = 16;
 
-pub(super) type StartId = [u8; 3];
 /// The first bytes of a mirror's user id.
-type MirrorPrefix = [u8; 3];
+pub(crate) type MirrorPrefix = [u8; 3];
 
 /// The start id of one mirror.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct StartHint {
     mirror_prefix: MirrorPrefix,
     start_id: StartId,
-    /// The sender's distance to the mirror. It is 0 toward a device.
-    hop_count: u8,
+    /// `None` toward a device that has not requested it.
+    details: Option<StartDetails>,
 }
 
-#[derive(Default)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+struct StartDetails {
+    /// The sender's distance to the mirror.
+    hop_count: u8,
+    history: Vec<AnswerId>,
+}
+
 pub(crate) struct StartIds {
-    own_id: StartId,
+    pub(super) own: StartHistory,
     link_count: usize,
+    /// The links to relays whose sessions are not synced.
+    unsynced_links: BTreeSet<LinkId>,
     /// The last list from each relay, and whether this node trusts that relay.
     received: BTreeMap<LinkId, (bool, Vec<StartHint>)>,
     /// Whether a list has changed since [`App::take_start_hint_change`].
@@ -57,52 +66,96 @@ fn get_prefix(mirror_id: UserId) -> MirrorPrefix {
 impl StartIds {
     pub(crate) fn new(own_id: StartId) -> Self {
         Self {
-            own_id,
-            ..Self::default()
+            own: StartHistory::new(own_id),
+            link_count: 0,
+            unsynced_links: BTreeSet::new(),
+            received: BTreeMap::new(),
+            has_changed: false,
+            sent_to_relays: Vec::new(),
+            sent_to_devices: Vec::new(),
+            burst_restored_at: Instant::ZERO,
         }
     }
 
-    pub(super) fn get_own_id(&self) -> StartId {
-        self.own_id
+    /// Whether this device is exchanging a backlog with a relay.
+    pub(super) fn is_catching_up(&self) -> bool {
+        !self.unsynced_links.is_empty()
     }
 
     pub(super) fn has_links(&self) -> bool {
         self.link_count > 0
     }
 
-    /// Iterates over the start ids that the connected relays list for `mirror_id`.
-    pub(super) fn iter_hints(&self, mirror_id: UserId) -> impl Iterator<Item = StartId> {
-        let hints = self.received.values().flat_map(|(_, hints)| hints);
-        hints
-            .filter(move |hint| hint.mirror_prefix == get_prefix(mirror_id))
-            .map(|hint| hint.start_id)
+    /// Whether a connected relay lists `mirror_id`.
+    pub(super) fn has_hint(&self, mirror_id: UserId) -> bool {
+        let mut hints = self.received.values().flat_map(|(_, hints)| hints);
+        hints.any(|hint| hint.mirror_prefix == get_prefix(mirror_id))
     }
 }
 
 impl App {
-    /// Returns what this relay announces to another relay, or to a device.
-    pub(crate) fn list_start_hints(&self, is_for_relay: bool) -> Vec<StartHint> {
-        let own_hint = StartHint {
-            mirror_prefix: get_prefix(self.get_user_id()),
-            start_id: self.start_ids.own_id,
-            hop_count: 0,
-        };
-        let mut candidates = vec![(true, own_hint)];
+    /// Returns what this relay announces to another relay, or to a device. A device gets only the
+    /// histories of `requested_prefixes`.
+    pub(crate) fn list_start_hints(
+        &self,
+        is_for_relay: bool,
+        requested_prefixes: &[MirrorPrefix],
+    ) -> Vec<StartHint> {
+        let own = &self.start_ids.own;
+        let own_prefix = get_prefix(self.get_user_id());
+        let mut candidates = vec![(
+            (0, false),
+            own_prefix,
+            own.get_start_id(),
+            own.get_earlier_answers(),
+        )];
         for (is_trusted, hints) in self.start_ids.received.values() {
-            for hint in hints.iter().filter(|hint| hint.hop_count < MAX_HOP_COUNT) {
-                let hop_count = hint.hop_count + 1;
-                candidates.push((*is_trusted, StartHint { hop_count, ..*hint }));
+            for hint in hints {
+                if let Some(details) = &hint.details
+                    && details.hop_count < MAX_HOP_COUNT
+                {
+                    let rank = (details.hop_count + 1, !is_trusted);
+                    candidates.push((rank, hint.mirror_prefix, hint.start_id, &details.history));
+                }
             }
         }
-        candidates.sort_by_key(|(is_trusted, hint)| (hint.hop_count, !is_trusted));
+        candidates.sort_by_key(|(rank, ..)| *rank);
         let mut nearest = BTreeMap::new();
-        for (_, mut hint) in candidates {
-            hint.hop_count *= u8::from(is_for_relay);
+        for ((hop_count, _), mirror_prefix, start_id, history) in candidates {
             if nearest.len() < MAX_HINT_COUNT {
-                nearest.entry(hint.mirror_prefix).or_insert(hint);
+                nearest.entry(mirror_prefix).or_insert_with(|| StartHint {
+                    mirror_prefix,
+                    start_id,
+                    details: (is_for_relay || requested_prefixes.contains(&mirror_prefix)).then(
+                        || StartDetails {
+                            hop_count,
+                            history: history.to_vec(),
+                        },
+                    ),
+                });
             }
         }
         nearest.into_values().collect()
+    }
+
+    /// Reads this mirror's history, or renews its start id if the store was rebuilt meanwhile.
+    pub(super) fn load_start_history(&mut self) -> Result<()> {
+        let conditions = AnswerConditions {
+            incarnation: self.store.read_cursor().incarnation,
+            quota_bytes: self.config.mirrors.quota_bytes,
+        };
+        match self.start_ids.own.load(&self.store, conditions)? {
+            true => self.renew_start_id(),
+            false => Ok(()),
+        }
+    }
+
+    /// Records whether the session with the relay on `link` is synced.
+    pub(crate) fn set_relay_synced(&mut self, link: LinkId, is_synced: bool) {
+        match is_synced {
+            true => self.start_ids.unsynced_links.remove(&link),
+            false => self.start_ids.unsynced_links.insert(link),
+        };
     }
 
     /// Called for every established link.
@@ -116,29 +169,75 @@ impl App {
 
     pub(crate) fn handle_link_down(&mut self, link: LinkId) {
         self.start_ids.link_count = self.start_ids.link_count.saturating_sub(1);
+        self.start_ids.unsynced_links.remove(&link);
         if self.start_ids.received.remove(&link).is_some() {
             self.schedule_start_hints();
         }
     }
 
-    /// Replaces the hints from the relay on `link`.
+    /// Replaces the hints from the relay on `link`. Returns the mirrors whose histories must be requested there.
     pub(crate) fn handle_start_hints(
         &mut self,
         link: LinkId,
         kind: LinkKind,
         mut hints: Vec<StartHint>,
-    ) {
-        if kind.is_peer_relay() {
-            hints.truncate(MAX_HINT_COUNT);
-            hints.shrink_to_fit();
-            let previous = self.start_ids.received.get(&link);
-            self.start_ids.has_changed |= previous.is_none_or(|(_, previous)| *previous != hints);
-            self.start_ids
-                .received
-                .insert(link, (kind.is_trusted(), hints));
-            self.apply_start_hints();
-            self.schedule_start_hints();
+    ) -> Result<Vec<MirrorPrefix>> {
+        if !kind.is_peer_relay() {
+            return Ok(Vec::new());
         }
+        hints.truncate(MAX_HINT_COUNT);
+        hints.shrink_to_fit();
+        let previous = (self.start_ids.received.remove(&link)).map(|(_, previous)| previous);
+        for hint in &mut hints {
+            if let Some(details) = &mut hint.details {
+                details.history.truncate(MAX_HISTORY_LENGTH);
+                details.history.shrink_to_fit();
+            } else if let Some(known) = (previous.iter().flatten()).find(|known| {
+                (known.mirror_prefix, known.start_id) == (hint.mirror_prefix, hint.start_id)
+            }) {
+                hint.details = known.details.clone();
+            }
+        }
+        self.start_ids.has_changed |= previous.as_ref() != Some(&hints);
+        (self.start_ids.received).insert(link, (kind.is_trusted(), hints.clone()));
+        self.schedule_start_hints();
+        let mut requested_prefixes = Vec::new();
+        for (mirror_id, hint) in self.match_start_hints(&hints) {
+            match &hint.details {
+                Some(details) => {
+                    self.handle_start_id(mirror_id, hint.start_id, &details.history)?
+                }
+                None if self
+                    .get_contact_mut(mirror_id)
+                    .has_other_start_id(hint.start_id) =>
+                {
+                    requested_prefixes.push(hint.mirror_prefix)
+                }
+                None => self.handle_start_id(mirror_id, hint.start_id, &[])?,
+            }
+        }
+        Ok(requested_prefixes)
+    }
+
+    /// Applies all received hints to a state that has just been loaded.
+    pub(super) fn apply_start_hints(&mut self) -> Result<()> {
+        let received = self.start_ids.received.values();
+        let hints = Vec::from_iter(received.flat_map(|(_, hints)| hints.iter().cloned()));
+        for (mirror_id, hint) in self.match_start_hints(&hints) {
+            let history = hint.details.as_ref().map(|details| &details.history[..]);
+            self.handle_start_id(mirror_id, hint.start_id, history.unwrap_or_default())?;
+        }
+        Ok(())
+    }
+
+    /// Pairs the mirrors of this device's groups with their `hints`.
+    fn match_start_hints<'a>(&self, hints: &'a [StartHint]) -> Vec<(UserId, &'a StartHint)> {
+        let pairs = self.iter_contacted_mirrors().flat_map(|mirror_id| {
+            (hints.iter())
+                .filter(move |hint| hint.mirror_prefix == get_prefix(mirror_id))
+                .map(move |hint| (mirror_id, hint))
+        });
+        pairs.collect()
     }
 
     /// Returns whether a relay has started, or a path to one has changed, since the last call.
@@ -146,10 +245,10 @@ impl App {
         std::mem::take(&mut self.start_ids.has_changed)
     }
 
-    /// Makes every member audit this mirror, as after a start.
-    pub(super) fn renew_start_id(&mut self) {
-        self.start_ids.own_id = self.rng.random();
+    /// Makes every member audit this mirror.
+    pub(super) fn renew_start_id(&mut self) -> Result<()> {
         self.schedule_start_hints();
+        self.start_ids.own.reset(&mut self.store, self.rng.random())
     }
 
     fn schedule_start_hints(&mut self) {
@@ -160,7 +259,7 @@ impl App {
 
     pub(in crate::app) fn announce_start_hints(&mut self) {
         let [for_relays, for_devices] =
-            [true, false].map(|is_for_relay| self.list_start_hints(is_for_relay));
+            [true, false].map(|is_for_relay| self.list_start_hints(is_for_relay, &[]));
         if for_relays != self.start_ids.sent_to_relays {
             self.start_ids.sent_to_relays = for_relays;
             self.push_action(Action::SendStartHints { is_for_relay: true });

@@ -104,8 +104,29 @@ fn returning_member_asks_a_mirror_that_no_relay_lists() {
     });
 }
 
+/// Runs `event`, and returns how many service circuits each of `members` opens because of it.
+fn count_audits<const COUNT: usize>(
+    fixture: &mut Fixture,
+    members: [NodeIndex; COUNT],
+    event: impl FnOnce(&mut Fixture),
+) -> [u64; COUNT] {
+    let count_circuits = |fixture: &Fixture, member| {
+        let traffic = fixture.network.get_engine(member).get_traffic();
+        traffic.service_circuit_count
+    };
+    let initial_counts = members.map(|member| (member, count_circuits(fixture, member)));
+    event(fixture);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    initial_counts.map(|(member, count)| count_circuits(fixture, member) - count)
+}
+
+fn restart_after_crash(fixture: &mut Fixture, node: NodeIndex) {
+    let store = fixture.network.crash_node(node);
+    fixture.network.start_node(node, store).unwrap();
+}
+
 #[test]
-fn members_ask_once_after_a_restart_of_the_mirror_and_not_after_their_own() {
+fn members_ask_once_after_a_rollback_of_the_mirror_and_not_after_a_restart() {
     for is_remote in [false, true] {
         let fixture = &mut Fixture::new(4);
         let mirror = if is_remote {
@@ -120,20 +141,61 @@ fn members_ask_once_after_a_restart_of_the_mirror_and_not_after_their_own() {
             let store = fixture.network.stop_node(member);
             fixture.network.start_node(member, store).unwrap();
         }
-        let count_circuits = |fixture: &mut Fixture| {
-            members.map(|member| {
-                fixture
-                    .network
-                    .get_engine(member)
-                    .get_traffic()
-                    .service_circuit_count
-            })
-        };
+        assert_eq!(count_audits(fixture, members, |_| {}), [0; 24]);
+        let backup = copy_store(fixture, mirror);
+        for _ in 0..2 {
+            fixture.send_message(members[0], "no audit covers this");
+            let counts = count_audits(fixture, members, |fixture| {
+                restart_after_crash(fixture, mirror)
+            });
+            assert_eq!(counts, [0; 24]);
+        }
+
+        // Listing the members asks the mirror, so the backup lacks these answers.
+        for member in members {
+            fixture.call(member, |app, group_id| app.list_members(group_id));
+        }
         fixture.network.run_for(DELIVERY_TIMEOUT);
-        assert_eq!(count_circuits(fixture), members.map(|_| 0));
-        let store = fixture.network.stop_node(mirror);
-        fixture.network.start_node(mirror, store).unwrap();
-        fixture.network.run_for(DELIVERY_TIMEOUT);
-        assert_eq!(count_circuits(fixture), members.map(|_| 1));
+        let counts = count_audits(fixture, members, |fixture| {
+            replace_store(fixture, mirror, backup)
+        });
+        assert_eq!(counts, [1; 24]);
     }
+}
+
+#[test]
+fn only_a_member_with_a_file_that_no_audit_covered_asks_a_restarted_mirror() {
+    let fixture = &mut Fixture::new(5);
+    create_mirrored_group(fixture, &[RIGHT_RELAY]);
+    let [holder, other] = [LEFT_RELAY; 2].map(|relay| fixture.add_member(relay));
+    let backup = copy_store(fixture, RIGHT_RELAY);
+    let file = fixture.attach_file(FOUNDER, Visibility::Group, PHOTO_BYTES);
+    fixture.assert_readable(holder, &file);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    let counts = count_audits(fixture, [FOUNDER, holder, other], |fixture| {
+        restart_after_crash(fixture, RIGHT_RELAY)
+    });
+    assert_eq!(counts, [0, 1, 0]);
+
+    fixture.network.disconnect(FOUNDER, LEFT_RELAY);
+    replace_store(fixture, RIGHT_RELAY, backup);
+    fixture.wait_for_value(true, |fixture| {
+        fixture.get_file_bytes(RIGHT_RELAY) > PHOTO_BYTES as u64
+    });
+}
+
+#[test]
+fn holder_refills_a_file_that_the_mirror_got_and_lost_after_the_holders_last_audit() {
+    let fixture = &mut Fixture::new(6);
+    create_mirrored_group(fixture, &[RIGHT_RELAY]);
+    let holder = fixture.add_member(LEFT_RELAY);
+    let backup = copy_store(fixture, RIGHT_RELAY);
+    let file = fixture.attach_file(FOUNDER, Visibility::Group, PHOTO_BYTES);
+    fixture.assert_readable(holder, &file);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.network.disconnect(FOUNDER, LEFT_RELAY);
+    replace_store(fixture, RIGHT_RELAY, backup);
+    fixture.wait_for_value(true, |fixture| {
+        fixture.get_file_bytes(RIGHT_RELAY) > PHOTO_BYTES as u64
+    });
 }

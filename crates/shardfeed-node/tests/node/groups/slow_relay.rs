@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use rand::SeedableRng;
 use serde_json::json;
+use shardfeed_core::SeededRng;
 use shardfeed_node::app::feed::{Audience, NewEntry};
 use shardfeed_node::app::identity::IdentitySource;
 
@@ -36,7 +38,7 @@ fn a_group_message_passes_a_post_that_waits_for_the_store() {
 }
 
 #[test]
-fn only_authors_audit_a_restarted_mirror_at_once_through_a_congested_relay() {
+fn only_authors_audit_a_restored_mirror_at_once_through_a_congested_relay() {
     let fixture = &mut Fixture::new(2);
     create_mirrored_group(fixture, &[RIGHT_RELAY]);
     let reader = fixture.add_member(LEFT_RELAY);
@@ -61,7 +63,9 @@ fn only_authors_audit_a_restarted_mirror_at_once_through_a_congested_relay() {
         initial_counts.map(|(node, count)| count_circuits(fixture, node) > count)
     };
     run_under_load(fixture, 10);
-    let store = fixture.network.stop_node(RIGHT_RELAY);
+    let mut store = fixture.network.stop_node(RIGHT_RELAY);
+    (store.renew_incarnation(&mut SeededRng::seed_from_u64(1))).unwrap();
+    store.commit().unwrap();
     fixture.network.start_node(RIGHT_RELAY, store).unwrap();
     assert_eq!(run_under_load(fixture, 40), [false, false]);
     fixture.send_message(FOUNDER, "needs the mirror");

@@ -77,7 +77,7 @@ impl App {
 
     /// Makes every member and mirror compare all of the group's files that it could supply.
     pub(in crate::app) fn announce_mirror_damage(&mut self, group_id: GroupId) -> Result<()> {
-        self.renew_start_id();
+        self.renew_start_id()?;
         self.mark_inventory_changed(group_id);
         let damage_id: u64 = self.rng.random();
         Ok(self.store.put_row(DAMAGE_IDS, &group_id, &damage_id)?)

@@ -18,7 +18,7 @@ use shardfeed_store::LogRow;
 use self::file_inventory::{compute_file_digest, compute_file_tag};
 use super::key_gaps::{KeyGaps, PartitionMask};
 use super::protocol::GroupRequest;
-use super::start_ids::StartId;
+use super::start_history::{AnswerId, StartId};
 use crate::app::attachments::{Keeper, Reference};
 use crate::{App, Result};
 
@@ -26,6 +26,9 @@ shardfeed_store::define_tables! {
     /// Maps a mirror's user id and a group id to an [`AuditRecord`].
     const AUDIT_RECORDS: Table<(UserId, GroupId), AuditRecord> =
         ("volatile/mirror audits", Derived, User);
+    /// Maps the same to the last audit in which the mirror lacked nothing, if no other has followed.
+    const COMPLETE_AUDITS: Table<(UserId, GroupId), (AnswerId, Holdings)> =
+        ("volatile/complete mirror audits", Derived, User);
 }
 
 /// Unless a loss is suspected, an audit covers this many of the newest files, which a rollback
@@ -40,6 +43,14 @@ struct Totals {
     /// The weight of the topic's fingerprint.
     weight: u32,
     epoch_count: usize,
+}
+
+/// What a member holds of a group, apart from the messages. The group's channel compares those.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Holdings {
+    epoch_count: usize,
+    /// The result of [`compute_file_digest`] for the files that an audit covers.
+    file_digest: u64,
 }
 
 /// What a mirror holds of a group.
@@ -69,6 +80,7 @@ pub(super) struct AuditProgress {
 pub(super) struct Audit {
     pub(super) group_id: GroupId,
     totals: Totals,
+    holdings: Holdings,
     /// The keys of the references behind the request's file tags.
     reference_keys: Vec<Vec<u8>>,
     is_sample: bool,
@@ -102,6 +114,13 @@ pub(super) struct AuditRecord {
     generation: u64,
 }
 
+impl AuditRecord {
+    /// Whether the mirror has ever shown this device a copy of the group.
+    pub(super) fn has_seen_copy(&self) -> bool {
+        self.copy_id.is_some()
+    }
+}
+
 /// The result of an audit.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum AuditOutcome {
@@ -113,6 +132,10 @@ pub(super) enum AuditOutcome {
     Incomplete,
     /// The next audit must compare all files, or bring a key package.
     Inconclusive,
+}
+
+fn is_confirmed_by(reference: &Reference, mirror_id: UserId) -> bool {
+    reference.is_own && reference.keepers.contains(&Keeper::Mirror(mirror_id))
 }
 
 impl App {
@@ -161,19 +184,12 @@ impl App {
         mirror_id: UserId,
     ) -> Result<(Audit, Vec<FileTag>)> {
         let record = self.load_audit_record(group_id, mirror_id)?;
-        let is_confirmed = |reference: &Reference| {
-            reference.is_own && reference.keepers.contains(&Keeper::Mirror(mirror_id))
-        };
-        let (declined, mut files) = (self.load_declined_files(group_id, mirror_id)?, Vec::new());
-        for is_own in [true, false] {
-            for reference in self.list_topic_references(is_own, Some(Topic::Group(group_id)))? {
-                if is_confirmed(&reference)
-                    || self.can_supply_file(&reference)
-                        && !self.is_file_covered(&declined, &reference)?
-                {
-                    files.push((self.find_reference_position(&reference)?, reference));
-                }
-            }
+        let is_confirmed = |reference: &Reference| is_confirmed_by(reference, mirror_id);
+        let references = self.list_audited_files(group_id, mirror_id)?;
+        let holdings = self.compute_holdings(group_id, &references)?;
+        let mut files = Vec::with_capacity(references.len());
+        for reference in references {
+            files.push((self.find_reference_position(&reference)?, reference));
         }
         let references = files.iter().map(|(_, reference)| reference);
         let file_digest =
@@ -210,6 +226,7 @@ impl App {
             Audit {
                 group_id,
                 totals,
+                holdings,
                 reference_keys,
                 is_sample,
                 progress,
@@ -220,6 +237,80 @@ impl App {
             },
             file_tags,
         ))
+    }
+
+    /// Lists the files that the mirror has confirmed to this device, or could get from it.
+    fn list_audited_files(
+        &mut self,
+        group_id: GroupId,
+        mirror_id: UserId,
+    ) -> Result<Vec<Reference>> {
+        let (declined, mut files) = (self.load_declined_files(group_id, mirror_id)?, Vec::new());
+        for is_own in [true, false] {
+            for reference in self.list_topic_references(is_own, Some(Topic::Group(group_id)))? {
+                if is_confirmed_by(&reference, mirror_id)
+                    || self.can_supply_file(&reference)
+                        && !self.is_file_covered(&declined, &reference)?
+                {
+                    files.push(reference);
+                }
+            }
+        }
+        Ok(files)
+    }
+
+    fn compute_holdings(&mut self, group_id: GroupId, files: &[Reference]) -> Result<Holdings> {
+        Ok(Holdings {
+            epoch_count: self.list_available_epochs(group_id)?.len(),
+            file_digest: compute_file_digest(files.iter()),
+        })
+    }
+
+    /// Records the answer and the audit in which the mirror lacked nothing, or that it may lack something.
+    pub(super) fn save_complete_audit(
+        &mut self,
+        group_id: GroupId,
+        mirror_id: UserId,
+        complete: Option<(AnswerId, &Audit)>,
+    ) -> Result<()> {
+        let key = (mirror_id, group_id);
+        match complete {
+            // Without the row, the next start of the mirror costs one audit.
+            Some((answer_id, audit)) if !self.store.is_disk_full() => {
+                (self.store).put_row(COMPLETE_AUDITS, &key, &(answer_id, audit.holdings))?
+            }
+            _ => drop(self.store.delete_row(COMPLETE_AUDITS, &key)?),
+        }
+        Ok(())
+    }
+
+    /// Extends the last audit to the start `start_id` of the mirror, if its `history` includes that audit and
+    /// this device has got no key or file since. Returns whether it did.
+    pub(super) fn extend_audit(
+        &mut self,
+        group_id: GroupId,
+        mirror_id: UserId,
+        start_id: StartId,
+        history: &[AnswerId],
+    ) -> Result<bool> {
+        let mut record = self.load_audit_record(group_id, mirror_id)?;
+        let complete = self
+            .store
+            .get_row(COMPLETE_AUDITS, &(mirror_id, group_id))?;
+        let Some((_, holdings)) = complete.filter(|(answer_id, _)| {
+            record.verified_start_id.is_some() && answer_id.is_in_history(history)
+        }) else {
+            return Ok(false);
+        };
+        let files = self.list_audited_files(group_id, mirror_id)?;
+        if !self.is_reader(group_id) || self.compute_holdings(group_id, &files)? != holdings {
+            return Ok(false);
+        }
+        if !self.store.is_disk_full() {
+            record.verified_start_id = Some(start_id);
+            self.save_audit_record(group_id, mirror_id, &record)?;
+        }
+        Ok(true)
     }
 
     /// Queues the files that the mirror lacks, and updates `record` without saving it.
