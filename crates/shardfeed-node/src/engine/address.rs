@@ -77,14 +77,18 @@ impl Address {
 
     /// Whether the host is an IP address outside the private, link-local and loopback ranges.
     pub fn has_public_ip(&self) -> bool {
+        self.get_ip().is_some_and(|ip| !is_local_ip(ip))
+    }
+
+    /// Returns the host without its zone, if it is an IP address.
+    pub(super) fn get_ip(&self) -> Option<IpAddr> {
         let host = self.get_unbracketed_host();
-        let without_zone = host.split_once('%').map_or(host, |(ip, _)| ip);
-        (without_zone.parse()).is_ok_and(|ip: IpAddr| !is_local_ip(ip))
+        host.split_once('%').map_or(host, |(ip, _)| ip).parse().ok()
     }
 }
 
 /// The range of carrier NAT, 100.64.0.0/10, is not local: it spans a provider or a VPN.
-fn is_local_ip(ip: IpAddr) -> bool {
+pub(super) fn is_local_ip(ip: IpAddr) -> bool {
     let ip = ip.to_canonical();
     ip.is_loopback()
         || ip.is_unspecified()

@@ -151,7 +151,7 @@ impl Connections {
         LinkId(self.last_link)
     }
 
-    fn insert_connection(
+    pub(super) fn insert_connection(
         &mut self,
         address: Address,
         role: Role,
@@ -300,6 +300,7 @@ impl Engine {
         self.replicator
             .open_link_session(now, &mut self.app.store, link, &peer);
         self.send_relay_info(link);
+        self.register_introduction_link(link, &peer);
         if self
             .peers
             .get(&address)
@@ -429,6 +430,7 @@ impl Engine {
         self.session_inputs.remove_link(link);
         let now = self.app.now;
         self.connections.remove_incoming(link, &connection.address);
+        self.introductions.remove_link(now, link);
         let refused_version = self
             .links
             .get_link(link)

@@ -30,6 +30,7 @@ pub(super) enum ForwarderEvent {
     FileMessage(Vec<u8>),
     DirectoryMessage(Vec<u8>),
     RelayInfo(Vec<u8>),
+    IntroductionMessage(Vec<u8>),
     Stalled(bool),
     /// What is left of one read.
     SessionMessages(SessionMessages, InputPermit),
@@ -215,6 +216,9 @@ impl Forwarder<'_> {
                 }
                 Protocol::RelayInfo => {
                     self.push_forwarder_event(link, ForwarderEvent::RelayInfo(message))
+                }
+                Protocol::Introduction => {
+                    self.push_forwarder_event(link, ForwarderEvent::IntroductionMessage(message))
                 }
                 Protocol::Directory => {
                     self.push_forwarder_event(link, ForwarderEvent::DirectoryMessage(message))

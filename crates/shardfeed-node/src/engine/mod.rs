@@ -20,10 +20,12 @@ pub(crate) mod forwarding_limit;
 pub(crate) mod full_disk;
 mod identity;
 mod input;
+pub(crate) mod introductions;
 pub(crate) mod known_relays;
 mod lifecycle;
 mod memory;
 mod mirror_overview;
+mod network_change;
 mod peer;
 mod peer_address;
 pub(crate) mod peers;
@@ -66,6 +68,7 @@ use self::forwarder::DeferredWork;
 pub use self::forwarder::Forwarder;
 pub use self::input::{Input, InputPermit, StepConfig, Stopwatch};
 use self::input::{InputClass, InputQueue};
+pub use self::introductions::{Description, IntroductionId, Signal};
 pub(crate) use self::lifecycle::FLUSH_POLL_INTERVAL;
 use self::lifecycle::Lifecycle;
 pub use self::lifecycle::MAX_FLUSH_TIMEOUT;
@@ -157,6 +160,8 @@ pub struct Engine {
     has_chosen_relay: bool,
     refused_hosts: versions::RefusedHosts,
     lifecycle: Lifecycle,
+    link_probes: network_change::LinkProbes,
+    introductions: introductions::Introductions,
     dial_config: DialConfig,
     session_config: SessionConfig,
     relay_info_config: RelayInfoConfig,
@@ -218,6 +223,8 @@ impl Engine {
             has_chosen_relay: false,
             refused_hosts: Default::default(),
             lifecycle: Lifecycle::default(),
+            link_probes: Default::default(),
+            introductions: Default::default(),
             dial_config: config.dial,
             session_config: config.session,
             relay_info_config: config.relay_info,
@@ -328,6 +335,8 @@ impl Engine {
             self.poll_file_timeout(),
             self.poll_dial_timeout(),
             self.lifecycle.poll_timeout(self.app.now),
+            self.link_probes.poll_timeout(),
+            self.introductions.poll_timeout(),
         ]
         .into_iter()
         .flatten()
@@ -372,7 +381,9 @@ impl Engine {
         self.expire_rekey_urgency();
         self.open_receipt_circuits();
         self.advance_lifecycle();
+        self.expire_link_probes();
         self.run_dial_timers();
+        self.request_introductions();
         log_failure("resolve pseudonyms", self.resolve_pseudonyms());
         log_failure("save the forwarding usage", self.save_forwarding_usage());
     }

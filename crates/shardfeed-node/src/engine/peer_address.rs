@@ -12,6 +12,8 @@ use crate::{Error, Reason, Result};
 /// The TCP port on which a node accepts peers by default.
 pub(super) const DEFAULT_TCP_PORT: u16 = 7655;
 const HTTPS_PORT: u16 = 443;
+/// Precedes the `IP:port` of a native node that a browser dials by WebRTC.
+const WEBRTC_PREFIX: &str = "webrtc:";
 const URL_SCHEMES: [(&str, u16); 2] = [("https://", HTTPS_PORT), ("http://", 80)];
 
 /// Which of a relay's ports an address names.
@@ -53,12 +55,17 @@ impl PeerCode {
         addresses.find_map(|(listed_kind, address)| (*listed_kind == kind).then_some(&**address))
     }
 
-    /// Returns the address of `kind`. Without one, it assumes the default port on the same host.
+    /// Returns the address of `kind`. Without one, it assumes the default port on the same host, except
+    /// that a browser reaches the TCP address of an IP host by WebRTC, on the UDP port of that number.
     pub(super) fn select_address(&self, kind: AddressKind) -> PeerAddress {
         let derive_address = || {
             let other = &self.addresses[0].1;
+            // WebRTC does not use the loopback interface.
+            let accepts_webrtc = other.get_ip().is_some_and(|ip| !ip.is_loopback())
+                && (self.key.is_some() || other.get_port() == Some(DEFAULT_TCP_PORT));
             match (kind, other.get_port()) {
                 (AddressKind::Tcp, _) => other.with_port(DEFAULT_TCP_PORT).into(),
+                (AddressKind::Web, _) if accepts_webrtc => format!("{WEBRTC_PREFIX}{other}"),
                 (AddressKind::Web, Some(DEFAULT_TCP_PORT)) => other.with_port(HTTPS_PORT).into(),
                 // A browser's user may enter the web port as `host:port`.
                 _ => other.to_string(),
@@ -156,6 +163,17 @@ mod tests {
             ),
             ("http://[::1]".into(), None, ["[::1]:7655", "[::1]:80"]),
             ("a.example:8443".into(), None, ["a.example:8443"; 2]),
+            ("192.168.1.2:8443".into(), None, ["192.168.1.2:8443"; 2]),
+            (
+                "192.168.1.2:7655".into(),
+                None,
+                ["192.168.1.2:7655", "webrtc:192.168.1.2:7655"],
+            ),
+            (
+                format!("{key}@[fd00::2]:9"),
+                Some(key),
+                ["[fd00::2]:9", "webrtc:[fd00::2]:9"],
+            ),
         ] {
             let code: PeerCode = text.parse().unwrap();
             let addresses =

@@ -146,25 +146,6 @@ impl Engine {
         Some(peer.is_failing && !matches!(peer.state, DialState::Redundant | DialState::Moved(_)))
     }
 
-    /// Dials disconnected peers at once and tests the links to the others, because the network changed.
-    pub fn handle_network_change(&mut self) {
-        for address in Vec::from_iter(self.peers.keys().cloned()) {
-            if let Some(link) = self.peers[&address].get_link() {
-                match self.links.get_link_mut(link) {
-                    Some(state) if !state.is_stalled() => {
-                        state.request_acknowledgement();
-                        continue;
-                    }
-                    _ => self.close_link(link, &"the network changed"),
-                }
-            }
-            self.peers
-                .entry(address)
-                .and_modify(|peer| peer.reset_backoff(self.app.now));
-        }
-        self.are_peers_modified = true;
-    }
-
     /// Adds those of the configured `addresses` that the user has not removed.
     pub(super) fn add_configured_peers(&mut self, addresses: Vec<PeerAddress>) -> Result<()> {
         for peer in addresses {

@@ -155,6 +155,9 @@ impl Engine {
                     self.handle_directory_message(link, &message)
                 }
                 ForwarderEvent::RelayInfo(message) => self.handle_relay_info(link, &message),
+                ForwarderEvent::IntroductionMessage(message) => {
+                    self.handle_introduction_message(link, &message)
+                }
                 ForwarderEvent::Stalled(is_stalled) => self.handle_stall_change(link, is_stalled),
                 ForwarderEvent::FileMessage(message) => {
                     if let Err(error) = self.files.handle_message(self.app.now, link, &message) {

@@ -121,3 +121,20 @@ fn resume_cancels_a_pending_suspension() {
     fixture.network.run_for(2 * FLUSH_TIMEOUT);
     assert!(fixture.is_connected(fixture.phone));
 }
+
+#[test]
+fn network_change_replaces_only_a_silent_link_within_one_second() {
+    for is_cut in [false, true] {
+        let mut fixture = Fixture::new();
+        let (phone, relay) = (fixture.phone, fixture.relay);
+        let initial_count = fixture.count_relay_entries();
+        fixture.network.set_blocked(phone, relay, is_cut);
+        fixture.call_phone(publish_post);
+        fixture.call_phone(Engine::handle_network_change);
+        fixture.network.run_for(RECONNECT_TIMEOUT);
+        assert_eq!(fixture.is_connected(phone), !is_cut);
+        fixture.network.set_blocked(phone, relay, false);
+        fixture.network.run_for(RECONNECT_TIMEOUT / 2);
+        assert!(fixture.count_relay_entries() > initial_count);
+    }
+}

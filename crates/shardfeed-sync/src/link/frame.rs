@@ -16,6 +16,7 @@ pub(super) const PRIORITIES: [Priority; 4] = [
 ];
 pub(super) const MAX_FRAGMENT_HEADER_BYTES: usize = 3;
 const ACKNOWLEDGEMENT_REQUEST: u8 = 1;
+const INTRODUCTION_PRIORITY_BITS: u64 = 3;
 
 /// Milliseconds since one end created the link, modulo 2^16.
 pub(super) type Timestamp = u16;
@@ -34,6 +35,9 @@ pub enum Protocol {
     File = 3,
     /// A relay's addresses and siblings. It is protocol 0 on the wire, and needs [`Priority::CatchUp`].
     RelayInfo = 4,
+    /// WebRTC signalling between a browser and its relay. It needs [`Priority::Interactive`], and is
+    /// protocol 0 with priority 3 on the wire.
+    Introduction = 8,
 }
 
 #[derive(Debug)]
@@ -66,8 +70,11 @@ impl<'a> Frame<'a> {
                 is_last,
                 bytes,
             }) => {
-                let flags =
-                    (*protocol as u64 & 3) << 3 | (*priority as u64) << 1 | u64::from(*is_last);
+                let priority = match protocol {
+                    Protocol::Introduction => INTRODUCTION_PRIORITY_BITS,
+                    _ => *priority as u64,
+                };
+                let flags = (*protocol as u64 & 3) << 3 | priority << 1 | u64::from(*is_last);
                 write_varint(output, (bytes.len() as u64) << 5 | flags);
                 output.extend_from_slice(bytes);
             }
@@ -82,6 +89,7 @@ impl<'a> Frame<'a> {
                 return Ok(Self::AcknowledgementRequest);
             }
             0 if header >> 1 & 3 == Priority::CatchUp as u64 => Protocol::RelayInfo,
+            0 if header >> 1 & 3 == INTRODUCTION_PRIORITY_BITS => Protocol::Introduction,
             0 if header >> 1 & 3 != 0 => Protocol::Directory,
             0 => {
                 let timestamp = Timestamp::from_le_bytes(reader.read_array()?);
@@ -94,7 +102,10 @@ impl<'a> Frame<'a> {
         let bytes = reader.read_slice(usize::try_from(length).unwrap_or(usize::MAX))?;
         Ok(Self::Fragment(Fragment {
             protocol,
-            priority: PRIORITIES[(header >> 1 & 3) as usize],
+            priority: match protocol {
+                Protocol::Introduction => Priority::Interactive,
+                _ => PRIORITIES[(header >> 1 & 3) as usize],
+            },
             is_last: header & 1 == 1,
             bytes,
         }))

@@ -25,6 +25,7 @@ fn release_with_an_unknown_feature_links_and_receives_every_protocol() {
     assert_eq!(link.get_peer_features(), unknown_feature);
     for (priority, protocol) in [
         (Priority::Interactive, Protocol::Directory),
+        (Priority::Interactive, Protocol::Introduction),
         (Priority::CatchUp, Protocol::RelayInfo),
         (Priority::CatchUp, Protocol::Session),
     ] {
@@ -33,7 +34,12 @@ fn release_with_an_unknown_feature_links_and_receives_every_protocol() {
     pair.exchange_bytes().unwrap();
     assert_eq!(
         pair.events[1],
-        [Protocol::Directory, Protocol::RelayInfo, Protocol::Session]
-            .map(|protocol| LinkEvent::Message(protocol, vec![1]))
+        [
+            Protocol::Directory,
+            Protocol::Introduction,
+            Protocol::RelayInfo,
+            Protocol::Session
+        ]
+        .map(|protocol| LinkEvent::Message(protocol, vec![1]))
     );
 }
