@@ -109,6 +109,7 @@ impl Forwarder<'_> {
 
     fn poll_bytes(&mut self, mut storer: Option<&mut Storer<'_>>) -> Option<(LinkId, Vec<u8>)> {
         loop {
+            (self.router).set_uplink_load(self.now, self.links.get_uplink_load());
             while let Some(link) = self.router.poll_ready() {
                 self.queue_urgent_messages(link, Source::Router);
             }

@@ -27,6 +27,7 @@ impl Congestion {
 impl Router {
     /// Takes the number of links that wait for this node's uplink or processor.
     pub fn set_waiting_link_count(&mut self, now: Instant, link_count: usize) {
+        let link_count = link_count + 4 * self.count_credit_requests();
         let Congestion {
             is_active,
             change_at,

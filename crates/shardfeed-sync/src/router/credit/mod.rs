@@ -52,6 +52,34 @@ pub enum Direction {
     Up,
 }
 
+/// What waits for credit on this phone.
+#[derive(Clone, Copy)]
+pub(super) struct Demand {
+    /// The earliest class that waits.
+    pub(super) class: DemandClass,
+    /// The size of its first transfer, and of all of them.
+    pub(super) next_bytes: usize,
+    pub(super) class_bytes: usize,
+    pub(super) total_bytes: usize,
+}
+
+impl From<Demand> for CreditRequest {
+    /// A grant admits a whole transfer, because other phones may wait for its end.
+    fn from(demand: Demand) -> Self {
+        let saturate = |byte_count: usize| u32::try_from(byte_count.max(1)).unwrap_or(u32::MAX);
+        Self {
+            class: demand.class,
+            byte_count: saturate(
+                demand
+                    .class_bytes
+                    .min(QUANTUM_BYTES as usize)
+                    .max(demand.next_bytes),
+            ),
+            total_bytes: saturate(demand.total_bytes),
+        }
+    }
+}
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct CreditRequest {
     class: DemandClass,
@@ -270,6 +298,47 @@ impl Router {
         self.credits.iter().any(|credit| credit.is_metered)
     }
 
+    /// Counts the links that wait for this node's credit.
+    pub(super) fn count_credit_requests(&self) -> usize {
+        (self
+            .credits
+            .iter()
+            .map(|credit| credit.queue.count_requests()))
+        .sum()
+    }
+
+    /// Whether a fetch on `link` needs no credit, so that the parent cannot hold it up.
+    pub(super) fn is_unmetered_source(&self, link: LinkId) -> bool {
+        let is_relay = (self.neighbours.get(&link)).is_some_and(|other| other.is_relay());
+        !self.credits[Direction::Down as usize]
+            .metering_links
+            .contains(&link)
+            && self
+                .get_uplink_link()
+                .map_or(!is_relay, |parent| parent != link)
+    }
+
+    pub(super) fn get_claim_balance(&self, class: DemandClass) -> usize {
+        let credit = &self.credits[Direction::Down as usize];
+        // A relay's session may advertise before that relay has become the parent.
+        let is_metered = match self.get_uplink_link() {
+            Some(parent) => credit.metering_links.contains(&parent),
+            None => credit
+                .metering_links
+                .iter()
+                .any(|link| self.neighbours[link].is_trusted()),
+        };
+        match is_metered && !self.config.is_relay {
+            true => credit.get_balance(self.now, class) as usize,
+            false => usize::MAX,
+        }
+    }
+
+    pub(super) fn consume_claim_credit(&mut self, byte_count: usize) {
+        self.credits[Direction::Down as usize]
+            .consume_balance(byte_count.try_into().unwrap_or(u32::MAX));
+    }
+
     pub(super) fn add_credit_link(&mut self, link: LinkId) {
         for credit in self.credits.iter().filter(|credit| credit.is_metered) {
             if !self.neighbours[&link].is_relay() {
@@ -312,12 +381,15 @@ impl Router {
             }
             CreditSignal::Request(_) | CreditSignal::Grant => {}
         }
+        self.flush_claims();
     }
 
     /// Sends the announcements, grants and requests that the inputs so far call for.
     pub(super) fn update_credit(&mut self) {
+        self.flush_claims();
         let (now, parent) = (self.now, self.get_uplink_link());
-        for credit in &mut self.credits {
+        let claim_requests = [self.get_claim_demand().map(CreditRequest::from), None];
+        for (credit, claim_request) in self.credits.iter_mut().zip(claim_requests) {
             credit.balance.take_if(|balance| balance.expiry <= now);
             let is_metered = if let Some(pacer) = &mut credit.pacer {
                 pacer.handle_timeout(now);
@@ -334,7 +406,9 @@ impl Router {
                         credit.queue.set_request(now, grantor, None);
                     }
                 }
-                credit.request_credit(now, credit.get_file_request(), &mut self.outbox);
+                let requests = claim_request.into_iter().chain(credit.get_file_request());
+                let request = requests.min_by_key(|request| request.class);
+                credit.request_credit(now, request, &mut self.outbox);
                 grantor.is_some()
             };
             if std::mem::replace(&mut credit.is_metered, is_metered) != is_metered {

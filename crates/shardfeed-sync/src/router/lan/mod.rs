@@ -28,6 +28,7 @@ pub(super) use self::tree::LanRoute;
 use self::tree::LanTree;
 pub use self::types::{ClaimConfig, ClaimEvent, ClaimRequest, Claimant, SharedChanges};
 use super::circuit::{Purpose, Side};
+use super::credit::Demand;
 use super::limits::{
     LAN_CLAIM_BURST, LAN_CLAIMS_PER_SECOND, MAX_QUEUED_REPLY_BYTES, REPLY_BYTES_PER_CLAIM,
 };
@@ -148,8 +149,13 @@ impl Router {
                 .own
                 .set_state(now, channel, ClaimState::Queued, None);
         }
+        let is_unmetered =
+            matches!(claimant, Claimant::Link(link) if self.is_unmetered_source(link));
+        self.lan.own.modify_unsent(now, channel, |claim| {
+            claim.byte_count = request.byte_count;
+            claim.is_unmetered |= is_unmetered;
+        });
         if let Some(claim) = self.lan.own.get_claim_mut(channel) {
-            claim.set_byte_count(request.byte_count);
             claim.claimants.retain(|other| *other != claimant);
             claim.claimants.push(claimant);
             match claim.get_state() {
@@ -168,27 +174,20 @@ impl Router {
 
     /// Lets a requested claim pass the ones that wait for the window, because a user waits for it.
     pub fn expedite_claim(&mut self, channel: ChannelId) {
-        let is_congested = self.lan.own.is_congested(self.now);
-        let claim = self.lan.own.get_claim_mut(channel);
-        if let Some(claim) = claim.filter(|claim| claim.get_state() == ClaimState::Queued) {
-            // In a rush of messages, nearly every large backlog is expedited.
-            let previous = (claim.is_paced, claim.is_expedited);
-            claim.is_paced &= is_congested && claim.byte_count > self.lan.config.min_window_bytes;
-            claim.is_expedited = true;
-            if previous != (claim.is_paced, true) {
-                self.lan
-                    .own
-                    .set_state(self.now, channel, ClaimState::Queued, None);
-                self.flush_claims();
-            }
-        }
+        self.set_claim_class(channel, DemandClass::Urgent);
     }
 
     /// Moves a requested claim to `class` if that is earlier than its present one.
     pub fn set_claim_class(&mut self, channel: ChannelId, class: DemandClass) {
-        if class < DemandClass::Backlog {
-            self.expedite_claim(channel);
-        }
+        let is_congested = self.lan.own.is_congested(self.now) || self.is_metered();
+        let max_unpaced_bytes = self.lan.config.min_window_bytes;
+        self.lan.own.modify_unsent(self.now, channel, |claim| {
+            claim.class = claim.class.min(class);
+            // In a rush of messages, nearly every large backlog is urgent.
+            claim.is_paced &= class != DemandClass::Urgent
+                || is_congested && claim.byte_count > max_unpaced_bytes;
+        });
+        self.flush_claims();
     }
 
     /// Grants the claims of `channel` at once for [`ClaimConfig::suspension_duration`], unless the relay is
@@ -274,6 +273,10 @@ impl Router {
     /// Whether this node opened `circuit` over links between phones only.
     pub fn is_lan_circuit(&self, circuit: CircuitId) -> bool {
         self.lan.circuits.contains_key(&circuit)
+    }
+
+    pub(super) fn get_claim_demand(&self) -> Option<Demand> {
+        self.lan.own.get_demand()
     }
 
     pub(super) fn add_lan_link(&mut self, link: LinkId) {
@@ -399,13 +402,13 @@ impl Router {
         self.flush_claims();
     }
 
-    /// Sends the table's output, and the queued claims that the window admits.
-    fn flush_claims(&mut self) {
+    /// Sends the table's output, and the queued claims that the window and the credit admit.
+    pub(super) fn flush_claims(&mut self) {
         loop {
             match self.lan.table.poll_output() {
                 Some((Some(link), token, signal)) => self.send_claim_signal(link, token, signal),
                 Some((None, token, signal)) => self.handle_own_signal(token, signal),
-                None => match self.lan.own.pop_queued() {
+                None => match (self.lan.own).peek_admitted(|class| self.get_claim_balance(class)) {
                     Some(channel) => self.start_round(channel),
                     None => return,
                 },
@@ -636,6 +639,9 @@ impl Router {
         self.lan
             .own
             .set_state(now, channel, ClaimState::Granted, Some(now + timeout));
+        let claim = self.lan.own.get_claim_mut(channel);
+        let byte_count = claim.map_or(0, |claim| claim.count_credit_bytes());
+        self.consume_claim_credit(byte_count);
         // The parent sends nothing to a port that defers.
         let claim = self.lan.own.get_claim_mut(channel);
         if claim.is_some_and(|claim| std::mem::take(&mut claim.is_deferring)) {

@@ -1,6 +1,6 @@
 //! This phone's own claims: how many it has open, and how long it waits for another holder.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use shardfeed_core::Instant;
@@ -8,7 +8,8 @@ use shardfeed_core::Instant;
 use super::table::Token;
 use super::{ClaimConfig, Claimant};
 use crate::LinkId;
-use crate::router::ChannelId;
+use crate::router::credit::Demand;
+use crate::router::{ChannelId, DemandClass};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum ClaimState {
@@ -24,6 +25,14 @@ pub(super) enum ClaimState {
     Granted,
 }
 
+/// What a queued claim waits for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Admission {
+    Immediate,
+    Window,
+    WindowAndCredit(DemandClass),
+}
+
 pub(super) struct OwnClaim {
     pub(super) claimants: Vec<Claimant>,
     /// The expected size of the fetch.
@@ -34,8 +43,9 @@ pub(super) struct OwnClaim {
     pub(super) scope: Option<[u8; 32]>,
     /// Whether the claim counts against the window.
     pub(super) is_paced: bool,
-    /// Whether the claim passes the others in the queue.
-    pub(super) is_expedited: bool,
+    /// Whether a claimant would fetch over a link that needs no credit.
+    pub(super) is_unmetered: bool,
+    pub(super) class: DemandClass,
     /// Whether a circuit was declined, so that repairs must be held back until the claim ends.
     pub(super) is_deferring: bool,
     /// Whether other phones wait for the end of this one's fetch.
@@ -48,6 +58,8 @@ pub(super) struct OwnClaim {
     /// The link on which the current round's reply arrived.
     pub(super) reply_link: Option<LinkId>,
     state: ClaimState,
+    /// Its key in the queue, while it is queued.
+    queue_key: Option<(Admission, u64)>,
     /// When the first round began, or when the claim was granted.
     started_at: Instant,
     deadline: Option<Instant>,
@@ -61,7 +73,8 @@ impl OwnClaim {
             position,
             scope: None,
             is_paced: true,
-            is_expedited: false,
+            is_unmetered: false,
+            class: DemandClass::Backlog,
             is_deferring: false,
             is_requested: false,
             token: Token::default(),
@@ -70,6 +83,7 @@ impl OwnClaim {
             has_timed_out: false,
             reply_link: None,
             state: ClaimState::Queued,
+            queue_key: None,
             started_at: now,
             deadline: None,
         }
@@ -83,10 +97,19 @@ impl OwnClaim {
         self.started_at
     }
 
-    /// Corrects the expected size, unless the window counts it.
-    pub(super) fn set_byte_count(&mut self, byte_count: usize) {
-        if matches!(self.state, ClaimState::Queued | ClaimState::Delivered) {
-            self.byte_count = byte_count;
+    fn get_admission(&self) -> Admission {
+        match (self.is_paced, self.is_unmetered) {
+            (false, _) => Admission::Immediate,
+            (true, true) => Admission::Window,
+            (true, false) => Admission::WindowAndCredit(self.class),
+        }
+    }
+
+    /// Returns the credit that the fetch takes.
+    pub(super) fn count_credit_bytes(&self) -> usize {
+        match self.get_admission() {
+            Admission::WindowAndCredit(_) => self.byte_count,
+            _ => 0,
         }
     }
 
@@ -103,9 +126,13 @@ impl OwnClaim {
 pub(super) struct OwnClaims {
     config: ClaimConfig,
     claims: BTreeMap<ChannelId, OwnClaim>,
-    /// The claims that need no room in the window, the expedited ones, and the others. They may name
-    /// claims that are no longer queued.
-    queues: [VecDeque<ChannelId>; 3],
+    /// The queued claims in order, with their sizes.
+    queue: BTreeMap<(Admission, u64), (ChannelId, usize)>,
+    queued_count: u64,
+    /// The size of the queued claims that need credit, by [`DemandClass`].
+    queued_bytes: [usize; 4],
+    /// The credit that the unanswered claims take if they are granted.
+    reserved_bytes: usize,
     deadlines: BTreeSet<(Instant, ChannelId)>,
     /// The granted claims in the window, by their start.
     grants: BTreeSet<(Instant, ChannelId)>,
@@ -128,7 +155,10 @@ impl OwnClaims {
         Self {
             config,
             claims: BTreeMap::new(),
-            queues: Default::default(),
+            queue: BTreeMap::new(),
+            queued_count: 0,
+            queued_bytes: [0; 4],
+            reserved_bytes: 0,
             deadlines: BTreeSet::new(),
             grants: BTreeSet::new(),
             window_bytes: config.initial_window_bytes,
@@ -211,14 +241,20 @@ impl OwnClaims {
             .extend(deadline.map(|deadline| (deadline, channel)));
         match state {
             ClaimState::Queued => {
-                let index = match (claim.is_paced, claim.is_expedited) {
-                    (false, _) => 0,
-                    (true, true) => 1,
-                    (true, false) => 2,
-                };
-                self.queues[index].push_back(channel);
+                self.queued_count += 1;
+                let key = (claim.get_admission(), self.queued_count);
+                claim.queue_key = Some(key);
+                self.queue.insert(key, (channel, claim.byte_count));
+                if let Admission::WindowAndCredit(class) = key.0 {
+                    self.queued_bytes[class as usize] += claim.byte_count;
+                }
             }
-            ClaimState::Sent if claim.round_count == 1 => claim.started_at = now,
+            ClaimState::Sent => {
+                self.reserved_bytes += claim.count_credit_bytes();
+                if claim.round_count == 1 {
+                    claim.started_at = now;
+                }
+            }
             ClaimState::Granted => {
                 claim.started_at = now;
                 self.grants.extend(claim.is_paced.then_some((now, channel)));
@@ -231,17 +267,56 @@ impl OwnClaims {
         self.open_bytes < self.window_bytes
     }
 
-    /// Returns the next queued claim that the window admits.
-    pub(super) fn pop_queued(&mut self) -> Option<ChannelId> {
-        let queue_count = if self.has_room() {
-            self.queues.len()
-        } else {
-            1
+    /// Returns the next queued claim that the window and the credit of its class admit.
+    pub(super) fn peek_admitted(
+        &self,
+        get_balance: impl Fn(DemandClass) -> usize,
+    ) -> Option<ChannelId> {
+        let ((admission, _), (channel, _)) = self.queue.first_key_value()?;
+        let is_admitted = match *admission {
+            Admission::Immediate => true,
+            Admission::Window => self.has_room(),
+            Admission::WindowAndCredit(class) => {
+                self.has_room() && get_balance(class) > self.reserved_bytes
+            }
         };
-        let queues = &mut self.queues[..queue_count];
-        std::iter::from_fn(|| queues.iter_mut().find_map(VecDeque::pop_front)).find(|channel| {
-            (self.claims.get(channel)).is_some_and(|claim| claim.state == ClaimState::Queued)
+        is_admitted.then_some(*channel)
+    }
+
+    /// Returns the credit that the next claims need, unless the window has no room for them.
+    pub(super) fn get_demand(&self) -> Option<Demand> {
+        let (&(Admission::WindowAndCredit(class), _), &(_, next_bytes)) =
+            self.queue.first_key_value().filter(|_| self.has_room())?
+        else {
+            return None;
+        };
+        Some(Demand {
+            class,
+            next_bytes,
+            class_bytes: self.queued_bytes[class as usize],
+            total_bytes: self.queued_bytes.iter().sum(),
         })
+    }
+
+    /// Applies `modify` to a claim that has not been sent, and queues it anew if that changes its order.
+    pub(super) fn modify_unsent(
+        &mut self,
+        now: Instant,
+        channel: ChannelId,
+        modify: impl FnOnce(&mut OwnClaim),
+    ) {
+        let is_unsent = |claim: &&mut OwnClaim| {
+            matches!(claim.state, ClaimState::Queued | ClaimState::Delivered)
+        };
+        if let Some(claim) = self.claims.get_mut(&channel).filter(is_unsent) {
+            let previous = (claim.get_admission(), claim.byte_count);
+            modify(claim);
+            if claim.state == ClaimState::Queued
+                && previous != (claim.get_admission(), claim.byte_count)
+            {
+                self.set_state(now, channel, ClaimState::Queued, None);
+            }
+        }
     }
 
     /// Returns when this phone stops waiting for the holder behind `holder_link`. While its own fetches are
@@ -341,8 +416,17 @@ impl OwnClaims {
     }
 
     fn detach_claim(&mut self, channel: ChannelId) {
-        if let Some(claim) = self.claims.get(&channel) {
+        if let Some(claim) = self.claims.get_mut(&channel) {
             self.open_bytes -= claim.count_window_bytes();
+            if claim.state == ClaimState::Sent {
+                self.reserved_bytes -= claim.count_credit_bytes();
+            }
+            if let Some(key) = claim.queue_key.take()
+                && let Some((_, byte_count)) = self.queue.remove(&key)
+                && let Admission::WindowAndCredit(class) = key.0
+            {
+                self.queued_bytes[class as usize] -= byte_count;
+            }
             self.grants.remove(&(claim.started_at, channel));
             if let Some(deadline) = claim.deadline {
                 self.deadlines.remove(&(deadline, channel));
