@@ -6,7 +6,7 @@ use shardfeed_core::blob::{BlobHasher, BlobVerifier, Block};
 use shardfeed_core::crypto::compute_hash;
 use shardfeed_core::{BlobId, Instant, UserId};
 use shardfeed_sync::LinkId;
-use shardfeed_sync::files::{FileOutput, FileRouter, RouteEvent, RouteId, Scope};
+use shardfeed_sync::files::{FileOutput, FileRouter, QueryHeader, RouteEvent, RouteId, Scope};
 
 use crate::Seeds;
 use crate::script::{iter_steps, write_step};
@@ -16,6 +16,7 @@ const OWN_ROUTE: RouteId = RouteId([0; 16]);
 
 fn create_router() -> FileRouter {
     let mut router = FileRouter::default();
+    router.set_relay(true);
     LINKS
         .iter()
         .for_each(|link| router.handle_link_up(*link, false));
@@ -25,7 +26,9 @@ fn create_router() -> FileRouter {
 /// The low bit of an opcode selects the link; the other bits are seconds that elapse first.
 pub(crate) fn route_messages(script: &[u8]) -> Option<()> {
     let (mut router, mut now) = (create_router(), Instant::ZERO);
-    router.start_query(now, OWN_ROUTE, Scope::Broadcast, b"query", &LINKS);
+    router.open_route(now, OWN_ROUTE, Scope::Broadcast.into());
+    router.forward_query(OWN_ROUTE, Scope::Broadcast.into(), b"query", &LINKS, false);
+    let mut search_count = 0_u128;
     for (opcode, message) in iter_steps(script) {
         now = now + Duration::from_secs((opcode >> 1).into());
         router.handle_timeout(now);
@@ -37,16 +40,21 @@ pub(crate) fn route_messages(script: &[u8]) -> Option<()> {
                 continue;
             };
             match event {
-                RouteEvent::Query(Scope::Broadcast, _) => router.accept_query(now, route),
-                RouteEvent::Query(scope, body) => router.forward_query(
-                    route,
-                    scope,
-                    &body,
-                    &LINKS,
-                    matches!(scope, Scope::Author(_)),
-                ),
+                RouteEvent::Query(header, _) if header.scope == Scope::Broadcast => {
+                    router.accept_query(now, route)
+                }
+                RouteEvent::Query(header, body) => {
+                    let is_intercepted = matches!(header.scope, Scope::Author(_));
+                    if header.is_mergeable {
+                        search_count += 1;
+                        let ids = (route, RouteId((!search_count).to_le_bytes()));
+                        router.merge_query(now, ids, header, &body, &LINKS, is_intercepted);
+                    } else {
+                        router.forward_query(route, header, &body, &LINKS, is_intercepted);
+                    }
+                }
                 RouteEvent::Connected(_) => router.send_request(now, route, b"request"),
-                RouteEvent::Message(body) => router.send_response(route, &body),
+                RouteEvent::Message(body) => router.send_response(now, route, &body),
                 RouteEvent::Closed => {}
             }
         }
@@ -81,17 +89,23 @@ pub(crate) fn create_route_seeds() -> Seeds {
         Scope::Broadcast,
         Scope::Author(UserId([1; 32])),
         Scope::Channel([2; 32]),
+        Scope::Channel([2; 32]),
     ];
     let record_transfer = |(index, scope)| {
         let (route, now, mut script) = (RouteId([index; 16]), Instant::ZERO, Vec::new());
         let (requester, holder) = (&mut create_router(), &mut create_router());
-        requester.start_query(now, route, scope, b"query", &LINKS[..1]);
+        let header = QueryHeader {
+            is_mergeable: index > 2,
+            ..QueryHeader::from(scope)
+        };
+        requester.open_route(now, route, header);
+        requester.forward_query(route, header, b"query", &LINKS[..1], false);
         pass_messages(requester, holder, 0, &mut script);
         holder.accept_query(now, route);
         pass_messages(holder, requester, 1, &mut script);
         requester.send_request(now, route, b"request");
         pass_messages(requester, holder, 0, &mut script);
-        holder.send_response(route, b"response");
+        holder.send_response(now, route, b"response");
         holder.close_route(route);
         pass_messages(holder, requester, 1, &mut script);
         script

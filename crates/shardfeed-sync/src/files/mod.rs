@@ -4,6 +4,7 @@
 //! it fixes the route, which then carries requests one way and one response to each the other way.
 //! Bodies are opaque here. The owner decides whether it holds a file and where a query goes next.
 
+mod merging;
 #[cfg(test)]
 mod tests;
 mod wire;
@@ -15,8 +16,10 @@ use std::{
 
 use shardfeed_core::{Instant, codec::DecodeError};
 
+pub use self::merging::FileTag;
+use self::merging::MergedFiles;
 use self::wire::{Kind, decode_message, encode_message};
-pub use self::wire::{RouteId, Scope};
+pub use self::wire::{QueryHeader, Reach, RouteId, Scope};
 use crate::{LinkId, Priority, TokenBucket};
 
 /// The most requests of a route that may await their response.
@@ -28,6 +31,8 @@ pub const IDLE_TIMEOUT: Duration = Duration::from_secs(150);
 /// The same after [`FileRouter::retain_route`].
 const RETENTION_TIMEOUT: Duration = Duration::from_secs(3600);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
+/// The responses of an urgent route beyond this many bytes have the priority of any file.
+const MAX_URGENT_BYTES: usize = 512 * 1024;
 const MAX_HOP_COUNT: u8 = 32;
 const MAX_ROUTES: usize = 16_384;
 /// The most routes that may originate behind one link, which is also its burst of queries.
@@ -39,8 +44,8 @@ const TRUSTED_LINK_FACTOR: usize = 16;
 /// Something happened on a route.
 #[derive(Debug, PartialEq, Eq)]
 pub enum RouteEvent {
-    /// Answer with [`FileRouter::accept_query`] or [`FileRouter::forward_query`].
-    Query(Scope, Vec<u8>),
+    /// Answer with [`FileRouter::accept_query`], [`FileRouter::forward_query`] or [`FileRouter::merge_query`].
+    Query(QueryHeader, Vec<u8>),
     /// A holder behind this link answered this node's query.
     Connected(LinkId),
     /// A request for the holder, or a response for the requester or an intercepting forwarder.
@@ -56,13 +61,15 @@ pub enum FileOutput {
     Transmit {
         /// The neighbour.
         link: LinkId,
-        /// [`Priority::File`] for a response.
+        /// [`Priority::File`] for a response, or [`Priority::CatchUp`] for an urgent one.
         priority: Priority,
         /// The encoded message.
         message: Vec<u8>,
         /// Whether this node sends it on behalf of other nodes.
         is_forwarded: bool,
     },
+    /// Drop the route's responses that are queued for this link. See [`RouteId::is_own_response`].
+    DiscardResponses(LinkId),
     /// Deliver the event to the route's local handler.
     Event(RouteEvent),
 }
@@ -71,12 +78,19 @@ pub enum FileOutput {
 enum Hop {
     Local,
     Link(LinkId),
+    /// The routes with the same `file_tag` on the other side of this node.
+    Merged,
 }
 
 struct Route {
     requester: Hop,
     /// `None` until the first offer.
     holder: Option<Hop>,
+    file_tag: Option<FileTag>,
+    /// Whether its messages are exempt from the forwarding limit.
+    is_own: bool,
+    /// How many more bytes of responses are urgent.
+    urgent_byte_count: usize,
     hop_count: u8,
     is_intercepted: bool,
     pending_request_count: usize,
@@ -93,13 +107,20 @@ struct Neighbour {
 /// The file routes that start at, end at or pass through one node.
 #[derive(Default)]
 pub struct FileRouter {
+    is_relay: bool,
     routes: BTreeMap<RouteId, Route>,
+    merged: MergedFiles,
     neighbours: BTreeMap<LinkId, Neighbour>,
     sweep_at: Instant,
     outputs: VecDeque<(RouteId, FileOutput)>,
 }
 
 impl FileRouter {
+    /// Sets whether this node is a relay, which keeps more responses and keeps them for later requesters.
+    pub fn set_relay(&mut self, is_relay: bool) {
+        self.is_relay = is_relay;
+    }
+
     /// Adds a link. `is_trusted` is for pinned relays.
     pub fn handle_link_up(&mut self, link: LinkId, is_trusted: bool) {
         let factor = if is_trusted { TRUSTED_LINK_FACTOR } else { 1 };
@@ -136,18 +157,18 @@ impl FileRouter {
         let (id, kind, body) = decode_message(message)?;
         let source = Hop::Link(link);
         match kind {
-            Kind::Query { scope, hop_count } => {
+            Kind::Query { header, hop_count } => {
                 if hop_count < MAX_HOP_COUNT
                     && !self.routes.contains_key(&id)
                     && self.admit_query(now, link)
                 {
-                    self.insert_route(now, id, source, hop_count + 1);
-                    self.emit_event(id, RouteEvent::Query(scope, body.to_vec()));
+                    self.insert_route(now, id, source, header, hop_count + 1);
+                    self.emit_event(id, RouteEvent::Query(header, body.to_vec()));
                 }
             }
             Kind::Offer => self.handle_offer(now, id, source),
             Kind::Request | Kind::Retain => self.handle_request(now, id, source, kind, body),
-            Kind::Response => self.handle_response(id, source, body),
+            Kind::Response => self.handle_response(now, id, source, body),
             Kind::Close => {
                 if self
                     .routes
@@ -161,17 +182,9 @@ impl FileRouter {
         Ok(())
     }
 
-    /// Sends this node's own query to `links`.
-    pub fn start_query(
-        &mut self,
-        now: Instant,
-        id: RouteId,
-        scope: Scope,
-        body: &[u8],
-        links: &[LinkId],
-    ) {
-        self.insert_route(now, id, Hop::Local, 0);
-        self.forward_query(id, scope, body, links, false);
+    /// Opens a route for this node's own query, which [`Self::forward_query`] or [`Self::merge_query`] then sends.
+    pub fn open_route(&mut self, now: Instant, id: RouteId, header: QueryHeader) {
+        self.insert_route(now, id, Hop::Local, header, 0);
     }
 
     /// Passes a query on to `links`. If `is_intercepted`, responses are delivered as events, and the
@@ -179,7 +192,7 @@ impl FileRouter {
     pub fn forward_query(
         &mut self,
         id: RouteId,
-        scope: Scope,
+        header: QueryHeader,
         body: &[u8],
         links: &[LinkId],
         is_intercepted: bool,
@@ -194,12 +207,20 @@ impl FileRouter {
             ..
         } = *route;
         for link in links.iter().filter(|link| Hop::Link(**link) != requester) {
-            self.send_message(id, Hop::Link(*link), Kind::Query { scope, hop_count }, body);
+            self.send_message(
+                id,
+                Hop::Link(*link),
+                Kind::Query { header, hop_count },
+                body,
+            );
         }
     }
 
     /// Offers this node as the holder.
     pub fn accept_query(&mut self, now: Instant, id: RouteId) {
+        if let Some(route) = self.routes.get_mut(&id) {
+            route.is_own = true;
+        }
         self.handle_offer(now, id, Hop::Local);
     }
 
@@ -215,12 +236,12 @@ impl FileRouter {
     }
 
     /// Sends a response on a route that this node accepted or intercepts.
-    pub fn send_response(&mut self, id: RouteId, body: &[u8]) {
+    pub fn send_response(&mut self, now: Instant, id: RouteId, body: &[u8]) {
         match self.routes.get(&id) {
             Some(route) if route.is_intercepted => {
-                self.send_message(id, route.requester, Kind::Response, body)
+                self.deliver_response(now, id, route.requester, body)
             }
-            _ => self.handle_response(id, Hop::Local, body),
+            _ => self.handle_response(now, id, Hop::Local, body),
         }
     }
 
@@ -265,10 +286,24 @@ impl FileRouter {
         is_admitted
     }
 
-    fn insert_route(&mut self, now: Instant, id: RouteId, requester: Hop, hop_count: u8) {
+    fn insert_route(
+        &mut self,
+        now: Instant,
+        id: RouteId,
+        requester: Hop,
+        header: QueryHeader,
+        hop_count: u8,
+    ) -> &mut Route {
         let route = Route {
             requester,
             holder: None,
+            file_tag: None,
+            is_own: requester == Hop::Local,
+            urgent_byte_count: if header.is_urgent {
+                MAX_URGENT_BYTES
+            } else {
+                0
+            },
             hop_count,
             is_intercepted: false,
             pending_request_count: 0,
@@ -281,21 +316,29 @@ impl FileRouter {
                 },
         };
         self.sweep_at = self.sweep_at.min(route.expires_at);
-        self.routes.insert(id, route);
+        self.routes.entry(id).insert_entry(route).into_mut()
     }
 
     fn handle_offer(&mut self, now: Instant, id: RouteId, source: Hop) {
         match self.routes.get_mut(&id) {
-            Some(route) if route.holder.is_none() && route.requester != source => {
+            // A merged requester's id was sent to no holder.
+            Some(route)
+                if route.holder.is_none()
+                    && route.requester != source
+                    && (route.file_tag.is_none()
+                        || [route.requester, source].contains(&Hop::Merged)) =>
+            {
                 (route.holder, route.expires_at) = (Some(source), now + IDLE_TIMEOUT);
                 match (route.requester, source) {
                     (Hop::Local, Hop::Link(link)) => {
                         self.emit_event(id, RouteEvent::Connected(link))
                     }
+                    (Hop::Merged, Hop::Link(link)) => self.connect_merged_file(now, id, link),
+                    (Hop::Local | Hop::Merged, _) => {}
                     (requester, _) => self.send_message(id, requester, Kind::Offer, &[]),
                 }
             }
-            _ if source != Hop::Local => self.send_message(id, source, Kind::Close, &[]),
+            _ if matches!(source, Hop::Link(_)) => self.send_message(id, source, Kind::Close, &[]),
             _ => {}
         }
     }
@@ -317,7 +360,10 @@ impl FileRouter {
         route.expires_at = now + timeout;
         self.sweep_at = self.sweep_at.min(route.expires_at);
         match route.holder {
-            Some(Hop::Local) if is_retention => {}
+            Some(Hop::Local | Hop::Merged) if is_retention => {}
+            Some(Hop::Merged) if route.pending_request_count <= MAX_WINDOW => {
+                self.handle_merged_request(now, id, body)
+            }
             Some(holder) if route.pending_request_count <= MAX_WINDOW => {
                 self.send_message(id, holder, kind, body)
             }
@@ -329,14 +375,14 @@ impl FileRouter {
     fn can_retain_route(&self, requester: Hop) -> bool {
         self.routes.len() <= MAX_ROUTES / 2
             && match requester {
-                Hop::Local => true,
+                Hop::Local | Hop::Merged => true,
                 Hop::Link(link) => (self.neighbours.get(&link)).is_some_and(|neighbour| {
                     neighbour.free_route_count >= neighbour.reserved_route_count
                 }),
             }
     }
 
-    fn handle_response(&mut self, id: RouteId, source: Hop, body: &[u8]) {
+    fn handle_response(&mut self, now: Instant, id: RouteId, source: Hop, body: &[u8]) {
         let Some(route) = self
             .routes
             .get_mut(&id)
@@ -353,7 +399,14 @@ impl FileRouter {
         } else {
             route.requester
         };
-        self.send_message(id, destination, Kind::Response, body);
+        self.deliver_response(now, id, destination, body);
+    }
+
+    fn deliver_response(&mut self, now: Instant, id: RouteId, destination: Hop, body: &[u8]) {
+        match destination {
+            Hop::Merged => self.handle_merged_response(now, id, body),
+            _ => self.send_message(id, destination, Kind::Response, body),
+        }
     }
 
     fn close_matching_routes(&mut self, is_match: impl Fn(&Route) -> bool) {
@@ -374,33 +427,44 @@ impl FileRouter {
             && let Some(neighbour) = self.neighbours.get_mut(&link)
         {
             neighbour.free_route_count += 1;
+            if source == route.requester && route.holder.is_some() {
+                (self.outputs).push_back((id, FileOutput::DiscardResponses(link)));
+            }
         }
         // A branch of a query that never had an offer ends silently.
         let ends = route
             .holder
             .into_iter()
             .flat_map(|holder| [route.requester, holder]);
-        for end in ends.filter(|end| ![Hop::Local, source].contains(end)) {
+        for end in ends.filter(|end| ![Hop::Local, Hop::Merged, source].contains(end)) {
             self.send_message(id, end, Kind::Close, &[]);
         }
         self.emit_event(id, RouteEvent::Closed);
+        if let Some(tag) = route.file_tag {
+            self.detach_merged_route(tag, id);
+        }
     }
 
     fn send_message(&mut self, id: RouteId, destination: Hop, kind: Kind, body: &[u8]) {
         let Hop::Link(link) = destination else {
             return self.emit_event(id, RouteEvent::Message(body.to_vec()));
         };
-        let is_transit =
-            |route: &Route| route.requester != Hop::Local && route.holder != Some(Hop::Local);
+        let route = self.routes.get_mut(&id);
+        let is_forwarded = route.as_ref().is_some_and(|route| !route.is_own);
+        let priority = match route {
+            _ if kind != Kind::Response => Priority::Interactive,
+            // No response overtakes a more urgent one, so the order stays.
+            Some(route) if route.urgent_byte_count > 0 => {
+                route.urgent_byte_count = route.urgent_byte_count.saturating_sub(body.len());
+                Priority::CatchUp
+            }
+            _ => Priority::File,
+        };
         let output = FileOutput::Transmit {
             link,
-            priority: if kind == Kind::Response {
-                Priority::File
-            } else {
-                Priority::Interactive
-            },
+            priority,
             message: encode_message(id, kind, body),
-            is_forwarded: self.routes.get(&id).is_some_and(is_transit),
+            is_forwarded,
         };
         self.outputs.push_back((id, output));
     }

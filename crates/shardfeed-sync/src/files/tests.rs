@@ -12,7 +12,7 @@ const OTHER: LinkId = LinkId(2);
 
 fn create_query(hop_count: u8) -> Kind {
     Kind::Query {
-        scope: Scope::Broadcast,
+        header: Scope::Broadcast.into(),
         hop_count,
     }
 }
@@ -22,7 +22,7 @@ fn take_messages(router: &mut FileRouter) -> Vec<(LinkId, Kind)> {
         FileOutput::Transmit { link, message, .. } => {
             Some((link, decode_message(&message).unwrap().1))
         }
-        FileOutput::Event(_) => None,
+        _ => None,
     });
     messages.collect()
 }
@@ -41,7 +41,7 @@ fn create_connected_forwarder() -> FileRouter {
         .iter()
         .for_each(|link| router.handle_link_up(*link, false));
     deliver_message(&mut router, REQUESTER, create_query(0));
-    router.forward_query(ROUTE, Scope::Broadcast, &[], &links, false);
+    router.forward_query(ROUTE, Scope::Broadcast.into(), &[], &links, false);
     assert_eq!(
         take_messages(&mut router),
         [(HOLDER, create_query(1)), (OTHER, create_query(1))]
@@ -189,4 +189,141 @@ fn retained_routes_outlast_the_idle_timeout_and_take_half_of_a_link_limit() {
     assert_eq!(router.poll_timeout(), Some(NOW + RETENTION_TIMEOUT));
     router.handle_timeout(NOW + RETENTION_TIMEOUT);
     assert_eq!(router.routes.len(), 0);
+}
+
+const MERGEABLE: QueryHeader = QueryHeader {
+    scope: Scope::Channel([7; 32]),
+    reach: Reach::All,
+    is_mergeable: true,
+    is_urgent: false,
+};
+const SEARCH: RouteId = RouteId([9; 16]);
+
+/// The route of the requester on `link`.
+fn get_route(link: LinkId) -> RouteId {
+    RouteId([link.0 as u8; 16])
+}
+
+/// Delivers a message, merges it if it is a query, and returns what the router sends.
+fn deliver_merged(
+    router: &mut FileRouter,
+    link: LinkId,
+    kind: Kind,
+    body: &[u8],
+) -> Vec<(LinkId, Kind, Vec<u8>)> {
+    let id = if link == HOLDER {
+        SEARCH
+    } else {
+        get_route(link)
+    };
+    (router.handle_message(NOW, link, &encode_message(id, kind, body))).unwrap();
+    if let Kind::Query { header, .. } = kind {
+        router.merge_query(NOW, (id, SEARCH), header, body, &[HOLDER], false);
+    }
+    let outputs = iter::from_fn(|| router.poll_output());
+    Vec::from_iter(outputs.filter_map(|(_, output)| match output {
+        FileOutput::Transmit { link, message, .. } => {
+            let (_, kind, body) = decode_message(&message).unwrap();
+            Some((link, kind, body.to_vec()))
+        }
+        _ => None,
+    }))
+}
+
+fn create_mergeable_query(hop_count: u8) -> Kind {
+    let header = MERGEABLE;
+    Kind::Query { header, hop_count }
+}
+
+/// Returns a router on which `REQUESTER` and `OTHER` share one route to `HOLDER`.
+fn create_merging_forwarder(is_relay: bool) -> FileRouter {
+    let mut router = FileRouter::default();
+    router.set_relay(is_relay);
+    for link in [REQUESTER, HOLDER, OTHER] {
+        router.handle_link_up(link, false);
+    }
+    let query = create_mergeable_query(0);
+    assert_eq!(
+        deliver_merged(&mut router, REQUESTER, query, b"file"),
+        [(HOLDER, create_mergeable_query(1), b"file".to_vec())]
+    );
+    assert_eq!(deliver_merged(&mut router, OTHER, query, b"file"), []);
+    assert_eq!(
+        deliver_merged(&mut router, HOLDER, Kind::Offer, &[]),
+        [REQUESTER, OTHER].map(|link| (link, Kind::Offer, vec![]))
+    );
+    router
+}
+
+#[test]
+fn equal_requests_reach_the_holder_once_and_each_requester_keeps_its_order() {
+    let router = &mut create_merging_forwarder(false);
+    let create_message = |link, kind, byte| (link, kind, vec![byte]);
+    for (link, request) in [(REQUESTER, 1), (OTHER, 2)] {
+        assert_eq!(
+            deliver_merged(router, link, Kind::Request, &[request]),
+            [create_message(HOLDER, Kind::Request, request)]
+        );
+    }
+    assert_eq!(deliver_merged(router, OTHER, Kind::Request, &[1]), []);
+    assert_eq!(
+        deliver_merged(router, HOLDER, Kind::Response, &[10]),
+        [create_message(REQUESTER, Kind::Response, 10)]
+    );
+    assert_eq!(deliver_merged(router, REQUESTER, Kind::Close, &[]), []);
+    assert_eq!(
+        deliver_merged(router, HOLDER, Kind::Response, &[20]),
+        [20, 10].map(|byte| create_message(OTHER, Kind::Response, byte))
+    );
+    assert_eq!(
+        deliver_merged(router, OTHER, Kind::Close, &[]),
+        [(HOLDER, Kind::Close, vec![])]
+    );
+    assert_eq!(router.poll_timeout(), None);
+}
+
+#[test]
+fn a_relay_serves_a_later_requester_until_the_holder_closes_the_route() {
+    let router = &mut create_merging_forwarder(true);
+    deliver_merged(router, REQUESTER, Kind::Request, &[1]);
+    deliver_merged(router, HOLDER, Kind::Response, &[10]);
+    for link in [REQUESTER, OTHER] {
+        assert_eq!(deliver_merged(router, link, Kind::Close, &[]), []);
+    }
+    deliver_merged(router, OTHER, create_mergeable_query(0), b"file");
+    assert_eq!(
+        deliver_merged(router, OTHER, Kind::Request, &[1]),
+        [(OTHER, Kind::Response, vec![10])]
+    );
+    assert_eq!(
+        deliver_merged(router, HOLDER, Kind::Close, &[]),
+        [(OTHER, Kind::Close, vec![])]
+    );
+    assert_eq!(router.iter_merged_scopes().count(), 0);
+}
+
+#[test]
+fn a_phone_evicts_old_responses_and_requests_them_again() {
+    let router = &mut create_merging_forwarder(false);
+    for request in 0..=128 {
+        deliver_merged(router, REQUESTER, Kind::Request, &[request]);
+        deliver_merged(router, HOLDER, Kind::Response, &[0; 32 * 1024]);
+    }
+    let [newest, oldest] =
+        [128, 0].map(|request| deliver_merged(router, OTHER, Kind::Request, &[request]));
+    assert_eq!((newest[0].0, oldest[0].0), (OTHER, HOLDER));
+}
+
+#[test]
+fn closing_a_scope_withdraws_the_responses_that_were_not_sent() {
+    let router = &mut create_merging_forwarder(true);
+    deliver_merged(router, REQUESTER, Kind::Request, &[1]);
+    deliver_merged(router, HOLDER, Kind::Response, &[10]);
+    let request = encode_message(get_route(OTHER), Kind::Request, &[1]);
+    router.handle_message(NOW, OTHER, &request).unwrap();
+    router.close_merged_scope(MERGEABLE.scope);
+    assert_eq!(
+        take_messages(router),
+        [REQUESTER, OTHER, HOLDER].map(|link| (link, Kind::Close))
+    );
 }

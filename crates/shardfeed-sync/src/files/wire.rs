@@ -15,8 +15,16 @@ const MAX_CONTROL_BODY_BYTES: usize = 192;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RouteId(pub [u8; 16]);
 
+impl RouteId {
+    /// Whether the encoded `message` is a response on this route.
+    pub fn is_own_response(self, message: &[u8]) -> bool {
+        decode_message(message)
+            .is_ok_and(|(route, kind, _)| (route, kind) == (self, Kind::Response))
+    }
+}
+
 /// Where to look for a file.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Scope {
     /// On relays and on the devices of this user.
     Author(UserId),
@@ -26,9 +34,44 @@ pub enum Scope {
     Broadcast,
 }
 
+/// Which part of its [`Scope`] a query visits.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reach {
+    /// All of it.
+    All,
+    /// The path to the sender's relay, the other relays, and an author's devices.
+    Relays,
+    /// Only the receiver.
+    Neighbour,
+}
+
+/// The part of a query that forwarders read.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct QueryHeader {
+    /// Where to look.
+    pub scope: Scope,
+    /// How far to look.
+    pub reach: Reach,
+    /// Whether the bodies are the same on every route to this file. See [`FileRouter::merge_query`](super::FileRouter::merge_query).
+    pub is_mergeable: bool,
+    /// Whether a user waits for the file. Its first responses then precede backlog.
+    pub is_urgent: bool,
+}
+
+impl From<Scope> for QueryHeader {
+    fn from(scope: Scope) -> Self {
+        Self {
+            scope,
+            reach: Reach::All,
+            is_mergeable: false,
+            is_urgent: false,
+        }
+    }
+}
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Kind {
-    Query { scope: Scope, hop_count: u8 },
+    Query { header: QueryHeader, hop_count: u8 },
     Offer,
     Request,
     Response,

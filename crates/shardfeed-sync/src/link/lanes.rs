@@ -81,6 +81,24 @@ impl SendLanes {
         Ok(())
     }
 
+    /// Drops the messages of `priority` that match and of which nothing has been sent.
+    pub(super) fn discard_messages(
+        &mut self,
+        priority: Priority,
+        is_match: impl Fn(Protocol, &[u8]) -> bool,
+    ) {
+        let lane = &mut self.lanes[priority as usize];
+        let mut is_started = lane.offset > 0;
+        lane.messages.retain(|message| {
+            let is_kept =
+                std::mem::take(&mut is_started) || !is_match(message.protocol, &message.bytes);
+            if !is_kept {
+                lane.queued_bytes -= message.bytes.len().max(1);
+            }
+            is_kept
+        });
+    }
+
     /// Moves fragments down to `lowest_priority` into `record` until it has `max_bytes`.
     pub(super) fn fill_record(
         &mut self,
@@ -99,6 +117,7 @@ impl SendLanes {
             let is_eligible = |priority: Priority| {
                 let index = priority as usize;
                 priority <= lowest_priority
+                    && numbers[index] != u64::MAX
                     && numbers[..index]
                         .iter()
                         .all(|number| *number > numbers[index])

@@ -210,6 +210,15 @@ impl Link {
         self.lanes.push_message(priority, protocol, message)
     }
 
+    /// Drops the queued messages of `priority` that match, unless a part of one has been sent.
+    pub fn discard_messages(
+        &mut self,
+        priority: Priority,
+        is_match: impl Fn(Protocol, &[u8]) -> bool,
+    ) {
+        self.lanes.discard_messages(priority, is_match);
+    }
+
     /// Returns the optional frames that the peer accepts. There are none during the handshake.
     pub fn get_peer_features(&self) -> Features {
         self.peer_release

@@ -30,17 +30,21 @@ impl Router {
         let channel = self
             .find_scope_channel(scope)
             .and_then(|channel| self.channels.get(channel));
-        let parent = match scope {
-            Scope::Channel(tag) => {
-                (self.uplinks.find_uplink(&ChannelName::Private(tag))).map(|uplink| uplink.link)
-            }
-            _ => self.get_uplink_link(),
-        };
         channel
             .into_iter()
             .flat_map(|channel| channel.state.iter_links())
             .map(|(link, _)| link)
-            .chain(parent)
+            .chain(self.get_scope_parent(scope))
+    }
+
+    /// Returns the parent link of the tree in which `scope` is searched.
+    pub fn get_scope_parent(&self, scope: Scope) -> Option<LinkId> {
+        match scope {
+            Scope::Channel(tag) => {
+                (self.uplinks.find_uplink(&ChannelName::Private(tag))).map(|uplink| uplink.link)
+            }
+            _ => self.get_uplink_link(),
+        }
     }
 
     /// Whether the forwarding limit allows `byte_count` more bytes; if so, counts them.

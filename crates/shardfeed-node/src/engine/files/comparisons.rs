@@ -669,6 +669,7 @@ impl Engine {
             let source = Source {
                 audience: Audience::Mirrors(group_id),
                 blob_id,
+                masked_id: None,
                 author: None,
             };
             self.files.comparisons.active_fetches.insert(blob_id);

@@ -9,7 +9,7 @@ use shardfeed_core::{BlobId, Instant, UserId};
 use shardfeed_sync::LinkId;
 use shardfeed_sync::files::{MAX_WINDOW, RouteId};
 
-use super::message::{Audience, Codec};
+use super::message::{Audience, Codec, MaskedId};
 use crate::app::attachments::LocalCopy;
 
 /// How long a search lasts.
@@ -19,6 +19,8 @@ const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
 /// The wait for a response. It doubles each time that it expires, so the slowest links work too.
 const RESPONSE_TIMEOUT_MIN: Duration = Duration::from_secs(30);
 const RESPONSE_TIMEOUT_MAX: Duration = Duration::from_secs(120);
+/// After this many failures in a row, a download's queries are no longer merged with those of other nodes.
+const MERGED_FAILURE_COUNT_MAX: u32 = 2;
 /// The most bytes that wait for the reader, and that one step reads from the disk.
 pub(super) const BUFFER_BYTES_MAX: usize = 1 << 20;
 
@@ -28,6 +30,8 @@ pub(super) struct Source {
     pub(super) audience: Audience,
     /// The id in queries.
     pub(super) blob_id: BlobId,
+    /// Set if `blob_id` is an alias that a member has asked this mirror to keep.
+    pub(super) masked_id: Option<MaskedId>,
     pub(super) author: Option<UserId>,
 }
 
@@ -37,6 +41,7 @@ pub(super) struct OwnRoute {
     pub(super) codec: Codec,
     /// Set if the route leads to a mirror's copy.
     pub(super) seal: Option<BlobSeal>,
+    pub(super) is_mergeable: bool,
 }
 
 pub(super) struct Search {
@@ -70,6 +75,8 @@ pub(super) struct Download {
     pub(super) failed_links: Vec<LinkId>,
     /// How often a mirror has answered without the valid block, since the last valid one from a mirror.
     pub(super) mirror_failure_count: u32,
+    /// The failures of merged routes since the last valid block from one: without a seal, and with one.
+    merged_failure_counts: [u32; 2],
     /// The bytes that have yet to reach `buffer`.
     range: Range<u64>,
     buffer: Vec<u8>,
@@ -86,9 +93,13 @@ pub(super) struct Download {
 
 impl Download {
     pub(super) fn new(mut copy: LocalCopy, source: Source, range: Range<u64>) -> Self {
+        let is_available = copy.has_last_block();
+        let missing_block = copy.find_unrepaired_block();
         Self {
-            is_available: copy.has_last_block(),
-            missing_block: copy.find_unrepaired_block(),
+            is_available,
+            missing_block,
+            // A repair needs a holder of one particular block, which a mergeable query cannot name.
+            merged_failure_counts: [missing_block.map_or(0, |_| MERGED_FAILURE_COUNT_MAX); 2],
             copy,
             source,
             holder: Holder::Unneeded,
@@ -208,7 +219,8 @@ impl Download {
             return None;
         };
         let (block, requested_at) = transfer.pending.pop_front()?;
-        let (_, mut bytes) = transfer.route.codec.decode_body::<Block>(body)?;
+        let response = transfer.route.codec.decode_body::<Block>(body);
+        let (_, mut bytes) = response.filter(|(answered, _)| *answered == block)?;
         if let Some(seal) = &transfer.route.seal {
             self.copy.apply_seal(seal, block, &mut bytes);
         }
@@ -219,6 +231,9 @@ impl Download {
             return None;
         }
         transfer.progress_at = now;
+        if transfer.route.is_mergeable {
+            self.merged_failure_counts[usize::from(transfer.route.seal.is_some())] = 0;
+        }
         if transfer.route.seal.is_some() {
             self.mirror_failure_count = 0;
         }
@@ -230,6 +245,15 @@ impl Download {
     /// Records a failure of the holder, and returns whether the download may look for another.
     pub(super) fn record_failure(&mut self, now: Instant, is_route_lost: bool) -> bool {
         self.is_route_lost = is_route_lost;
+        if let Holder::Connected(Transfer { route, .. }) = &self.holder
+            && route.is_mergeable
+        {
+            // A forwarder would repeat an invalid block. After a lost route, all its requesters search at once.
+            self.merged_failure_counts[usize::from(route.seal.is_some())] += match is_route_lost {
+                true => 1,
+                false => MERGED_FAILURE_COUNT_MAX,
+            };
+        }
         match self.get_transfer() {
             // The members that have the block may be behind the same link.
             Some(transfer) if transfer.route.seal.is_some() && !is_route_lost => {
@@ -240,6 +264,11 @@ impl Download {
                 .extend(transfer.map(|transfer| transfer.link)),
         }
         now - *self.failed_at.get_or_insert(now) < RECOVERY_TIMEOUT + self.response_timeout
+    }
+
+    /// Whether the next query for the sealed or the plain copy may be merged with those of other nodes.
+    pub(super) fn can_merge(&self, is_sealed: bool) -> bool {
+        self.merged_failure_counts[usize::from(is_sealed)] < MERGED_FAILURE_COUNT_MAX
     }
 
     /// Whether the last holder has failed, and no other has delivered a block since.

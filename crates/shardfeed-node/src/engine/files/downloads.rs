@@ -7,20 +7,19 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use serde::Deserialize;
-use shardfeed_core::blob::{BLOCK_BYTES, BlobSeal, Block};
+use shardfeed_core::blob::{BLOCK_BYTES, Block};
 use shardfeed_core::{BlobId, GroupId, Instant, Topic, UserId};
 use shardfeed_store::BlobArea;
 use shardfeed_sync::LinkId;
-use shardfeed_sync::files::{MAX_WINDOW, RouteEvent, RouteId, Scope};
+use shardfeed_sync::files::{MAX_WINDOW, RouteEvent, RouteId};
 
-use super::download::{Download, Holder, OwnRoute, SEARCH_TIMEOUT, Source};
-use super::message::{Audience, Query};
+use super::download::{Download, Holder, SEARCH_TIMEOUT, Source};
+use super::message::Audience;
+use super::search::{Purpose, QUERY_INTERVAL_MIN};
 use crate::app::attachments::{EntryAddress, LocalCopy};
 use crate::engine::Engine;
 use crate::{Error, Reason, Result};
 
-/// The wait for an offer before the next query. It doubles up to [`SEARCH_TIMEOUT`].
-const QUERY_INTERVAL_MIN: Duration = Duration::from_secs(1);
 /// A link's window shrinks while responses take longer than this, which keeps queues short.
 const TARGET_LATENCY: Duration = Duration::from_secs(1);
 const LINK_WINDOW_MIN: usize = 2;
@@ -55,7 +54,7 @@ pub struct FileChunk {
     pub bytes: Vec<u8>,
 }
 
-type DownloadId = u64;
+pub(super) type DownloadId = u64;
 type Reply = Box<dyn FnOnce(Result<FileChunk>) + Send>;
 
 enum Consumer {
@@ -86,7 +85,7 @@ struct Job {
 #[derive(Default)]
 pub(super) struct Downloads {
     jobs: BTreeMap<DownloadId, Job>,
-    routes: BTreeMap<RouteId, DownloadId>,
+    pub(super) routes: BTreeMap<RouteId, DownloadId>,
     link_windows: BTreeMap<LinkId, usize>,
     last_id: DownloadId,
 }
@@ -236,6 +235,7 @@ impl Engine {
                 None => Audience::Public,
             },
             blob_id,
+            masked_id: None,
             author: location.author,
         };
         let download = Download::new(self.open_copy(blob_id, group_id), source, 0..0);
@@ -469,97 +469,12 @@ impl Engine {
             self.replace_holder(download, true)?;
             download.read_local_blocks();
         }
-        let may_broadcast = matches!(job.consumer, Consumer::Reader { .. });
-        self.advance_search(id, download, may_broadcast, oldest_request_time)
+        let purpose = match job.consumer {
+            Consumer::Reader { .. } => Purpose::Opened,
+            Consumer::Storage { .. } => Purpose::Kept,
+        };
+        self.advance_search(id, download, purpose, oldest_request_time)
             .map(|()| true)
-    }
-
-    fn advance_search(
-        &mut self,
-        id: DownloadId,
-        download: &mut Download,
-        may_broadcast: bool,
-        oldest_request_time: Option<Instant>,
-    ) -> Result<()> {
-        let (now, source) = (self.app.now, download.source);
-        let Some(block) = download.get_needed_block() else {
-            return Ok(());
-        };
-        if matches!(download.holder, Holder::Unneeded) {
-            download.start_search(now);
-        }
-        let Holder::Searching(search) = &mut download.holder else {
-            return Ok(());
-        };
-        if search.expires_at <= now {
-            // The offer may be queued behind the response to an earlier request.
-            if oldest_request_time.is_none_or(|requested_at| requested_at > search.started_at) {
-                return Err(create_unreachable_error(source.blob_id));
-            }
-            search.expires_at = now + QUERY_INTERVAL_MIN;
-        }
-        if search.next_query_at > now {
-            return Ok(());
-        }
-        let is_broadcast = may_broadcast && !search.query_count.is_multiple_of(2);
-        let scope = source
-            .author
-            .filter(|_| !is_broadcast)
-            .map_or(Scope::Broadcast, Scope::Author);
-        let excluded_links = std::mem::take(&mut download.failed_links);
-        let mirror = self.find_sealed_copy(source, search.query_count)?;
-        // A mirror offers first, also if it cannot tell that its copy is damaged.
-        let mirror = mirror
-            .filter(|_| search.query_count >= download.mirror_failure_count)
-            .map(|(group_id, seal)| (Audience::Mirrors(group_id), seal.derive_alias(), Some(seal)));
-        for (audience, blob_id, seal) in [(source.audience, source.blob_id, None)]
-            .into_iter()
-            .chain(mirror)
-        {
-            let query = match audience {
-                Audience::Mirrors(_) if blob_id == download.copy.get_blob_id() => {
-                    Query::FetchSealed { blob_id, block }
-                }
-                _ => Query::Fetch { blob_id, block },
-            };
-            let (route, codec) = self.start_query(audience, scope, &query, &excluded_links)?;
-            self.files.downloads.routes.insert(route, id);
-            search.routes.push(OwnRoute {
-                id: route,
-                codec,
-                seal,
-            });
-        }
-        let interval = QUERY_INTERVAL_MIN * 2_u32.saturating_pow(search.query_count);
-        search.next_query_at = now + interval.min(SEARCH_TIMEOUT);
-        search.query_count += 1;
-        Ok(())
-    }
-
-    /// Returns the group and the seal of a mirror's copy. If several messages name the file,
-    /// successive values of `query_count` try each.
-    fn find_sealed_copy(
-        &mut self,
-        source: Source,
-        query_count: u32,
-    ) -> Result<Option<(GroupId, BlobSeal)>> {
-        let mut references = self.app.list_blob_references(source.blob_id)?;
-        let mut has_mirror = |group_id| {
-            (self.app.list_mirror_ids(group_id)).is_ok_and(|mirrors| !mirrors.is_empty())
-                && self.get_group_access(Audience::Mirrors(group_id)).is_ok()
-        };
-        references.retain(|reference| reference.entry.get_group_id().is_some_and(&mut has_mirror));
-        let source_group_id = source.audience.get_group_id().filter(|id| has_mirror(*id));
-        let mut item = match references.iter().cycle().nth(query_count as usize) {
-            Some(reference) => self.app.get_shown_entry(reference.entry)?,
-            None => None,
-        };
-        if let (None, Some(group_id)) = (&item, source_group_id) {
-            item = self.app.reference_branch_file(group_id, source.blob_id)?;
-        }
-        Ok(item.and_then(|item| {
-            (item.log.get_group_id()).zip(self.app.derive_blob_seal(&item, source.blob_id))
-        }))
     }
 
     /// Fills the window of each link. The job with the fewest pending requests goes first.
@@ -625,6 +540,6 @@ fn select_request<'a>(jobs: &'a mut [&mut Job]) -> Option<(&'a mut Job, Block)> 
     requests.min_by_key(|(job, _)| (job.download.count_pending(), job.requested_at))
 }
 
-fn create_unreachable_error(blob_id: BlobId) -> Error {
+pub(super) fn create_unreachable_error(blob_id: BlobId) -> Error {
     Reason::FileUnavailable.to_error(format!("no reachable peer holds blob {blob_id}"))
 }

@@ -6,7 +6,7 @@ use shardfeed_core::codec::{Reader, decode_value, encode_value, write_bytes};
 use shardfeed_core::crypto::{open_deterministic, seal_deterministic};
 use shardfeed_core::group::Author;
 use shardfeed_core::{BlobId, GroupId, LogId, Secret, UserId};
-use shardfeed_sync::files::RouteId;
+use shardfeed_sync::files::{FileTag, RouteId};
 
 use crate::app::attachments::{Keeper, ReaderTag};
 
@@ -30,10 +30,11 @@ impl Audience {
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(super) enum Query {
-    /// Asks for a holder of `block` and of the file's last block. Requests then name blocks.
+    /// Asks for a holder of `block` and of the file's last block. Requests then name blocks. An alias may
+    /// be followed by a [`MaskedId`].
     Fetch { blob_id: BlobId, block: Block },
     /// Asks for a node that will keep the file. One request follows, and its response names
-    /// the keeper once the copy is durable, or none if a mirror has no room for it.
+    /// the keeper once the copy is durable, or none if a mirror has no room for it. An alias is followed by a [`MaskedId`].
     Keep(KeepQuery),
     /// Like `Fetch`, between mirrors. They know a sealed copy by its id and not by its alias.
     FetchSealed { blob_id: BlobId, block: Block },
@@ -71,19 +72,52 @@ pub(super) enum KeepTarget {
     Mirror(UserId),
 }
 
+/// The id of a private file, masked so that only members can read it. It follows the alias in a query,
+/// because only the author can find a file by its alias.
+pub(super) type MaskedId = [u8; 32];
+
+/// Masks or unmasks the id of the file with `alias`.
+pub(super) fn apply_id_mask(member_key: &Secret, alias: BlobId, id: [u8; 32]) -> [u8; 32] {
+    let mask = member_key.compute_mac("file id mask", &alias.0);
+    std::array::from_fn(|index| id[index] ^ mask.0[index])
+}
+
 /// Encodes and decodes the bodies of one route.
-#[derive(Clone, PartialEq)]
+#[derive(Clone)]
 pub(super) struct Codec {
     pub(super) audience: Audience,
+    /// The key of the epoch in which the route started.
+    pub(super) group_key: Option<Secret>,
     key: Option<Secret>,
 }
 
 impl Codec {
-    /// Derives a key for this route alone, so that forwarders cannot match two transfers of a file.
+    /// Derives a key for this route alone, so that forwarders cannot match it with another transfer.
     pub(super) fn new(audience: Audience, group_key: Option<&Secret>, route: RouteId) -> Self {
+        Self::derive(audience, group_key, "file route key", &route.0)
+    }
+
+    /// Creates the codec of all mergeable queries, which makes those for one file equal.
+    pub(super) fn for_mergeable_queries(audience: Audience, group_key: Option<&Secret>) -> Self {
+        Self::derive(audience, group_key, "file query key", &[])
+    }
+
+    /// Returns the codec of the requests and responses that follow a mergeable query.
+    pub(super) fn bind_to_file(&self, tag: FileTag) -> Self {
+        let group_key = self.group_key.as_ref();
+        Self::derive(self.audience, group_key, "file block key", &tag.0.0)
+    }
+
+    fn derive(
+        audience: Audience,
+        group_key: Option<&Secret>,
+        label: &'static str,
+        context: &[u8],
+    ) -> Self {
         Self {
             audience,
-            key: group_key.map(|key| key.derive_secret("file route key", &route.0)),
+            group_key: group_key.cloned(),
+            key: group_key.map(|key| key.derive_secret(label, context)),
         }
     }
 

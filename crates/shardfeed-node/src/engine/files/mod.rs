@@ -7,6 +7,7 @@ mod inventory;
 mod message;
 mod replication;
 mod routes;
+mod search;
 mod serve;
 mod tasks;
 mod topic_sizes;
@@ -73,12 +74,16 @@ impl Engine {
         if self.reload_at.is_some() {
             return;
         }
+        self.files.routes.router.set_relay(self.app.config.is_relay);
         log_failure("review attachments", self.app.handle_attachments_timeout());
         match self.app.delete_released_files() {
             Ok(blob_ids) => self.cancel_downloads(&blob_ids),
             Err(error) => tracing::error!(%error, "cannot delete unused files"),
         }
         self.files.routes.router.handle_timeout(self.app.now);
+        if self.files.routes.router.poll_timeout() == Some(Instant::ZERO) {
+            self.close_outdated_scopes();
+        }
         log_failure("compare inventories", self.advance_comparisons());
         log_failure("query topic sizes", self.query_topic_sizes());
         loop {
@@ -120,6 +125,7 @@ impl Engine {
                 } => {
                     self.transmit_file_message(route, link, priority, message, is_forwarded);
                 }
+                FileOutput::DiscardResponses(link) => self.discard_responses(route, link),
                 FileOutput::Event(event) => {
                     has_events = true;
                     self.handle_route_event(route, event);

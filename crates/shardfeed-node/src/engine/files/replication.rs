@@ -8,7 +8,7 @@ use std::time::Duration;
 use shardfeed_core::blob::BlobSeal;
 use shardfeed_core::{BlobId, GroupId, Instant, Topic};
 use shardfeed_store::BlobArea;
-use shardfeed_sync::files::{RouteEvent, RouteId, Scope};
+use shardfeed_sync::files::{QueryHeader, Reach, RouteEvent, RouteId, Scope};
 use shardfeed_sync::{LinkId, LinkKind, PeerInfo};
 
 use super::download::Source;
@@ -406,6 +406,7 @@ impl Engine {
             let source = Source {
                 audience,
                 blob_id,
+                masked_id: None,
                 author: Some(author),
             };
             copy.set_damaged_block(self.app.get_damaged_block(blob_id)?);
@@ -431,12 +432,14 @@ impl Engine {
         {
             return Err(Error::Conflict("no relay is reachable".into()));
         }
+        let mut masked_id = None;
         let (audience, blob_id) = match (
             target,
             group_id.zip(self.app.derive_blob_seal(&item, blob_id)),
         ) {
             (KeepTarget::Mirror(_), Some((group_id, seal))) => {
                 let alias = seal.derive_alias();
+                masked_id = self.mask_id(group_id, alias, blob_id.0);
                 self.files
                     .replication
                     .tasks
@@ -453,13 +456,27 @@ impl Engine {
             log_id,
             sequence,
         });
-        let (route, codec) = self.start_query(audience, Scope::Author(author), &query, &[])?;
+        let header = QueryHeader {
+            // A mirror is nearly always a relay, and the group's other subscribers are many.
+            reach: match target {
+                KeepTarget::Mirror(_) if failure_count == 0 => Reach::Relays,
+                _ => Reach::All,
+            },
+            ..Scope::Author(author).into()
+        };
+        let query = self.encode_query(
+            audience,
+            header,
+            &query,
+            masked_id.as_slice().as_flattened(),
+        )?;
+        self.send_query(&query, &[]);
         let timeout =
             (OFFER_TIMEOUT_MIN * 2_u32.saturating_pow(failure_count)).min(OFFER_TIMEOUT_MAX);
         Ok(Some(Attempt::Keep {
             target,
-            route,
-            codec,
+            route: query.route,
+            codec: query.codec,
             offer_deadline: Some(self.app.now + timeout),
         }))
     }

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rand::RngExt;
 use shardfeed_core::{GroupId, PeerKey, Secret, Subscription, Topic};
-use shardfeed_sync::files::{FileRouter, RouteId, Scope};
-use shardfeed_sync::link::Protocol;
-use shardfeed_sync::{LinkId, PeerInfo, Priority, TokenBucket};
+use shardfeed_sync::files::{FileRouter, FileTag, QueryHeader, Reach, RouteId, Scope};
+use shardfeed_sync::link::{Link, Protocol};
+use shardfeed_sync::{LinkId, Locality, PeerInfo, Priority, TokenBucket};
 
 use super::message::{Audience, Codec, Query};
 use crate::app::Service;
@@ -23,6 +23,38 @@ const MAX_CONTROL_QUEUE_BYTES: usize = 128 * 1024;
 const BROADCAST_COPIES_PER_SECOND: u64 = 100;
 const BROADCAST_BURST_COPIES: u64 = 10_000;
 
+/// The priorities of urgent responses and of the others.
+const RESPONSE_PRIORITIES: [Priority; 2] = [Priority::CatchUp, Priority::File];
+
+/// A query of this node that has yet to be sent.
+pub(super) struct OwnQuery {
+    pub(super) route: RouteId,
+    pub(super) header: QueryHeader,
+    pub(super) body: Vec<u8>,
+    /// For the route's requests and responses.
+    pub(super) codec: Codec,
+}
+
+fn create_query_codec(
+    audience: Audience,
+    group_key: Option<&Secret>,
+    route: RouteId,
+    header: QueryHeader,
+) -> Codec {
+    match header.is_mergeable {
+        true => Codec::for_mergeable_queries(audience, group_key),
+        false => Codec::new(audience, group_key, route),
+    }
+}
+
+/// Returns an upper bound of the bytes of the responses that are queued on `link`.
+fn count_response_bytes(link: &Link) -> usize {
+    (RESPONSE_PRIORITIES
+        .map(|priority| link.get_queued_bytes(priority))
+        .iter())
+    .sum()
+}
+
 pub(super) struct Routes {
     pub(super) router: FileRouter,
     /// The links to relays, with the relay's key if this node chose it.
@@ -31,12 +63,15 @@ pub(super) struct Routes {
     /// An upper bound of each link's queued file bytes, and their sum.
     queued_bytes: BTreeMap<LinkId, usize>,
     total_queued_bytes: usize,
+    /// The scopes of this node's groups in which the router has merged files, each with the epoch's mirror key.
+    merged_groups: BTreeMap<Scope, (GroupId, Secret)>,
 }
 
 impl Default for Routes {
     fn default() -> Self {
         Self {
             router: FileRouter::default(),
+            merged_groups: BTreeMap::new(),
             relay_links: BTreeMap::new(),
             broadcast_tokens: TokenBucket::new(BROADCAST_COPIES_PER_SECOND, BROADCAST_BURST_COPIES),
             queued_bytes: BTreeMap::new(),
@@ -100,9 +135,10 @@ impl Engine {
         })
     }
 
-    pub(super) fn create_codec(&mut self, audience: Audience, route: RouteId) -> Result<Codec> {
-        let key = self.get_group_access(audience)?.map(|(_, key)| key);
-        Ok(Codec::new(audience, key.as_ref(), route))
+    /// Whether the epoch of `codec` is still the current one.
+    pub(super) fn is_codec_current(&mut self, codec: &Codec) -> bool {
+        (self.get_group_access(codec.audience))
+            .is_ok_and(|access| access.map(|(_, key)| key) == codec.group_key)
     }
 
     /// Sends `query` on a new route: in the group's channel, or in `public_scope` if it has no group.
@@ -113,20 +149,94 @@ impl Engine {
         query: &Query,
         excluded_links: &[LinkId],
     ) -> Result<(RouteId, Codec)> {
+        let own_query = self.encode_query(audience, public_scope.into(), query, &[])?;
+        self.send_query(&own_query, excluded_links);
+        Ok((own_query.route, own_query.codec))
+    }
+
+    /// Encodes `query` and then `suffix` for a new route. A group's channel replaces the scope of `header`.
+    pub(super) fn encode_query(
+        &mut self,
+        audience: Audience,
+        mut header: QueryHeader,
+        query: &Query,
+        suffix: &[u8],
+    ) -> Result<OwnQuery> {
         let route = RouteId(self.app.rng.random());
         let (scope, key) = self.get_group_access(audience)?.unzip();
-        let (scope, codec) = (
-            scope.unwrap_or(public_scope),
-            Codec::new(audience, key.as_ref(), route),
-        );
-        let mut links = self.select_query_links(scope, true);
+        header.scope = scope.unwrap_or(header.scope);
+        let mut codec = create_query_codec(audience, key.as_ref(), route, header);
+        let body = codec.encode_body(query, suffix);
+        if header.is_mergeable {
+            codec = codec.bind_to_file(FileTag::from_query(header.scope, &body));
+        }
+        Ok(OwnQuery {
+            route,
+            header,
+            body,
+            codec,
+        })
+    }
+
+    /// Opens the route of `query` and sends it.
+    pub(super) fn send_query(&mut self, query: &OwnQuery, excluded_links: &[LinkId]) {
+        let (route, header) = (query.route, query.header);
+        (self.files.routes.router).open_route(self.app.now, route, header);
+        let mut links = self.select_query_links(header, true);
         links.retain(|link| !excluded_links.contains(link));
-        let body = codec.encode_body(query, &[]);
-        self.files
-            .routes
-            .router
-            .start_query(self.app.now, route, scope, &body, &links);
-        Ok((route, codec))
+        if header.is_mergeable && !self.app.config.is_relay {
+            // A neighbour that lacks the file would only repeat the query that this device sends to its relay.
+            let reach = Reach::Neighbour;
+            let neighbour_header = QueryHeader { reach, ..header };
+            let mut neighbours = self.select_query_links(neighbour_header, true);
+            neighbours.retain(|link| !excluded_links.contains(link) && !links.contains(link));
+            self.pass_query(route, neighbour_header, &query.body, &neighbours, false);
+        }
+        self.pass_query(route, header, &query.body, &links, false);
+    }
+
+    /// Sends the query of `route` to `links`, or merges it. Returns the route that carries it there, if any.
+    pub(super) fn pass_query(
+        &mut self,
+        route: RouteId,
+        header: QueryHeader,
+        body: &[u8],
+        links: &[LinkId],
+        is_intercepted: bool,
+    ) -> Option<RouteId> {
+        if !header.is_mergeable {
+            (self.files.routes.router).forward_query(route, header, body, links, is_intercepted);
+            return Some(route);
+        }
+        if !self.files.routes.merged_groups.contains_key(&header.scope)
+            && let Some(group_id) = self.find_scope_group(header.scope)
+        {
+            // A node whose channel has yet to follow its epoch forwards nothing in it.
+            let (_, key) = self.get_group_access(Audience::Mirrors(group_id)).ok()??;
+            (self.files.routes.merged_groups).insert(header.scope, (group_id, key));
+        }
+        let ids = (route, RouteId(self.app.rng.random()));
+        (self.files.routes.router)
+            .merge_query(self.app.now, ids, header, body, links, is_intercepted)
+            .then_some(ids.1)
+    }
+
+    /// Drops the merged responses of each epoch that has ended, which a removed member could still request.
+    pub(super) fn close_outdated_scopes(&mut self) {
+        let mut groups = std::mem::take(&mut self.files.routes.merged_groups);
+        if !groups.is_empty() {
+            let scopes = BTreeSet::from_iter(self.files.routes.router.iter_merged_scopes());
+            groups.retain(|scope, _| scopes.contains(scope));
+        }
+        groups.retain(|scope, (group_id, key)| {
+            let access = self.get_group_access(Audience::Mirrors(*group_id));
+            let is_current = matches!(access, Ok(Some((_, current))) if current == *key);
+            if !is_current {
+                self.files.routes.router.close_merged_scope(*scope);
+            }
+            is_current
+        });
+        self.files.routes.merged_groups = groups;
     }
 
     /// Returns the tag of the control channel of this user's own devices. It never changes, and a device
@@ -140,18 +250,21 @@ impl Engine {
         }
     }
 
-    /// Returns `None` if the query is malformed or this node lacks its key.
+    /// Returns the route's codec, the query and the bytes that follow it, or `None` if the query is malformed or
+    /// this node lacks its key.
     pub(super) fn open_query(
         &mut self,
         route: RouteId,
-        scope: Scope,
+        header: QueryHeader,
         body: &[u8],
-    ) -> Option<(Codec, Query)> {
+    ) -> Option<(Codec, Query, Vec<u8>)> {
+        let scope = header.scope;
         let audiences = match scope {
             Scope::Channel(tag) if Some(tag) == self.get_own_channel_tag() => {
                 let codec = Codec::new(Audience::Public, None, route);
-                let (query, _) = codec.decode_body(body)?;
-                return matches!(query, Query::ReaderInventory(_)).then_some((codec, query));
+                let (query, suffix) = codec.decode_body(body)?;
+                return matches!(query, Query::ReaderInventory(_))
+                    .then_some((codec, query, suffix));
             }
             Scope::Channel(_) => {
                 let group_id = self.find_scope_group(scope)?;
@@ -160,8 +273,16 @@ impl Engine {
             _ => vec![Audience::Public],
         };
         audiences.into_iter().find_map(|audience| {
-            let codec = self.create_codec(audience, route).ok()?;
-            codec.decode_body(body).map(|(query, _)| (codec, query))
+            let key = self.get_group_access(audience).ok()?.map(|(_, key)| key);
+            let codec = create_query_codec(audience, key.as_ref(), route, header);
+            match codec.decode_body(body)? {
+                (query, suffix) if !header.is_mergeable => Some((codec, query, suffix)),
+                (query @ Query::Fetch { .. }, suffix) => {
+                    let tag = FileTag::from_query(scope, body);
+                    Some((codec.bind_to_file(tag), query, suffix))
+                }
+                _ => None,
+            }
         })
     }
 
@@ -179,7 +300,52 @@ impl Engine {
         }
     }
 
-    pub(super) fn select_query_links(&mut self, scope: Scope, is_own_query: bool) -> Vec<LinkId> {
+    pub(super) fn select_query_links(
+        &mut self,
+        header: QueryHeader,
+        is_own_query: bool,
+    ) -> Vec<LinkId> {
+        let scope = header.scope;
+        let links = match header.reach {
+            Reach::All => self.select_scope_links(scope, is_own_query),
+            Reach::Relays if !matches!(scope, Scope::Channel(_)) => {
+                self.select_scope_links(scope, false)
+            }
+            Reach::Relays => {
+                let mut links = BTreeSet::from_iter(self.router.iter_scope_links(scope));
+                let topic = self.find_scope_group(scope).map(Topic::Group);
+                links.extend(
+                    topic
+                        .iter()
+                        .flat_map(|topic| self.replicator.list_sharing_links(topic)),
+                );
+                links.retain(|link| self.files.routes.relay_links.contains_key(link));
+                links.extend(self.router.get_scope_parent(scope));
+                links
+            }
+            Reach::Neighbour if is_own_query => {
+                let mut links = match self.find_scope_group(scope).map(Topic::Group) {
+                    Some(topic) => BTreeSet::from_iter(self.replicator.list_sharing_links(&topic)),
+                    None => BTreeSet::from_iter(self.connections.list_links()),
+                };
+                links.retain(|link| self.is_lan_link(*link));
+                links
+            }
+            Reach::Neighbour => BTreeSet::new(),
+        };
+        // Failing to queue one copy would close the route on every link.
+        links
+            .into_iter()
+            .filter(|link| self.has_file_queue_capacity(*link, Priority::Interactive))
+            .collect()
+    }
+
+    pub(super) fn is_lan_link(&self, link: LinkId) -> bool {
+        (self.connections.get_peer(link))
+            .is_some_and(|peer| !peer.kind.is_peer_relay() && peer.locality == Locality::Local)
+    }
+
+    fn select_scope_links(&mut self, scope: Scope, is_own_query: bool) -> BTreeSet<LinkId> {
         let mut links: BTreeSet<_> = self.router.iter_scope_links(scope).collect();
         let (topic, is_for_all_links) = match scope {
             // A device also asks its neighbours, which may have fetched the file already.
@@ -205,11 +371,18 @@ impl Engine {
         } else if !matches!(scope, Scope::Channel(_)) {
             links.extend(self.files.routes.relay_links.keys());
         }
-        // Failing to queue one copy would close the route on every link.
         links
-            .into_iter()
-            .filter(|link| self.has_file_queue_capacity(*link, Priority::Interactive))
-            .collect()
+    }
+
+    /// Drops the unsent responses of the closed `route`.
+    pub(super) fn discard_responses(&mut self, route: RouteId, link: LinkId) {
+        if let Some(state) = self.links.get_link_mut(link) {
+            for priority in RESPONSE_PRIORITIES {
+                state.discard_messages(priority, |protocol, message| {
+                    protocol == Protocol::File && route.is_own_response(message)
+                });
+            }
+        }
     }
 
     /// Queues a message of `route` on its link, or closes the route if a limit is reached.
@@ -238,7 +411,7 @@ impl Engine {
             return false;
         };
         let result = state.send_message(priority, Protocol::File, message);
-        let queued_bytes = state.get_queued_bytes(Priority::File);
+        let queued_bytes = count_response_bytes(state);
         self.files.routes.total_queued_bytes += queued_bytes;
         self.files.routes.total_queued_bytes -= self
             .files
@@ -251,14 +424,15 @@ impl Engine {
 
     fn has_file_queue_capacity(&mut self, link: LinkId, priority: Priority) -> bool {
         let get_queued_bytes = |link| {
-            self.links
-                .get_link(link)
-                .map_or(0, |state| state.get_queued_bytes(priority))
+            self.links.get_link(link).map_or(0, |state| match priority {
+                Priority::Interactive => state.get_queued_bytes(priority),
+                _ => count_response_bytes(state),
+            })
         };
         if self.connections.get_peer(link).is_none() {
             return false;
         }
-        if priority != Priority::File {
+        if priority == Priority::Interactive {
             return get_queued_bytes(link) < MAX_CONTROL_QUEUE_BYTES;
         }
         if self.files.routes.total_queued_bytes >= MAX_TOTAL_QUEUE_BYTES {

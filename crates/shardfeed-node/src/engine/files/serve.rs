@@ -1,13 +1,13 @@
 //! Answers or forwards the queries of other nodes.
 
 use shardfeed_core::blob::{BlobSeal, Block};
-use shardfeed_core::{BlobId, Topic};
+use shardfeed_core::{BlobId, GroupId, Topic};
 use shardfeed_store::BlobArea;
-use shardfeed_sync::files::{RouteEvent, RouteId, Scope};
+use shardfeed_sync::files::{QueryHeader, RouteEvent, RouteId, Scope};
 
 use super::comparisons::InventoryScope;
 use super::download::Source;
-use super::message::{Audience, Codec, KeepQuery, KeepTarget, Query};
+use super::message::{Audience, Codec, KeepQuery, KeepTarget, MaskedId, Query, apply_id_mask};
 use crate::Result;
 use crate::app::attachments::{
     EntryAddress, Keeper, LocalCopy, MAX_REPLICA_BYTES, OWN_DEVICE_TAG, ReaderRelation, ReaderTag,
@@ -33,7 +33,7 @@ enum Role {
     /// Caches the public blocks that pass through, so that their holder uploads them only once.
     Cache,
     /// Offered to keep the file, and waits for the request.
-    Candidate(KeepQuery, EntryAddress),
+    Candidate(KeepQuery, EntryAddress, Option<MaskedId>),
     /// Fetches the file, and responds once it is durable.
     Keeper(Topic),
 }
@@ -41,7 +41,7 @@ enum Role {
 impl Engine {
     pub(super) fn handle_served_event(&mut self, route: RouteId, event: RouteEvent) {
         let served = match (event, self.files.served.remove(&route)) {
-            (RouteEvent::Query(scope, body), _) => self.handle_query(route, scope, &body),
+            (RouteEvent::Query(header, body), _) => self.handle_query(route, header, &body),
             (RouteEvent::Message(body), Some(served)) => {
                 let served = self.handle_served_message(route, served, &body);
                 if served.is_none() {
@@ -87,16 +87,17 @@ impl Engine {
         event: RouteEvent,
     ) {
         if let RouteEvent::Message(body) = event
-            && self
-                .create_codec(codec.audience, route)
-                .is_ok_and(|current| current == codec)
+            && self.is_codec_current(&codec)
             && let Some((request, _)) = codec.decode_body(&body)
             && let Ok(page) = self.answer_inventory_request(scope, &request)
         {
             let channel_tag = (self.get_own_channel_tag())
                 .filter(|_| matches!(scope, InventoryScope::Topic(Topic::User(_))));
             let response = codec.encode_body(&page, channel_tag.as_slice().as_flattened());
-            self.files.routes.router.send_response(route, &response);
+            self.files
+                .routes
+                .router
+                .send_response(self.app.now, route, &response);
             self.files.served_inventories.insert(route, (codec, scope));
         } else {
             self.files.routes.router.close_route(route);
@@ -117,11 +118,17 @@ impl Engine {
         }
     }
 
-    fn handle_query(&mut self, route: RouteId, scope: Scope, body: &[u8]) -> Option<ServedRoute> {
-        let mut intercepted = None;
-        match self.open_query(route, scope, body) {
-            Some((codec, Query::Fetch { blob_id, block })) => {
-                let (mut copy, seal) = self.open_requested_copy(codec.audience, blob_id);
+    fn handle_query(
+        &mut self,
+        route: RouteId,
+        header: QueryHeader,
+        body: &[u8],
+    ) -> Option<ServedRoute> {
+        let (scope, mut intercepted) = (header.scope, None);
+        match self.open_query(route, header, body) {
+            Some((codec, Query::Fetch { blob_id, block }, suffix)) => {
+                let (mut copy, seal) = (self.open_masked_copy(codec.audience, blob_id, &suffix))
+                    .unwrap_or_else(|| self.open_requested_copy(codec.audience, blob_id));
                 let is_complete = !matches!(codec.audience, Audience::Mirrors(_))
                     || seal.is_some()
                     || copy.read_durable_size().is_some();
@@ -143,7 +150,7 @@ impl Engine {
                     });
                 }
             }
-            Some((codec, Query::Keep(query))) => {
+            Some((codec, Query::Keep(query), suffix)) => {
                 let (mut copy, _) = self.open_requested_copy(codec.audience, query.blob_id);
                 if let Some(entry) = locate_entry(scope, codec.audience, &query)
                     && let Ok(Some(_)) = self.admit_copy(codec.audience, &query, entry, &mut copy)
@@ -152,7 +159,7 @@ impl Engine {
                     return Some(ServedRoute {
                         codec,
                         copy,
-                        role: Role::Candidate(query, entry),
+                        role: Role::Candidate(query, entry, suffix.try_into().ok()),
                     });
                 }
                 // The author's own relay will accept once it has the entry, which spares the backhaul.
@@ -160,7 +167,7 @@ impl Engine {
                     return None;
                 }
             }
-            Some((codec, Query::FetchSealed { blob_id, block })) => {
+            Some((codec, Query::FetchSealed { blob_id, block }, _)) => {
                 let mut copy =
                     LocalCopy::for_sealed_id(self.app.store.get_blobs().clone(), blob_id);
                 if let Audience::Mirrors(group_id) = codec.audience
@@ -178,7 +185,7 @@ impl Engine {
                     });
                 }
             }
-            Some((codec, Query::Inventory(keeper))) => {
+            Some((codec, Query::Inventory(keeper), _)) => {
                 if let Some(topic) = find_topic(scope, codec.audience)
                     && matches!(keeper, Keeper::Relay(_) | Keeper::Mirror(_))
                     && keeper == self.app.get_local_keeper(topic)
@@ -190,14 +197,14 @@ impl Engine {
                     return None;
                 }
             }
-            Some((codec, Query::ReaderInventory(tag))) => {
+            Some((codec, Query::ReaderInventory(tag), _)) => {
                 if let Ok(Some(scope)) = self.find_reader_scope(scope, tag) {
                     self.files.routes.router.accept_query(self.app.now, route);
                     self.files.served_inventories.insert(route, (codec, scope));
                     return None;
                 }
             }
-            Some((codec, Query::MemberInventory { keeper, author })) => {
+            Some((codec, Query::MemberInventory { keeper, author }, _)) => {
                 if let Audience::Members(group_id) = codec.audience
                     && self.app.get_own_keeper(group_id) == Keeper::Member(keeper)
                 {
@@ -213,6 +220,7 @@ impl Engine {
                     byte_count_max,
                     include_files,
                 },
+                _,
             )) if scope == Scope::Author(self.app.get_user_id()) => {
                 log_failure(
                     "measure the public logs",
@@ -220,14 +228,12 @@ impl Engine {
                 );
                 return None;
             }
-            Some((_, Query::TopicSize { .. })) | None => {}
+            Some((_, Query::TopicSize { .. }, _)) | None => {}
         }
-        let links = self.select_query_links(scope, false);
-        self.files
-            .routes
-            .router
-            .forward_query(route, scope, body, &links, intercepted.is_some());
-        intercepted
+        let links = self.select_query_links(header, false);
+        let onward_route = self.pass_query(route, header, body, &links, intercepted.is_some());
+        self.files.served.extend(onward_route.zip(intercepted));
+        None
     }
 
     /// Returns the inventory with which this device answers for the reader with `tag`, if it does.
@@ -242,6 +248,39 @@ impl Engine {
         Ok(Some(
             topic.map_or(InventoryScope::Empty, InventoryScope::Topic),
         ))
+    }
+
+    /// Masks or unmasks the id of the file with `alias`. Returns `None` unless this node is a member.
+    pub(super) fn mask_id(
+        &mut self,
+        group_id: GroupId,
+        alias: BlobId,
+        id: [u8; 32],
+    ) -> Option<[u8; 32]> {
+        let (_, key) = self.get_group_access(Audience::Members(group_id)).ok()??;
+        Some(apply_id_mask(&key, alias, id))
+    }
+
+    /// Opens a member's copy of the file that a query names by `alias` and `masked_id`.
+    fn open_masked_copy(
+        &mut self,
+        audience: Audience,
+        alias: BlobId,
+        masked_id: &[u8],
+    ) -> Option<(LocalCopy, Option<BlobSeal>)> {
+        let Audience::Mirrors(group_id) = audience else {
+            return None;
+        };
+        let blob_id = BlobId(self.mask_id(group_id, alias, masked_id.try_into().ok()?)?);
+        let mut copy = self.open_copy(blob_id, Some(group_id));
+        copy.read_block(Block::Header).ok()?;
+        let references = self.app.list_blob_references(blob_id).ok()?;
+        let seal = (references.iter())
+            .filter(|reference| reference.entry.topic == Topic::Group(group_id))
+            .filter_map(|reference| self.app.get_shown_entry(reference.entry).ok()?)
+            .filter_map(|item| self.app.derive_blob_seal(&item, blob_id))
+            .find(|seal| seal.derive_alias() == alias)?;
+        Some((copy, Some(seal)))
     }
 
     fn open_requested_copy(
@@ -269,7 +308,7 @@ impl Engine {
         body: &[u8],
     ) -> Option<ServedRoute> {
         // A removal starts a new epoch, which ends the routes of the old one.
-        if self.create_codec(served.codec.audience, route).ok()? != served.codec {
+        if !self.is_codec_current(&served.codec) {
             return None;
         }
         let (block, bytes) = match &served.role {
@@ -293,14 +332,17 @@ impl Engine {
                 }
                 (block, bytes)
             }
-            &Role::Candidate(query, entry) => {
-                let result = self.start_keeping(route, &mut served, &query, entry);
+            &Role::Candidate(query, entry, masked_id) => {
+                let result = self.start_keeping(route, &mut served, &query, entry, masked_id);
                 return result.is_ok_and(|is_started| is_started).then_some(served);
             }
             Role::Keeper(_) => return None,
         };
         let response = served.codec.encode_body(&block, &bytes);
-        self.files.routes.router.send_response(route, &response);
+        self.files
+            .routes
+            .router
+            .send_response(self.app.now, route, &response);
         Some(served)
     }
 
@@ -310,6 +352,7 @@ impl Engine {
         served: &mut ServedRoute,
         query: &KeepQuery,
         entry: EntryAddress,
+        masked_id: Option<MaskedId>,
     ) -> Result<bool> {
         let audience = served.codec.audience;
         let Some(reference) = self.admit_copy(audience, query, entry, &mut served.copy)? else {
@@ -343,6 +386,7 @@ impl Engine {
         let source = Source {
             audience,
             blob_id: query.blob_id,
+            masked_id,
             author,
         };
         let area = if reference.is_own {
@@ -388,10 +432,11 @@ impl Engine {
     }
 
     fn send_keeper(&mut self, route: RouteId, codec: &Codec, keeper: Option<Keeper>, tags: &[u8]) {
-        self.files
-            .routes
-            .router
-            .send_response(route, &codec.encode_body(&keeper, tags));
+        self.files.routes.router.send_response(
+            self.app.now,
+            route,
+            &codec.encode_body(&keeper, tags),
+        );
     }
 
     /// Returns the reference to save if this node is the query's target and has room for the file.

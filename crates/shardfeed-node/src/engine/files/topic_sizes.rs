@@ -133,7 +133,7 @@ impl Engine {
         match (event, sizes.offers.remove(&route)) {
             (RouteEvent::Connected(_), _) => router.send_request(now, route, &[]),
             (RouteEvent::Message(_), Some(byte_count)) => {
-                router.send_response(route, &codec.encode_body(&byte_count, &[]))
+                router.send_response(now, route, &codec.encode_body(&byte_count, &[]))
             }
             (RouteEvent::Message(body), None) => {
                 router.close_route(route);

@@ -113,7 +113,7 @@ impl Fixture {
         });
     }
 
-    fn start_download(&mut self, node: NodeIndex, file: &Attachment) -> Download {
+    pub(super) fn start_download(&mut self, node: NodeIndex, file: &Attachment) -> Download {
         let location = BlobLocation {
             author: Some(self.get_user_id(FOUNDER)),
             group_id: None,

@@ -16,6 +16,7 @@ mod devices;
 mod disputed_exclusions;
 mod duplicate_chats;
 mod file_budgets;
+mod file_crowds;
 mod file_damage;
 mod file_losses;
 mod file_uploads;
