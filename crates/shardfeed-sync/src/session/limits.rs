@@ -34,7 +34,7 @@ pub const MAX_ROWS_PER_MESSAGE: usize = 4_000_000;
 /// Sessions of one relay with relays that are not among its configured peers.
 pub const MAX_UNPINNED_RELAY_SESSIONS: usize = 64;
 /// Bytes of encoded responses that a relay keeps for other devices. The least recently used are evicted.
-pub const MAX_RESPONSE_CACHE_BYTES: usize = 12 * 1024 * 1024;
+pub const MAX_RESPONSE_CACHE_BYTES: usize = 64 * 1024 * 1024;
 
 /// Heads per second that a peer can make this node read without any transfer resulting.
 pub const MAX_UNPRODUCTIVE_HEADS_PER_SECOND: usize = 100_000;

@@ -1,57 +1,144 @@
-//! A relay's encoded responses to cursor pulls. After an outage, all followers of a user request
-//! the same entries.
+//! A relay's encoded responses to its devices' pulls. After an outage, all followers of a user and all
+//! members of a mirrored group request the same entries.
 
 use std::sync::Arc;
 
 use hashlink::LruCache;
+use shardfeed_core::replica::LogRequest;
 use shardfeed_core::{Hash, Topic};
 
 use super::limits::MAX_RESPONSE_CACHE_BYTES;
 
 /// The memory of a cached response besides its batches.
-const ENTRY_OVERHEAD_BYTES: usize = 192;
+const ENTRY_OVERHEAD_BYTES: usize = 256;
+/// Beyond this, a topic's least recently used response is evicted.
+const MAX_RESPONSES_PER_TOPIC: usize = 32;
 
-/// Identifies a response. The relay's earlier states of a topic have distinct weights, so the
-/// difference identifies the requester's state whatever its cursor is.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(super) struct ResponseKey {
-    pub(super) topic: Topic,
+/// What a requester lacks of a topic.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Range {
+    /// The relay's earlier states of a topic have distinct weights, so the difference identifies the
+    /// requester's state whatever its cursor is.
+    WeightDifference(u32),
+    /// The hash of the requested logs.
+    Requests(Hash),
+}
+
+impl Range {
+    pub(super) fn from_requests(requests: &mut [LogRequest]) -> Self {
+        requests.sort_unstable_by_key(|request| request.log_id);
+        let mut hasher = blake3::Hasher::new();
+        for request in requests {
+            let sequence = request
+                .remote_sequence
+                .map_or(0, |known| u128::from(known) + 1);
+            hasher.update(&request.log_id.0);
+            hasher.update(&sequence.to_le_bytes());
+        }
+        Self::Requests(Hash(hasher.finalize().into()))
+    }
+}
+
+/// What, besides the range, determines the bytes of a response.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Variant {
+    /// The fingerprint of the shared subscription.
     pub(super) fingerprint: Hash,
-    pub(super) weight_difference: u32,
+    pub(super) is_packed: bool,
+    pub(super) has_excerpts: bool,
 }
 
 /// The batches of one response, in order.
 pub(super) type EncodedBatches = Arc<[Box<[u8]>]>;
 
+struct Response {
+    variant: Variant,
+    requests: Range,
+    /// Set once a cursor pull has led to `requests`.
+    alias: Option<Range>,
+    batches: EncodedBatches,
+}
+
 pub(super) struct ResponseCache {
-    responses: LruCache<ResponseKey, EncodedBatches>,
+    /// The most recently used response of a topic is last.
+    topics: LruCache<Topic, Vec<Response>>,
     size_bytes: usize,
 }
 
 impl Default for ResponseCache {
     fn default() -> Self {
         Self {
-            responses: LruCache::new_unbounded(),
+            topics: LruCache::new_unbounded(),
             size_bytes: 0,
         }
     }
 }
 
 impl ResponseCache {
-    pub(super) fn get_response(&mut self, key: &ResponseKey) -> Option<EncodedBatches> {
-        self.responses.get(key).cloned()
+    /// Returns the response for `range`, and makes it that of `alias` too.
+    pub(super) fn find_response(
+        &mut self,
+        topic: &Topic,
+        variant: Variant,
+        range: Range,
+        alias: Option<Range>,
+    ) -> Option<EncodedBatches> {
+        let responses = self.topics.get_mut(topic)?;
+        let index = responses.iter().rposition(|response| {
+            // The excerpts of a response of one batch would arrive no sooner than the rest.
+            let has_excerpts = variant.has_excerpts
+                && (response.variant.has_excerpts || response.batches.len() > 1);
+            (response.requests == range || response.alias == Some(range))
+                && response.variant
+                    == Variant {
+                        has_excerpts,
+                        ..variant
+                    }
+        })?;
+        responses[index..].rotate_left(1);
+        let response = responses.last_mut()?;
+        response.alias = alias.or(response.alias);
+        Some(response.batches.clone())
     }
 
-    /// Evicts the least recently used responses beyond [`MAX_RESPONSE_CACHE_BYTES`].
-    pub(super) fn insert_response(&mut self, key: ResponseKey, batches: EncodedBatches) {
+    /// Evicts the least recently used topics beyond [`MAX_RESPONSE_CACHE_BYTES`].
+    pub(super) fn insert_response(
+        &mut self,
+        topic: Topic,
+        variant: Variant,
+        (requests, alias): (Range, Option<Range>),
+        batches: EncodedBatches,
+    ) {
         self.size_bytes += compute_size(&batches);
-        if let Some(replaced) = self.responses.insert(key, batches) {
-            self.size_bytes -= compute_size(&replaced);
+        let mut responses = self.topics.remove(&topic).unwrap_or_default();
+        if responses.len() == MAX_RESPONSES_PER_TOPIC {
+            self.size_bytes -= compute_size(&responses.remove(0).batches);
         }
+        responses.reserve_exact(1);
+        responses.push(Response {
+            variant,
+            requests,
+            alias,
+            batches,
+        });
+        self.topics.insert(topic, responses);
         while self.size_bytes > MAX_RESPONSE_CACHE_BYTES
-            && let Some((_, evicted)) = self.responses.remove_lru()
+            && let Some((_, evicted)) = self.topics.remove_lru()
         {
-            self.size_bytes -= compute_size(&evicted);
+            self.release_responses(&evicted);
+        }
+    }
+
+    /// Drops the responses of `topic`, which may hold a deleted entry or be sealed under a replaced key.
+    pub(super) fn remove_topic(&mut self, topic: &Topic) {
+        if let Some(responses) = self.topics.remove(topic) {
+            self.release_responses(&responses);
+        }
+    }
+
+    fn release_responses(&mut self, responses: &[Response]) {
+        for response in responses {
+            self.size_bytes -= compute_size(&response.batches);
         }
     }
 }
@@ -62,24 +149,52 @@ pub(super) fn compute_size(batches: &[Box<[u8]>]) -> usize {
 
 #[cfg(test)]
 mod tests {
+    use shardfeed_core::UserId;
+
     use super::*;
 
+    const VARIANT: Variant = Variant {
+        fingerprint: Hash([0; 32]),
+        is_packed: false,
+        has_excerpts: false,
+    };
+    const RANGE: Range = Range::WeightDifference(1);
+
     #[test]
-    fn a_full_cache_evicts_the_least_recently_used_response() {
-        let keys = [1, 2, 3].map(|weight_difference| ResponseKey {
-            topic: Topic::User(Default::default()),
-            fingerprint: Hash::default(),
-            weight_difference,
-        });
+    fn a_full_cache_evicts_the_least_recently_used_topic() {
+        let topics = [1, 2, 3].map(|byte| Topic::User(UserId([byte; 32])));
         let batches: EncodedBatches = [vec![0; MAX_RESPONSE_CACHE_BYTES / 3].into()].into();
         let mut cache = ResponseCache::default();
-        cache.insert_response(keys[0], batches.clone());
-        cache.insert_response(keys[1], batches.clone());
-        cache.get_response(&keys[0]);
-        cache.insert_response(keys[2], batches);
+        cache.insert_response(topics[0], VARIANT, (RANGE, None), batches.clone());
+        cache.insert_response(topics[1], VARIANT, (RANGE, None), batches.clone());
+        cache.find_response(&topics[0], VARIANT, RANGE, None);
+        cache.insert_response(topics[2], VARIANT, (RANGE, None), batches);
         assert_eq!(
-            keys.map(|key| cache.get_response(&key).is_some()),
+            topics.map(|topic| cache.find_response(&topic, VARIANT, RANGE, None).is_some()),
             [true, false, true]
         );
+        topics.iter().for_each(|topic| cache.remove_topic(topic));
+        assert_eq!(cache.size_bytes, 0);
+    }
+
+    #[test]
+    fn only_a_short_response_without_excerpts_answers_a_pull_with_them() {
+        let topic = Topic::User(UserId::default());
+        let with_excerpts = Variant {
+            has_excerpts: true,
+            ..VARIANT
+        };
+        for (stored, requested, batch_count, is_expected) in [
+            (VARIANT, with_excerpts, 1, true),
+            (VARIANT, with_excerpts, 2, false),
+            (with_excerpts, VARIANT, 1, false),
+            (with_excerpts, with_excerpts, 2, true),
+        ] {
+            let mut cache = ResponseCache::default();
+            let batches = vec![Box::default(); batch_count].into();
+            cache.insert_response(topic, stored, (RANGE, None), batches);
+            let response = cache.find_response(&topic, requested, RANGE, None);
+            assert_eq!(response.is_some(), is_expected);
+        }
     }
 }

@@ -168,6 +168,8 @@ pub struct SyncCounters {
     pub pull_count: u64,
     /// Pulls that were repeated with exact heads because fingerprints still differed.
     pub exact_pull_count: u64,
+    /// Pulls that this node answered with batches that it had encoded for another one.
+    pub cached_response_count: u64,
     /// Additional round trips in which a peer asked for a longer summary.
     pub summary_retry_count: u64,
     /// Bytes of batches received from relays.

@@ -12,7 +12,7 @@ use shardfeed_node::engine::PeerSource;
 use shardfeed_node::testing::{Network, NodeIndex, PathConditions, format_address};
 use shardfeed_store::LogKind;
 
-use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY, RIGHT_RELAY};
+use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY, RIGHT_RELAY, read_text};
 use super::mirrors::create_mirrored_group;
 
 const ACCESS_LINK: PathConditions = PathConditions {
@@ -317,4 +317,46 @@ fn leaving_the_sibling_resets_no_control_session() {
             .run_until(Duration::from_secs(10), has_left_sibling)
     );
     assert_eq!(fixture.get_view(member).unwrap().mirror_ids, []);
+}
+
+#[test]
+fn mirror_encodes_a_backlog_once_and_again_after_a_deletion() {
+    let fixture = &mut Fixture::new(8);
+    create_mirrored_group(fixture, &[LEFT_RELAY]);
+    let members @ [first, second, writer, last] =
+        [LEFT_RELAY; 4].map(|relay| fixture.add_member(relay));
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    for member in members {
+        fixture.network.disconnect(member, LEFT_RELAY);
+    }
+    let long_text = String::from_iter(
+        (0..500_u64).map(|index| format!("{:016x}", index.wrapping_mul(0x9e37_79b9_7f4a_7c15))),
+    );
+    fixture.send_message(FOUNDER, &long_text);
+    fixture.send_message(FOUNDER, "kept");
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    // Returns whether the response came from the cache, and the bytes that the relay sent.
+    let catch_up = |fixture: &mut Fixture, member, texts: &[&str]| {
+        let initial = fixture.network.get_engine(LEFT_RELAY).get_traffic();
+        fixture.network.connect(member, LEFT_RELAY);
+        fixture.wait_for_texts(member, texts);
+        let traffic = fixture.network.get_engine(LEFT_RELAY).get_traffic();
+        (
+            traffic.sync.cached_response_count > initial.sync.cached_response_count,
+            traffic.bytes_sent - initial.bytes_sent,
+        )
+    };
+    assert!(!catch_up(fixture, first, &["history", &long_text, "kept"]).0);
+    assert!(catch_up(fixture, second, &["history", &long_text, "kept"]).0);
+    // This pull has a summary instead of a cursor.
+    fixture.send_message(writer, "own");
+    assert!(catch_up(fixture, writer, &["history", &long_text, "kept", "own"]).0);
+
+    let entries = fixture.list_entries(FOUNDER);
+    let deleted = entries.iter().find(|entry| read_text(entry) == long_text);
+    let entry_id = deleted.unwrap().entry_id;
+    fixture.call(FOUNDER, |app, _| app.delete_entry(entry_id));
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    let (is_cached, byte_count) = catch_up(fixture, last, &["history", "kept", "own"]);
+    assert!(!is_cached && byte_count < 4_000, "{byte_count} bytes");
 }

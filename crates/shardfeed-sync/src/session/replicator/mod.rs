@@ -222,6 +222,7 @@ impl Replicator {
         for change in changes {
             let topic = change.topic;
             self.node.prefetches.remove_topic(&topic);
+            self.node.response_cache.remove_topic(&topic);
             let mut committed = CommittedChange::new(change, live_topics.contains(&topic));
             for (id, target) in self.list_sessions(topic) {
                 let has_output = self.run_or_report(id, |session, node| {

@@ -54,6 +54,7 @@ impl Replicator {
                 }
             });
         }
+        self.node.response_cache.remove_topic(topic);
         self.node.excerpted_topics.remove(topic);
         self.node.urgent_topics.remove(topic);
         if let Some(LocalTopic {

@@ -17,7 +17,7 @@ use super::limits::{
 };
 use super::node::NodeState;
 use super::recency::has_timeline_entries;
-use super::response_cache::ResponseKey;
+use super::response_cache::{EncodedBatches, Range, Variant};
 use super::state::{Session, SessionKind, SharedTopic};
 use super::{Result, SessionError};
 use crate::Scheduler;
@@ -66,6 +66,17 @@ impl Responses {
             true => self.transfers.push_front(transfer),
             false => self.transfers.push_back(transfer),
         }
+    }
+
+    fn push_cached(
+        &mut self,
+        node: &mut NodeState,
+        mut transfer: Transfer,
+        batches: EncodedBatches,
+    ) {
+        node.counters.cached_response_count += 1;
+        transfer.encoded = (batches, 0);
+        self.push_transfer(transfer);
     }
 
     pub(super) fn has_urgent_transfer(&self) -> bool {
@@ -229,35 +240,48 @@ impl Session {
         let is_interactive = options.is_interactive || shared.is_interactive();
         let has_refusals = !options.refusals.is_empty();
         let mut transfer = Transfer::new(shared, digest, options);
-        let cache_key = match basis {
-            PullBasis::Cursor { weight_difference }
-                if self.kind == SessionKind::Downlink
-                    && topic.is_public()
-                    && transfer.options == PullOptions::default()
-                    && !is_interactive =>
-            {
-                Some(ResponseKey {
-                    topic,
-                    fingerprint,
-                    weight_difference,
-                })
+        let is_cacheable = self.kind == SessionKind::Downlink
+            && transfer.options == PullOptions::default()
+            && !is_interactive
+            && !is_exact;
+        let variant = Variant {
+            fingerprint,
+            is_packed: has_read_key && replica.has_read_key(&topic),
+            has_excerpts: include_excerpts,
+        };
+        let cursor_range = match basis {
+            PullBasis::Cursor { weight_difference } if is_cacheable => {
+                Some(Range::WeightDifference(weight_difference))
             }
             _ => None,
         };
-        if let Some(batches) = cache_key.and_then(|key| node.response_cache.get_response(&key)) {
-            transfer.encoded = (batches, 0);
-            self.responses.push_transfer(transfer);
+        let cache = &mut node.response_cache;
+        if let Some(batches) =
+            cursor_range.and_then(|range| cache.find_response(&topic, variant, range, None))
+        {
+            self.responses.push_cached(node, transfer, batches);
             return Ok(());
         }
 
         let initial_row_count = replica.get_read_row_count();
-        let Some((requests, mut difference)) =
+        let Some((mut requests, mut difference)) =
             self.plan_response(node, replica, shared, responder, basis)?
         else {
             self.outbox
                 .queue_topic_frame(shared.target, TopicFrame::Retry);
             return Ok(());
         };
+        let range = is_cacheable.then(|| Range::from_requests(&mut requests));
+        let cache = &mut node.response_cache;
+        if let Some(batches) =
+            range.and_then(|range| cache.find_response(&topic, variant, range, cursor_range))
+        {
+            transfer.is_requester_ahead =
+                difference.is_some_and(|difference| difference.is_requester_ahead());
+            transfer.read_row_count = replica.get_read_row_count().wrapping_sub(initial_row_count);
+            self.responses.push_cached(node, transfer, batches);
+            return Ok(());
+        }
         let mut export = replica.start_export(&shared.subscription, requests, is_exact)?;
         export.is_packed = has_read_key;
         if has_refusals {
@@ -296,15 +320,20 @@ impl Session {
         {
             self.outbox.queue_frame(&transfer.create_done_frame(&batch));
         } else {
-            let is_first_fetch = cache_key.is_none() && self.is_first_fetch(&export);
+            let is_first_fetch = cursor_range.is_none() && self.is_first_fetch(&export);
             self.is_circuit_source = self.kind == SessionKind::Circuit;
             transfer.is_extensible = transfer.options.recency.is_none() && self.is_join(&export);
             transfer.start_export(replica, export, is_first_fetch)?;
-            if let Some(key) = cache_key
+            if let Some(range) = range.filter(|_| !is_first_fetch)
                 && let Some(batches) =
                     transfer.encode_batches(replica, node.tuning.slow_message_bytes)?
             {
-                node.response_cache.insert_response(key, batches);
+                (node.response_cache).insert_response(
+                    topic,
+                    variant,
+                    (range, cursor_range),
+                    batches,
+                );
             }
             transfer.read_row_count = replica.get_read_row_count().wrapping_sub(initial_row_count);
             self.responses.push_transfer(transfer);
