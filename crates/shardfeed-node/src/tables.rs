@@ -84,6 +84,7 @@ pub(crate) const TABLE_LISTS: &[&[TableInfo]] = &[
     crate::engine::failover::moves::TABLES,
     crate::engine::forwarding_limit::TABLES,
     crate::engine::full_disk::TABLES,
+    crate::engine::introductions::TABLES,
     crate::engine::known_relays::TABLES,
     crate::engine::peers::TABLES,
     crate::engine::relay_info::TABLES,

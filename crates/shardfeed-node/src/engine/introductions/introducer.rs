@@ -49,6 +49,7 @@ struct Device {
     source: SocketAddr,
     request: Request,
     pending: Vec<Pending>,
+    has_probed_adjacent: bool,
 }
 
 /// The devices whose source addresses have one prefix.
@@ -101,18 +102,54 @@ impl Introducer {
             }
         }
         // A device with enough links still probes once, which joins separate clusters on one LAN.
-        let prefix = get_network_prefix(source);
-        for other in self.sample_devices(rng, link, source) {
-            if invites.len() < missing_count.max(1)
-                && self.networks[&prefix].probes.has_tokens(now)
-                && let Some(invite) =
-                    self.start_introduction(now, rng, [link, other], MAX_PENDING_COUNT_FOR_PROBE)
-            {
-                invites.push(invite);
-                (self.networks.entry(prefix))
-                    .and_modify(|network| network.probes.consume_tokens(now, 1));
-            }
+        let probe_count = missing_count.max(1).saturating_sub(invites.len());
+        invites.extend(self.start_probes(now, rng, link, probe_count));
+        invites
+    }
+
+    /// Introduces the device on `link` to up to `probe_count` others of its network: once to those
+    /// with the adjacent source ports, because a carrier NAT that allocates port blocks gives a
+    /// router's devices adjacent ports, and otherwise to random ones.
+    fn start_probes(
+        &mut self,
+        now: Instant,
+        rng: &mut SeededRng,
+        link: LinkId,
+        probe_count: usize,
+    ) -> Vec<Message> {
+        let Some(device) = self.devices.get_mut(&link) else {
+            return Vec::new();
+        };
+        let prefix = get_network_prefix(device.source);
+        let SourceNetwork { devices, probes } = &self.networks[&prefix];
+        if probe_count == 0 || !probes.has_tokens(now) {
+            return Vec::new();
         }
+        let own_index = devices.partition_point(|other| *other < (device.source.port(), link));
+        let mut indexes = Vec::new();
+        if !std::mem::replace(&mut device.has_probed_adjacent, true) {
+            indexes.extend([own_index.wrapping_sub(1), own_index + 1]);
+        }
+        // Random probes leave half of the bucket to adjacent ones, which succeed more often. Those of a
+        // device with enough links are mostly redundant, and need a bucket that has stayed half full.
+        let idle_duration = match device.request.linked.len() < TARGET_LINK_COUNT {
+            true => Duration::ZERO,
+            false => Duration::from_secs(1),
+        };
+        if probes.get_refill_deadline() + idle_duration <= now {
+            let sample_count = PROBE_SAMPLE_COUNT.min(devices.len());
+            indexes.extend(rand::seq::index::sample(rng, devices.len(), sample_count));
+        }
+        let others = Vec::from_iter(
+            indexes
+                .iter()
+                .filter_map(|index| Some(devices.get(*index)?.1)),
+        );
+        let start_probe =
+            |other| self.start_introduction(now, rng, [link, other], MAX_PENDING_COUNT_FOR_PROBE);
+        let invites = Vec::from_iter(others.into_iter().filter_map(start_probe).take(probe_count));
+        (self.networks.entry(prefix))
+            .and_modify(|network| network.probes.consume_tokens(now, invites.len() as u64));
         invites
     }
 
@@ -176,6 +213,7 @@ impl Introducer {
                 source,
                 request: Request::default(),
                 pending: Vec::new(),
+                has_probed_adjacent: false,
             }
         })
     }
@@ -192,21 +230,6 @@ impl Introducer {
         let iter_neighbours = |link| iter_mutual(link, |request| &request.linked);
         iter_mutual(link, |request| &request.remembered)
             .chain(iter_neighbours(link).flat_map(iter_neighbours))
-            .collect()
-    }
-
-    /// Returns the two devices with the adjacent source ports, because a carrier NAT that allocates
-    /// port blocks gives a router's devices adjacent ports, and then random ones. After a first link
-    /// all are random. A small network is listed whole.
-    fn sample_devices(&self, rng: &mut SeededRng, link: LinkId, source: SocketAddr) -> Vec<LinkId> {
-        let devices = &self.networks[&get_network_prefix(source)].devices;
-        let own_index = devices.partition_point(|other| *other < (source.port(), link));
-        let adjacent_indexes = [own_index.wrapping_sub(1), own_index + 1];
-        let is_isolated = self.devices[&link].request.linked.is_empty();
-        let sample_count = PROBE_SAMPLE_COUNT.min(devices.len());
-        (adjacent_indexes.into_iter().filter(|_| is_isolated))
-            .chain(rand::seq::index::sample(rng, devices.len(), sample_count))
-            .filter_map(|index| Some(devices.get(index)?.1))
             .collect()
     }
 

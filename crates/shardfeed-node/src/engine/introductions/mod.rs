@@ -19,10 +19,16 @@ use shardfeed_sync::{LinkId, LinkKind, PeerInfo, Priority, Role};
 
 use self::introducer::Introducer;
 pub use self::message::{Description, Signal};
-use self::message::{Message, get_key_prefix};
+use self::message::{KeyPrefix, Message, get_key_prefix};
 use self::requester::Requester;
 use super::connections::DialRequirements;
-use super::{AddressKind, Engine};
+use super::{AddressKind, Engine, log_failure};
+use crate::Result;
+
+shardfeed_store::define_tables! {
+    /// The devices to which this one had a WebRTC link, most recent first.
+    const NEARBY_KEYS: Table<(), Vec<KeyPrefix>> = ("volatile/nearby keys", Salvaged, Machine);
+}
 
 /// A device with fewer WebRTC links asks for the missing number.
 const TARGET_LINK_COUNT: usize = 3;
@@ -105,17 +111,29 @@ impl Engine {
     }
 
     pub(super) fn register_introduction_link(&mut self, link: LinkId, peer: &PeerInfo) {
-        if self.introductions.nearby_links.contains(&link) {
-            (self.introductions.requester).insert_link(
-                self.app.now,
-                link,
-                get_key_prefix(&peer.key),
-            );
-        } else if peer.kind == LinkKind::Uplink && self.dial_config.address_kind == AddressKind::Web
-        {
-            self.introductions.uplinks.insert(link);
-            self.introductions.requester.reset_backoff(self.app.now);
+        if self.dial_config.address_kind == AddressKind::Web {
+            let result = self.register_browser_link(link, peer);
+            log_failure("update the keys of nearby devices", result);
         }
+    }
+
+    fn register_browser_link(&mut self, link: LinkId, peer: &PeerInfo) -> Result<()> {
+        let (state, store, now) = (&mut self.introductions, &mut self.app.store, self.app.now);
+        let requester = &mut state.requester;
+        if requester.remembered.is_empty() {
+            requester.remembered = store.get_row(NEARBY_KEYS, &())?.unwrap_or_default();
+        }
+        if peer.kind == LinkKind::Uplink {
+            state.uplinks.insert(link);
+            requester.reset_backoff(now);
+        } else if state.nearby_links.contains(&link)
+            && requester.insert_link(now, link, get_key_prefix(&peer.key))
+            // A failed commit closes every link.
+            && !self.disk_probe.is_disk_full()
+        {
+            store.put_row(NEARBY_KEYS, &(), &requester.remembered)?;
+        }
+        Ok(())
     }
 
     pub(super) fn request_introductions(&mut self) {

@@ -5,8 +5,8 @@ use std::time::Duration;
 use rand::{RngExt, SeedableRng};
 use shardfeed_core::SeededRng;
 
+use super::message::Request;
 use super::message::tests::create_description;
-use super::message::{KeyPrefix, Request};
 use super::*;
 
 const TICK: Duration = Duration::from_millis(500);
@@ -133,6 +133,34 @@ fn devices_on_one_lan_form_one_cluster_with_their_first_requests() {
     let mut valley = Valley::new(8, 8, false);
     valley.run_for(Duration::from_secs(2));
     assert_eq!(valley.count_clusters(), 1);
+}
+
+#[test]
+fn valley_behind_one_address_finds_its_lans_at_a_bounded_rate_and_remembers_them() {
+    for (has_port_blocks, duration_s, max_cluster_count) in
+        [(true, 600, 200), (false, 4 * 3600, 900)]
+    {
+        let mut valley = Valley::new(4000, 40, has_port_blocks);
+        valley.run_for(Duration::from_secs(duration_s));
+        let (cluster_count, link_count) = (valley.count_clusters(), valley.links.len());
+        let failed_count = valley.introduction_count - link_count;
+        println!("{has_port_blocks}: {cluster_count} clusters, {failed_count} failed probes");
+        assert!(failed_count <= 100 + 25 * duration_s as usize);
+        assert!(
+            cluster_count <= max_cluster_count,
+            "{cluster_count} clusters"
+        );
+
+        valley.restart_devices();
+        valley.run_for(Duration::from_secs(6));
+        let (count, restored_count) = (valley.introduction_count, valley.count_clusters());
+        println!("restart: {restored_count} clusters, {count} introductions");
+        assert!(count <= 4 * 4000, "{count} introductions");
+        assert!(
+            restored_count <= max_cluster_count,
+            "{restored_count} clusters"
+        );
+    }
 }
 
 #[test]
