@@ -18,6 +18,7 @@ mod json_limits;
 mod metrics;
 mod mirrors;
 mod moderation;
+mod network;
 mod peers;
 mod qr_codes;
 mod routing;
@@ -103,6 +104,7 @@ fn create_api() -> ApiRouter {
         .merge(moderation::create_router())
         .merge(metrics::create_router())
         .merge(mirrors::create_router())
+        .merge(network::create_router())
         .merge(peers::create_router())
         .merge(social::create_router())
         .merge(status::create_router())

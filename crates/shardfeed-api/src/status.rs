@@ -31,6 +31,8 @@ struct StatusResponse {
     relay_web_address: Option<String>,
     /// Whether this device cannot link because another device has used its link code.
     is_link_code_used: bool,
+    /// Whether `/v1/network/suspend` is in effect.
+    is_sync_suspended: bool,
 }
 
 /// Get this node's ids, counts and peers.
@@ -45,12 +47,15 @@ async fn get_status(State(state): State<ApiState>) -> ApiResult<StatusResponse> 
         Ok((
             engine.find_relay_web_address(),
             engine.call(|app| app.is_link_code_used())?,
+            engine.is_sync_suspended(),
         ))
     };
-    let (relay_web_address, is_link_code_used) = state.node.call_engine(read_details).await?;
+    let (relay_web_address, is_link_code_used, is_sync_suspended) =
+        state.node.call_engine(read_details).await?;
     Ok(Json(StatusResponse {
         relay_web_address,
         is_link_code_used,
+        is_sync_suspended,
         replica_bytes_max: shardfeed_node::engine::MAX_REPLICA_BYTES,
         status: state.node.get_status().await?,
         peer_address,

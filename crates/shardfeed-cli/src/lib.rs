@@ -7,10 +7,12 @@ mod commands;
 mod daemon;
 mod demo;
 mod endpoint;
+mod link_listener;
 mod process;
 mod proxy;
 mod public_port;
 mod web_app;
+mod webrtc_port;
 
 pub use client::{Client, ClientError, MAX_PAGE_SIZE, Method, append_query, read_json};
 pub use commands::run_program;

@@ -35,6 +35,9 @@ pub(super) enum Command {
     /// List, add and remove peers
     #[command(subcommand)]
     Peer(PeerCommand),
+    /// Report a change of network, or suspend and resume syncing
+    #[command(subcommand)]
+    Network(NetworkCommand),
     /// Print change notifications as JSON lines until interrupted
     Events,
     /// Print Prometheus metrics
@@ -55,6 +58,20 @@ pub(super) enum PeerCommand {
         /// HOST:PORT
         address: PeerAddress,
     },
+}
+
+#[derive(Subcommand)]
+pub(super) enum NetworkCommand {
+    /// Dial disconnected peers at once, and replace the links that no longer answer
+    Change,
+    /// Send what is unsent, and close all links until a resume or a restart
+    Suspend {
+        /// How long to wait for what is unsent, at most 60000 [default: 5000]
+        #[arg(long, value_name = "MS")]
+        flush_timeout_ms: Option<u64>,
+    },
+    /// End a suspension, and dial all peers at once
+    Resume,
 }
 
 pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
@@ -89,6 +106,17 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
                 &client.delete(&format!("/v1/peers/{segment}"))?,
                 &format!("Removed {address}"),
             )
+        }
+        Command::Network(command) => {
+            let (name, body, text) = match command {
+                NetworkCommand::Change => ("change", json!({}), "Testing all links"),
+                NetworkCommand::Suspend { flush_timeout_ms } => {
+                    let body = json!({"flush_timeout_ms": flush_timeout_ms});
+                    ("suspend", body, "Suspended syncing")
+                }
+                NetworkCommand::Resume => ("resume", json!({}), "Resumed syncing"),
+            };
+            context.print_response(&client.post(&format!("/v1/network/{name}"), &body)?, text)
         }
         Command::Events => {
             for line in BufReader::new(client.send(Method::GET, "/v1/events", None, ())?).lines() {

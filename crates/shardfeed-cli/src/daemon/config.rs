@@ -14,10 +14,10 @@ use shardfeed_core::normalize_code;
 use shardfeed_node::{NodeConfig, app::groups::MirrorPolicy, engine::PeerAddress};
 
 pub(super) const CONFIG_FILE_NAME: &str = "config.toml";
-/// Where a node accepts peers unless `listen` is set.
-const DEFAULT_LISTEN_ADDRESS: &str = "0.0.0.0:7655";
-/// The same if `public_address` is an IPv6 address. It accepts IPv4 too.
-const DEFAULT_IPV6_LISTEN_ADDRESS: &str = "[::]:7655";
+/// Where a node accepts peers unless `listen` is set. It accepts IPv4 too.
+const DEFAULT_LISTEN_ADDRESS: &str = "[::]:7655";
+/// The same on a system without dual-stack sockets.
+const DEFAULT_IPV4_LISTEN_ADDRESS: &str = "0.0.0.0:7655";
 /// Where a node serves the API unless `api` is set. The web app's follow links name this address.
 pub(crate) const DEFAULT_API_ADDRESS: &str = "127.0.0.1:7656";
 
@@ -30,7 +30,7 @@ pub(crate) struct Config {
     #[arg(long)]
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub(crate) relay: bool,
-    /// Accept peers on this address; port 0 picks a free port [default: 0.0.0.0:7655, or [::]:7655 with an IPv6 --public-address]
+    /// Accept peers on this address, by TCP and by WebRTC over UDP; port 0 picks a free port [default: [::]:7655, for IPv6 and IPv4]
     #[arg(long, value_name = "ADDR")]
     #[serde(deserialize_with = "deserialize_normalized")]
     pub(crate) listen: Option<String>,
@@ -149,12 +149,12 @@ impl Config {
         Ok(address.is_some_and(|address| matches!(address.parse(), Ok(SocketAddr::V6(_)))))
     }
 
-    pub(crate) fn get_listen_address(&self) -> Result<&str> {
-        Ok(match &self.listen {
+    pub(crate) fn get_listen_address(&self) -> &str {
+        match &self.listen {
             Some(address) => address,
-            None if self.has_ipv6_public_address()? => DEFAULT_IPV6_LISTEN_ADDRESS,
-            None => DEFAULT_LISTEN_ADDRESS,
-        })
+            None if super::system::has_dual_stack() => DEFAULT_LISTEN_ADDRESS,
+            None => DEFAULT_IPV4_LISTEN_ADDRESS,
+        }
     }
 
     /// Checks the settings outside [`Self::to_node_config`] that would fail a start, without binding a port.
@@ -184,7 +184,7 @@ impl Config {
             .relay_info
             .public_addresses
             .extend(self.parse_public_address()?);
-        config.listen_address = Some(self.get_listen_address()?.to_owned());
+        config.listen_address = Some(self.get_listen_address().to_owned());
         config.discovery = !self.no_discovery;
         config.engine.app.is_relay = self.relay;
         config.engine.app.mirrors.policy = self.mirror_policy.unwrap_or_default();
@@ -242,15 +242,17 @@ mod tests {
         assert_eq!(file.merge(&options).unwrap(), expected);
     }
 
-    #[test]
-    fn default_listen_address_has_the_family_of_the_public_address() {
-        for (text, expected) in [
-            ("public_address = '[2001:db8::1]:80'", "[::]:7655"),
-            ("public_address = '192.0.2.1:80'", "0.0.0.0:7655"),
-            ("public_address = '[::1]:80'\nlisten = 'a:1'", "a:1"),
-        ] {
-            let config: Config = toml::from_str(text).unwrap();
-            assert_eq!(config.get_listen_address().unwrap(), expected);
+    #[tokio::test]
+    async fn default_listener_accepts_both_families_and_reports_plain_ipv4_sources() {
+        use shardfeed_node::runtime::{TcpTransport, Transport};
+        let address = Config::default().get_listen_address().replace("7655", "0");
+        let listener = TcpTransport::bind(&address).await.unwrap();
+        let port = listener.get_listen_address().unwrap().port();
+        let has_ipv6 = std::net::TcpListener::bind("[::1]:0").is_ok();
+        for host in ["127.0.0.1"].into_iter().chain(has_ipv6.then_some("::1")) {
+            let client = std::net::TcpStream::connect((host, port)).unwrap();
+            let (_, source) = listener.accept().await.unwrap();
+            assert_eq!(source, client.local_addr().unwrap().to_string());
         }
     }
 

@@ -29,7 +29,10 @@ pub(crate) use self::{
     config_file::ConfigFile,
     system::{create_data_directory, listen_for_termination, resolve_wildcard},
 };
-use crate::{Endpoint, endpoint::write_private_file, public_port::PublicPort, web_app};
+use crate::{
+    Endpoint, endpoint::write_private_file, link_listener::LinkListener, public_port::PublicPort,
+    web_app, webrtc_port::WebRtcPort,
+};
 
 /// How long requests in progress may take to finish after a termination signal.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
@@ -87,15 +90,24 @@ pub(crate) async fn run_node(data_directory: &Path, arguments: RunArguments) -> 
     let mut node_config = config.to_node_config(data_directory)?;
     node_config.engine.app.identity = arguments.read_identity_source()?;
     if config.listen.is_none() && !config.relay {
-        node_config.listen_address = Some(select_free_address(config.get_listen_address()?)?);
+        node_config.listen_address = Some(select_free_address(config.get_listen_address())?);
     }
-    let public_port = PublicPort::bind(&config).await?;
-    node_config.extra_listener = public_port.as_ref().map(PublicPort::get_link_listener);
+    let browser_links = Arc::new(LinkListener::default());
+    let public_port = PublicPort::bind(&config, browser_links.clone()).await?;
+    node_config.extra_listener = Some(browser_links.clone());
     node_config.engine.relay_info.web_address =
         public_port.as_ref().and_then(PublicPort::get_link_address);
     create_data_directory(data_directory)?;
     // The node locks the directory, so a second process fails here without touching api.json.
     let node = Node::start(node_config).await?;
+    // A browser does not use the loopback interface for WebRTC.
+    if let Some(address) = (node.get_listen_address()).filter(|address| !address.ip().is_loopback())
+    {
+        match WebRtcPort::bind(address, browser_links) {
+            Ok(port) => drop(tokio::spawn(port.serve_sessions())),
+            Err(error) => tracing::warn!(%address, %error, "cannot accept WebRTC on the UDP port"),
+        }
+    }
     let config_path =
         (arguments.config_path.clone()).unwrap_or_else(|| Config::get_default_path(data_directory));
     if let Err(error) = remove_staged_backups(data_directory) {

@@ -3,12 +3,13 @@
 use std::{
     env,
     io::{self, IsTerminal},
-    net::{Ipv4Addr, SocketAddr},
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
     path::Path,
     thread,
 };
 
 use anyhow::{Context, Result};
+use socket2::{Domain, Socket, Type};
 use tokio::sync::oneshot;
 
 use super::config::{Config, LogFormat};
@@ -83,17 +84,28 @@ pub(super) fn initialize_logging(config: &Config) -> Result<()> {
     Ok(())
 }
 
-/// Replaces a wildcard IP address with this machine's first non-loopback IPv4 address.
+/// Whether one socket can accept both IPv6 and IPv4.
+pub(super) fn has_dual_stack() -> bool {
+    Socket::new(Domain::IPV6, Type::STREAM, None).is_ok_and(|socket| {
+        let wildcard = SocketAddr::from((Ipv6Addr::UNSPECIFIED, 0));
+        socket.set_only_v6(false).is_ok() && socket.bind(&wildcard.into()).is_ok()
+    })
+}
+
+/// Replaces a wildcard IP address with this machine's first non-loopback address, preferring IPv4.
 pub(crate) fn resolve_wildcard(mut address: SocketAddr) -> SocketAddr {
     if address.ip().is_unspecified() {
         let interfaces = if_addrs::get_if_addrs().unwrap_or_default();
-        let usable = interfaces.iter().find(|interface| {
-            interface.ip().is_ipv4()
+        let usable = interfaces.iter().filter(|interface| {
+            (interface.ip().is_ipv4() || address.is_ipv6())
                 && interface.is_oper_up()
                 && !interface.is_loopback()
                 && !interface.is_link_local()
         });
-        address.set_ip(usable.map_or(Ipv4Addr::LOCALHOST.into(), |interface| interface.ip()));
+        let ip = usable
+            .map(|interface| interface.ip())
+            .min_by_key(IpAddr::is_ipv6);
+        address.set_ip(ip.unwrap_or(Ipv4Addr::LOCALHOST.into()));
     }
     address
 }

@@ -1,4 +1,4 @@
-//! Turns WebSockets into the byte streams of links. The node applies its limits to them as to TCP.
+//! Turns WebSockets into the byte streams of links.
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
@@ -11,9 +11,10 @@ use axum::extract::{State, WebSocketUpgrade};
 use axum::http::HeaderMap;
 use axum::response::Response;
 use futures_util::{SinkExt, StreamExt, TryStreamExt, future, stream};
-use shardfeed_node::runtime::{BoxedFuture, BoxedStream, Transport};
-use tokio::sync::{Mutex, mpsc};
+use shardfeed_node::runtime::BoxedStream;
 use tokio_util::io::{CopyToBytes, SinkWriter, StreamReader};
+
+use crate::link_listener::LinkListener;
 
 /// The largest message from a browser.
 const MAX_MESSAGE_BYTES: usize = 64 * 1024;
@@ -22,45 +23,10 @@ const SENT_MESSAGE_BYTES: usize = 1024;
 /// The messages of one write share system calls. A flush follows each write.
 const WRITE_BUFFER_BYTES: usize = 16 * 1024;
 const READ_BUFFER_BYTES: usize = 4 * 1024;
-const BACKLOG_LENGTH: usize = 4096;
 
 /// The other end of a request's TCP connection.
 #[derive(Clone, Copy)]
 pub(super) struct RemoteAddress(pub(super) SocketAddr);
-
-type Incoming = (BoxedStream, String);
-
-pub(super) struct LinkListener {
-    sender: mpsc::Sender<Incoming>,
-    receiver: Mutex<mpsc::Receiver<Incoming>>,
-}
-
-impl Default for LinkListener {
-    fn default() -> Self {
-        let (sender, receiver) = mpsc::channel(BACKLOG_LENGTH);
-        Self {
-            sender,
-            receiver: Mutex::new(receiver),
-        }
-    }
-}
-
-impl Transport for LinkListener {
-    fn dial<'a>(&'a self, _: &'a str) -> BoxedFuture<'a, BoxedStream> {
-        Box::pin(future::err(io::ErrorKind::Unsupported.into()))
-    }
-
-    fn accept(&self) -> BoxedFuture<'_, Incoming> {
-        Box::pin(async {
-            self.receiver
-                .lock()
-                .await
-                .recv()
-                .await
-                .ok_or(io::ErrorKind::BrokenPipe.into())
-        })
-    }
-}
 
 /// Any origin may connect, as any host may over TCP: the link authenticates itself.
 pub(super) async fn upgrade_request(
@@ -69,16 +35,14 @@ pub(super) async fn upgrade_request(
     headers: HeaderMap,
     upgrade: WebSocketUpgrade,
 ) -> Response {
-    let address = find_client_address(address, &headers).to_string();
+    let address = find_client_address(address, &headers);
     upgrade
         .max_message_size(MAX_MESSAGE_BYTES)
         .max_frame_size(MAX_MESSAGE_BYTES)
         .read_buffer_size(READ_BUFFER_BYTES)
         .write_buffer_size(WRITE_BUFFER_BYTES)
         .max_write_buffer_size(64 * MAX_MESSAGE_BYTES)
-        .on_upgrade(async move |socket| {
-            drop(listener.sender.try_send((convert_socket(socket), address)))
-        })
+        .on_upgrade(async move |socket| listener.push_stream(convert_socket(socket), address))
 }
 
 /// Only a reverse proxy on this machine is believed, and only in the address that it appended.

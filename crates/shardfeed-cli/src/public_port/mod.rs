@@ -18,9 +18,10 @@ use shardfeed_node::runtime::{BoxedStream, TcpTransport, Transport};
 use tokio::task::{AbortHandle, JoinSet};
 
 pub(crate) use self::app_files::MISSING_APP_MESSAGE;
-use self::links::{LinkListener, RemoteAddress};
+use self::links::RemoteAddress;
 use self::tls::Certificates;
 use crate::daemon::Config;
+use crate::link_listener::LinkListener;
 
 /// Where a reverse proxy reaches the port if only `web_url` is set.
 const DEFAULT_PROXIED_ADDRESS: &str = "127.0.0.1:7657";
@@ -36,7 +37,6 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 pub(crate) struct PublicPort {
     listener: TcpTransport,
     certificates: Option<Arc<Certificates>>,
-    links: Arc<LinkListener>,
     router: Router,
     url: String,
 }
@@ -50,7 +50,7 @@ impl PublicPort {
         );
         ensure!(
             config.tls_certificate.is_none() || config.web_listen.is_some(),
-            "tls_certificate needs web_listen, such as 0.0.0.0:8443"
+            "tls_certificate needs web_listen, such as [::]:8443"
         );
         let Some(text) = &config.web_url else {
             return Ok(None);
@@ -89,7 +89,7 @@ impl PublicPort {
     }
 
     /// Returns `None` unless `config` enables the port.
-    pub(crate) async fn bind(config: &Config) -> Result<Option<Self>> {
+    pub(crate) async fn bind(config: &Config, links: Arc<LinkListener>) -> Result<Option<Self>> {
         let url = Self::parse_url(config)?;
         let default_address = url.as_ref().map(|_| DEFAULT_PROXIED_ADDRESS);
         let Some(address) = config.web_listen.as_deref().or(default_address) else {
@@ -112,10 +112,9 @@ impl PublicPort {
         } else {
             "http"
         };
-        let links = Arc::new(LinkListener::default());
         let router = Router::new()
             .route("/link", get(links::upgrade_request))
-            .with_state(links.clone())
+            .with_state(links)
             .merge(app_files::create_router());
         let url = url.unwrap_or_else(|| {
             format!(
@@ -127,7 +126,6 @@ impl PublicPort {
         Ok(Some(Self {
             listener,
             certificates,
-            links,
             router,
             url,
         }))
@@ -142,11 +140,6 @@ impl PublicPort {
     pub(crate) fn get_link_address(&self) -> Option<String> {
         let code: PeerCode = self.url.parse().ok()?;
         code.get_address(AddressKind::Web).map(Into::into)
-    }
-
-    /// Returns the source of the links, for the node.
-    pub(crate) fn get_link_listener(&self) -> Arc<dyn Transport> {
-        self.links.clone()
     }
 
     /// Serves until it is dropped.

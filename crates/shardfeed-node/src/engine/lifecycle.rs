@@ -52,6 +52,11 @@ impl Engine {
         self.handle_network_change();
     }
 
+    /// Whether [`suspend`](Self::suspend) was called, and [`resume`](Self::resume) was not since.
+    pub fn is_sync_suspended(&self) -> bool {
+        self.lifecycle != Lifecycle::Running
+    }
+
     /// Whether [`suspend`](Self::suspend) has yet to close the links.
     pub fn is_flushing(&self) -> bool {
         matches!(self.lifecycle, Lifecycle::Flushing(_))

@@ -5,7 +5,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::pin::Pin;
 
-use socket2::SockRef;
+use socket2::{Domain, SockRef, Socket, Type};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -40,9 +40,14 @@ pub struct TcpTransport {
 }
 
 impl TcpTransport {
-    /// Listens on `address`.
+    /// Listens on `address`. The IPv6 wildcard accepts IPv4 too.
     pub async fn bind(address: &str) -> io::Result<Self> {
-        let listener = TcpListener::bind(address.trim()).await?;
+        let listener = match address.trim().parse() {
+            Ok(address @ SocketAddr::V6(_)) if address.ip().is_unspecified() => {
+                bind_dual_stack(address)?
+            }
+            _ => TcpListener::bind(address.trim()).await?,
+        };
         SockRef::from(&listener).listen(LISTEN_BACKLOG)?;
         Ok(Self {
             listener: Some(listener),
@@ -74,10 +79,23 @@ impl Transport for TcpTransport {
             let Some(listener) = &self.listener else {
                 return pending().await;
             };
-            let (stream, address) = listener.accept().await?;
+            let (stream, mut address) = listener.accept().await?;
+            address.set_ip(address.ip().to_canonical());
             Ok((configure_stream(stream)?, address.to_string()))
         })
     }
+}
+
+/// Windows, the BSDs and some Linux systems accept only IPv6 on such a socket by default.
+fn bind_dual_stack(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = Socket::new(Domain::IPV6, Type::STREAM, None)?;
+    socket.set_only_v6(false)?;
+    // On Windows the option would let another process take the port.
+    socket.set_reuse_address(cfg!(unix))?;
+    socket.set_nonblocking(true)?;
+    socket.bind(&address.into())?;
+    socket.listen(LISTEN_BACKLOG)?;
+    TcpListener::from_std(socket.into())
 }
 
 fn configure_stream(stream: TcpStream) -> io::Result<BoxedStream> {

@@ -9,7 +9,7 @@ use crate::{daemon::Config, public_port::PublicPort};
 
 pub(super) fn check_reachability(config: &Config) -> Result<Vec<Finding>> {
     let mut findings = Vec::new();
-    let listen_address = config.get_listen_address()?;
+    let listen_address = config.get_listen_address();
     if config.has_ipv6_public_address()? && matches!(listen_address.parse(), Ok(SocketAddr::V4(_)))
     {
         findings.push(Finding::warning(

@@ -88,7 +88,7 @@ pub(super) fn set_up_relay(context: &Context, overrides: Config) -> Result<()> {
 }
 
 fn get_public_address(config: &Config) -> Result<String> {
-    let listen = config.get_listen_address()?;
+    let listen = config.get_listen_address();
     let address = listen
         .to_socket_addrs()
         .ok()
