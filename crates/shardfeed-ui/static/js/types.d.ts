@@ -48,6 +48,7 @@ interface Status {
   peer_code: string | null;
   is_recovering: boolean;
   is_link_code_used: boolean;
+  is_sync_suspended: boolean;
   relay_web_address: string | null;
   replica_bytes_max: number;
   browser_app_url?: string | null;

@@ -111,6 +111,8 @@ export default {
   enterNewCode: "Enter a new code",
   enterOtherPhrase: "Enter another phrase",
   entryCount: "Entries",
+  errorCamera:
+    "The camera is not available. Allow this page to use it in the browser’s settings, or choose a photo of the code.",
   error_profile_link_as_address:
     "This link leads to a person, not to a relay. Ask the relay's operator for its code.",
   errorRelayConnection:
@@ -126,6 +128,8 @@ export default {
   errorFileChanged: "{name} was changed or deleted. Remove it here and attach it again.",
   errorFileCount: "You can attach at most {count} files.",
   errorFileSize: "{name} is larger than the limit of 1 GiB.",
+  errorInvalidPairingCode:
+    "This is another kind of code. Scan the one under “Connect to a nearby phone” on the other phone.",
   errorInvalidUser: "This is not a profile link. Scan the QR code or paste the whole link.",
   errorMicrophone:
     "The microphone is not available. Allow this page to use it in the browser’s settings.",
@@ -385,6 +389,7 @@ export default {
   missingPost: "This post was deleted or is not on this device.",
   more: "More",
   myCode: "My QR code",
+  nearbyPhone: "Nearby phone",
   network: "Network",
   newChat: "New chat",
   newGroup: "New group",
@@ -396,11 +401,24 @@ export default {
   notification_reply: "replied to you",
   notifications: "Activity",
   openConversation: "Open chat",
+  openTheirProfile: "Open their profile",
   otherLanguage: "简体中文",
+  pairNearby: "Connect to a nearby phone",
+  pairing_answer: "Now let the other phone scan this code.",
+  pairing_connected: "Connected. The phones sync while both apps stay open.",
+  pairing_connecting: "Connecting…",
+  pairing_failed:
+    "The phones did not connect. Both must be on the same Wi-Fi or hotspot, and some guest networks keep phones apart.",
+  pairing_no_network: "Join the same Wi-Fi or hotspot as the other phone. It needs no internet.",
+  pairing_offer:
+    "Open this screen on both phones, on the same Wi-Fi or hotspot. One of you scans first.",
+  pairing_scanning: "Point the camera at the code on the other phone.",
+  pairing_starting: "Preparing the code…",
   partnerBlocked:
     "You blocked this person. Their messages are hidden, and you cannot write to them.",
   partnerInvited: "The other person has not accepted yet.",
   partnerLeft: "The other person declined or left this chat.",
+  pauseSync: "Pause syncing",
   peerAddress: "Address",
   peerError_connection_lost: "The connection was lost. It is tried again by itself.",
   peerError_connection_refused:
@@ -496,6 +514,7 @@ export default {
   resetLinksHint: "Nobody can ask to join with a link that any member has shared so far.",
   restrictPosting: "Only admins write",
   restrictPostingHint: "Other members can still read, but cannot write.",
+  resumeSync: "Resume syncing",
   reviewDeletions: "Review deletions",
   reviewDeletionsHint:
     "A device that you revoked deleted messages of yours in this chat. Decide on each deletion before you leave.",
@@ -519,6 +538,7 @@ export default {
   save: "Save",
   saveOriginal: "Save original",
   savedWithoutFile: "A file is not on this device, and no other has confirmed it",
+  scanOtherPhone: "Scan their code",
   saved: "Only on this device",
   scanQrCode: "Scan a QR code",
   search: "Search",
@@ -544,6 +564,7 @@ export default {
   showNewest: "↓ Newest",
   showPhrase: "Show the phrase again",
   showUnread: "Unread: {count}",
+  startAgain: "Start again",
   stopMirroring: "Stop mirroring",
   stopMirroringHint:
     "This relay erases the group’s messages once a member or another mirror has them. Members who are away may then miss some until another member is online.",
@@ -566,6 +587,7 @@ export default {
   sync_notAdded: "Not added",
   sync_partitioned: "Synced nearby",
   syncFiles: "Files to fetch: {count}",
+  syncPaused: "Syncing is paused. What you write is saved and sent later.",
   syncProgress: "Syncing: {count} new",
   sync_offline: "Offline",
   sync_refused: "Refused",
