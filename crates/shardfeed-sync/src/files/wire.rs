@@ -43,6 +43,8 @@ pub enum Reach {
     Relays,
     /// Only the receiver.
     Neighbour,
+    /// The path to the phone that has claimed the file on this LAN.
+    Claimant,
 }
 
 /// The part of a query that forwarders read.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use shardfeed_core::blob::{BLOCK_BYTES, BlobSeal, Block, FANOUT};
 use shardfeed_core::{BlobId, Instant, UserId};
 use shardfeed_sync::LinkId;
-use shardfeed_sync::files::{MAX_WINDOW, RouteId};
+use shardfeed_sync::files::{FileTag, MAX_WINDOW, RouteId};
 
 use super::message::{Audience, Codec, MaskedId};
 use crate::app::attachments::LocalCopy;
@@ -44,12 +44,23 @@ pub(super) struct OwnRoute {
     pub(super) is_mergeable: bool,
 }
 
+/// Whether another phone on the LAN fetches the file.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Claim {
+    Unsent,
+    /// The answer is awaited until the search's `next_query_at`.
+    Sent(FileTag),
+    /// This node may use its relay.
+    Ended,
+}
+
 pub(super) struct Search {
     pub(super) routes: Vec<OwnRoute>,
     pub(super) started_at: Instant,
     pub(super) expires_at: Instant,
     pub(super) next_query_at: Instant,
     pub(super) query_count: u32,
+    pub(super) claim: Claim,
 }
 
 pub(super) struct Transfer {
@@ -199,6 +210,10 @@ impl Download {
             expires_at: recovery_end.unwrap_or_default().max(now + SEARCH_TIMEOUT),
             next_query_at: now,
             query_count: 0,
+            claim: match self.failed_at {
+                Some(_) => Claim::Ended,
+                None => Claim::Unsent,
+            },
         });
     }
 

@@ -182,13 +182,13 @@ impl Engine {
     pub(super) fn send_query(&mut self, query: &OwnQuery, excluded_links: &[LinkId]) {
         let (route, header) = (query.route, query.header);
         (self.files.routes.router).open_route(self.app.now, route, header);
-        let mut links = self.select_query_links(header, true);
+        let mut links = self.select_query_links(header, &query.body, true);
         links.retain(|link| !excluded_links.contains(link));
         if header.is_mergeable && !self.app.config.is_relay {
             // A neighbour that lacks the file would only repeat the query that this device sends to its relay.
             let reach = Reach::Neighbour;
             let neighbour_header = QueryHeader { reach, ..header };
-            let mut neighbours = self.select_query_links(neighbour_header, true);
+            let mut neighbours = self.select_query_links(neighbour_header, &query.body, true);
             neighbours.retain(|link| !excluded_links.contains(link) && !links.contains(link));
             self.pass_query(route, neighbour_header, &query.body, &neighbours, false);
         }
@@ -303,6 +303,7 @@ impl Engine {
     pub(super) fn select_query_links(
         &mut self,
         header: QueryHeader,
+        body: &[u8],
         is_own_query: bool,
     ) -> Vec<LinkId> {
         let scope = header.scope;
@@ -332,6 +333,10 @@ impl Engine {
                 links
             }
             Reach::Neighbour => BTreeSet::new(),
+            Reach::Claimant => BTreeSet::from_iter(
+                self.router
+                    .find_file_claimant(FileTag::from_query(scope, body)),
+            ),
         };
         // Failing to queue one copy would close the route on every link.
         links

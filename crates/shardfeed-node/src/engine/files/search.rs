@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use shardfeed_core::blob::{BlobSeal, Block};
 use shardfeed_core::{GroupId, Instant};
-use shardfeed_sync::files::{QueryHeader, Reach, Scope};
+use shardfeed_sync::files::{FileTag, QueryHeader, Reach, Scope};
 
-use super::download::{Download, Holder, OwnRoute, SEARCH_TIMEOUT, Source};
+use super::download::{Claim, Download, Holder, OwnRoute, SEARCH_TIMEOUT, Source};
 use super::downloads::{DownloadId, create_unreachable_error};
 use super::message::{Audience, Query};
 use super::routes::OwnQuery;
@@ -15,6 +15,9 @@ use crate::engine::Engine;
 
 /// The wait for an offer before the next query. It doubles up to [`SEARCH_TIMEOUT`].
 pub(super) const QUERY_INTERVAL_MIN: Duration = Duration::from_secs(1);
+/// The wait for the answer to a claim, and then for an offer from the claimant, which may still be searching.
+const CLAIM_TIMEOUT: Duration = Duration::from_secs(1);
+const CLAIMANT_TIMEOUT: Duration = Duration::from_secs(2);
 /// From this attempt on, an unmerged query follows the merged ones, which another node could have suppressed.
 const FIRST_UNMERGED_ATTEMPT: u32 = 2;
 
@@ -55,18 +58,39 @@ impl Engine {
             }
             search.expires_at = now + QUERY_INTERVAL_MIN;
         }
-        let attempt = search.query_count;
-        if search.next_query_at > now {
+        let (attempt, claim) = (search.query_count, search.claim);
+        if search.next_query_at > now
+            && !matches!(claim, Claim::Sent(tag) if self.router.is_file_claim_answered(tag))
+        {
             return Ok(());
         }
-        let queries = self.encode_fetch_queries(download, purpose, attempt, block)?;
+        let mut queries = self.encode_fetch_queries(download, purpose, attempt, block)?;
         let excluded_links = std::mem::take(&mut download.failed_links);
         let Holder::Searching(search) = &mut download.holder else {
             return Ok(());
         };
         let interval = QUERY_INTERVAL_MIN * 2_u32.saturating_pow(attempt);
-        search.query_count = attempt + 1;
+        (search.claim, search.query_count) = (Claim::Ended, attempt + 1);
         search.next_query_at = now + interval.min(SEARCH_TIMEOUT);
+        if let [(query, _)] = &mut queries[..]
+            && query.header.is_mergeable
+            && claim != Claim::Ended
+            && !self.app.config.is_relay
+        {
+            let tag = FileTag::from_query(query.header.scope, &query.body);
+            if claim == Claim::Unsent {
+                self.router.claim_file(now, tag);
+            }
+            if claim == Claim::Unsent && !self.router.is_file_claim_answered(tag) {
+                (search.claim, search.query_count) = (Claim::Sent(tag), attempt);
+                search.next_query_at = now + CLAIM_TIMEOUT;
+                return Ok(());
+            }
+            if self.router.find_file_claimant(tag).is_some() {
+                query.header.reach = Reach::Claimant;
+                (search.next_query_at, search.query_count) = (now + CLAIMANT_TIMEOUT, attempt);
+            }
+        }
         for (query, seal) in queries {
             self.send_query(&query, &excluded_links);
             self.files.downloads.routes.insert(query.route, id);

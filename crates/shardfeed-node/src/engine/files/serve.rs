@@ -230,7 +230,7 @@ impl Engine {
             }
             Some((_, Query::TopicSize { .. }, _)) | None => {}
         }
-        let links = self.select_query_links(header, false);
+        let links = self.select_query_links(header, body, false);
         let onward_route = self.pass_query(route, header, body, &links, intercepted.is_some());
         self.files.served.extend(onward_route.zip(intercepted));
         None

@@ -131,7 +131,6 @@ fn the_author_uploads_once_without_a_mirror() {
 }
 
 #[test]
-#[should_panic = "uplink_count <= 1.3"]
 fn phones_on_a_lan_fetch_each_photo_once() {
     for visibility in [Visibility::Group, Visibility::Public] {
         let mut fixture = create_mirrored_fixture(LEFT_RELAY);

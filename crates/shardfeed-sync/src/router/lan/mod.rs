@@ -6,6 +6,7 @@
 //!
 //! Nothing here is trusted: a phone that has waited too long fetches for itself.
 
+mod files;
 mod own;
 mod table;
 #[cfg(test)]
@@ -487,7 +488,7 @@ impl Router {
             ..
         }) = self.lan.rounds.get(&token)
         else {
-            if signal == ClaimSignal::Request {
+            if signal == ClaimSignal::Request && !files::is_file_token(&token) {
                 self.lan
                     .handle_signal(self.now, None, token, ClaimSignal::Reply(None));
             }
