@@ -10,7 +10,7 @@ const DIRECTORY_VARIABLE: &str = "SHARDFEED_BROWSER_ENGINE";
 const REQUIRED_VARIABLE: &str = "SHARDFEED_REQUIRE_BROWSER_APP";
 const ENGINE_NAME: &str = "engine_bg.wasm";
 /// The crates that are compiled into the engine.
-const ENGINE_CRATES: [&str; 6] = ["api", "core", "node", "store", "sync", "web"];
+const ENGINE_CRATES: [&str; 7] = ["api", "compression", "core", "node", "store", "sync", "web"];
 
 fn main() {
     for name in [DIRECTORY_VARIABLE, REQUIRED_VARIABLE] {

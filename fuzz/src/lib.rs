@@ -3,6 +3,7 @@
 mod author;
 mod batch;
 mod bundle;
+mod compression;
 mod feed;
 mod files;
 mod fixture;
@@ -63,6 +64,11 @@ pub const TARGETS: &[Target] = &[
     Target::new("batch", batch::import_batches, batch::create_seeds),
     Target::new("bundle", bundle::import_bundle, bundle::create_seeds),
     Target::new("code", text::parse_code, text::create_code_seeds),
+    Target::new(
+        "compression",
+        compression::convert_content,
+        compression::create_seeds,
+    ),
     Target::new("content", feed::index_content, feed::create_content_seeds),
     Target::new("cursor", feed::read_pages, feed::create_cursor_seeds),
     Target::new("entry", record::decode_entry, record::create_entry_seeds),

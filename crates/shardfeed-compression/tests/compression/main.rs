@@ -1,0 +1,5 @@
+//! Tests of the format and the model.
+
+mod properties;
+mod sizes;
+mod vectors;
