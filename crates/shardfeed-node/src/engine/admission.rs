@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use shardfeed_core::Instant;
 use shardfeed_sync::LinkId;
 
 /// The router messages of a link count as its declarations for this time after the handshake.
@@ -13,6 +14,32 @@ const MAX_LINK_BYTES: usize = 64 * 1024;
 const MAX_TOTAL_BYTES: usize = 64 << 20;
 /// What a waiting message occupies besides its bytes.
 const MESSAGE_OVERHEAD_BYTES: usize = 64;
+
+/// A device that returns from a sibling waits 1 s more for this many links that have queued input.
+const WAITING_LINKS_PER_SECOND: u32 = 256;
+/// The longest delay that a handshake can announce.
+const MAX_RETURN_DELAY: Duration = Duration::from_secs(15);
+
+/// Spreads the return of the devices that siblings serve, so that they do not all wait for admission.
+#[derive(Default)]
+pub(super) struct ReturnSchedule {
+    /// When the dials so far have had their intervals.
+    free_at: Instant,
+}
+
+impl ReturnSchedule {
+    /// Counts a dial, and returns how long its device should stay with a sibling if it has one.
+    pub(super) fn allocate_delay(
+        &mut self,
+        now: Instant,
+        interval: Duration,
+        waiting_link_count: usize,
+    ) -> Duration {
+        self.free_at = (self.free_at.max(now) + interval).min(now + MAX_RETURN_DELAY);
+        let queue_delay = Duration::from_secs(waiting_link_count as u64) / WAITING_LINKS_PER_SECOND;
+        self.free_at - now + queue_delay
+    }
+}
 
 #[derive(Default)]
 struct WaitingLink {

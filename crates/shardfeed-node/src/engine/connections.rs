@@ -2,10 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
+use std::time::Duration;
 
+use rand::RngExt;
 use shardfeed_core::replica::{PeerStateKind, Replica};
 use shardfeed_core::{Instant, PeerKey, SeededRng};
-use shardfeed_sync::link::{AddressScope, Link, LinkConfig, RelayChoice, Release};
+use shardfeed_sync::link::{AddressScope, Link, LinkConfig, RelayChoice, Release, ReturnPolicy};
 use shardfeed_sync::session::SessionId;
 use shardfeed_sync::{LinkId, LinkKind, PeerInfo, Role};
 
@@ -36,6 +38,7 @@ pub(super) struct Connection {
     pub(super) role: Role,
     /// Set on a dialled link until its stream is open.
     requirements: Option<DialRequirements>,
+    return_policy: ReturnPolicy,
     /// What the peer, a relay, last sent about itself.
     pub(super) relay_info: Option<Box<RelayInfo>>,
     /// How many relays the peer, a relay, last reported as unreachable.
@@ -103,8 +106,12 @@ impl Connections {
         &mut self,
         address: Address,
         requirements: DialRequirements,
+        return_policy: ReturnPolicy,
     ) -> LinkId {
-        self.insert_connection(address, Role::Initiator, Some(requirements))
+        let link = self.insert_connection(address, Role::Initiator, Some(requirements));
+        (self.by_link.entry(link))
+            .and_modify(|connection| connection.return_policy = return_policy);
+        link
     }
 
     pub(super) fn list_links(&self) -> Vec<LinkId> {
@@ -164,6 +171,7 @@ impl Connections {
                 address,
                 role,
                 requirements,
+                return_policy: ReturnPolicy::Immediate,
                 relay_info: None,
                 unreachable_relay_count: 0,
                 established: None,
@@ -234,6 +242,16 @@ impl Forwarder<'_> {
             relay_choice: RelayChoice::Keys(Vec::new()),
             is_discovered: false,
         });
+        if self.is_relay && connection.role == Role::Responder {
+            let waiting_count = self.deferred.admissions.count_links()
+                + self
+                    .inputs
+                    .as_ref()
+                    .map_or(0, |inputs| inputs.count_links());
+            let interval = self.steps.config.admission_interval;
+            let delay = (self.deferred.returns).allocate_delay(self.now, interval, waiting_count);
+            connection.return_policy = ReturnPolicy::Announce(delay);
+        }
         let config = LinkConfig {
             role: connection.role,
             static_secret: self.static_secret.clone(),
@@ -247,6 +265,7 @@ impl Forwarder<'_> {
             } else {
                 AddressScope::NotPublic
             },
+            return_policy: connection.return_policy,
             release: Release::CURRENT,
             transport: self.links.get_config().clone(),
         };
@@ -371,6 +390,9 @@ impl Engine {
 
     pub(super) fn reject_link_with(&mut self, link: LinkId, failure: LinkFailure) {
         if let Some(connection) = self.connections.by_link.get(&link) {
+            if failure.return_delay.is_some() {
+                return self.fail_link(link, failure);
+            }
             // Another version or key breaks no rule, and recurs at every dial.
             let is_mismatch = failure.wire_version.is_some() || failure.actual_key.is_some();
             let peer = self.peers.get(&connection.address);
@@ -476,6 +498,12 @@ impl Engine {
                 peer.closed_link_bytes.1 += connection.bytes_received;
                 peer.current_key = failure.actual_key.or(peer.current_key);
                 peer.schedule_redial(now, lifetime, &self.dial_config, &mut self.app.rng);
+                peer.failback.record_link_end(lifetime);
+                if let Some(delay) = failure.return_delay {
+                    let jitter = Duration::from_secs(1).mul_f64(self.app.rng.random());
+                    peer.state = DialState::Waiting(now + delay + jitter);
+                    peer.failback.is_granted = true;
+                }
                 self.are_peers_modified = true;
             }
         }
@@ -484,8 +512,6 @@ impl Engine {
 
 #[cfg(all(test, feature = "testing"))]
 mod tests {
-    use std::time::Duration;
-
     use serde_json::json;
     use shardfeed_sync::Locality;
 

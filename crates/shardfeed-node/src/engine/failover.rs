@@ -162,9 +162,8 @@ impl Engine {
             if let Some(link) = self.peers[&address].get_link() {
                 self.close_link(link, &"the relay did not answer, and a sibling did");
             }
-            let delay = self
-                .dial_config
-                .failback_delay
+            let delay = (self.peers[&address].failback)
+                .compute_delay(&self.dial_config)
                 .mul_f64(self.app.rng.random_range(0.5..1.0));
             self.peers.entry(address).and_modify(|peer| {
                 (peer.state, peer.is_failing) = (DialState::Waiting(self.app.now + delay), true)
@@ -197,6 +196,16 @@ impl Engine {
                         .get(address)
                         .is_none_or(|sibling| sibling.last_error.is_none())
             })
+    }
+
+    /// Whether a sibling of the relay `peer` serves this device.
+    pub(super) fn is_served_by_sibling(&self, peer: &Peer) -> bool {
+        (self.list_alternatives(peer).iter()).any(|RelayAddress { key, address, .. }| {
+            Some(*key) != peer.record.pinned_key
+                && self.peers.get(address).is_some_and(|sibling| {
+                    sibling.source == PeerSource::Failover && self.is_answering(sibling)
+                })
+        })
     }
 
     /// Orders siblings differently on each device, so that devices spread over them.

@@ -2,6 +2,7 @@
 
 use std::fmt::Display;
 use std::io;
+use std::time::Duration;
 
 use serde::Serialize;
 use shardfeed_core::PeerKey;
@@ -38,6 +39,8 @@ pub(super) struct LinkFailure {
     pub(super) actual_key: Option<PeerKey>,
     /// The wire version of a peer that runs an incompatible release.
     pub(super) wire_version: Option<u8>,
+    /// How long the relay asked this device to stay with its sibling.
+    pub(super) return_delay: Option<Duration>,
 }
 
 impl LinkFailure {
@@ -47,6 +50,7 @@ impl LinkFailure {
             message: reason.to_string(),
             actual_key: None,
             wire_version: None,
+            return_delay: None,
         }
     }
 
@@ -76,6 +80,10 @@ impl From<LinkError> for LinkFailure {
             LinkError::UnsupportedVersion(version) => Self {
                 wire_version: WIRE_VERSIONS.contains(&version).then_some(version),
                 ..Self::with_code(PeerErrorCode::IncompatibleVersion, &error)
+            },
+            LinkError::ReturnDelayed(delay) => Self {
+                return_delay: Some(delay),
+                ..Self::new(&error)
             },
             LinkError::KeyMismatch { actual, .. } => Self {
                 actual_key: Some(actual),

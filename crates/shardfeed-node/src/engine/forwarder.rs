@@ -11,7 +11,7 @@ use shardfeed_sync::link::{BacklogGuard, EgressScheduler, Link, LinkEvent, Proto
 use shardfeed_sync::router::Router;
 use shardfeed_sync::{LinkId, LinkKind, PeerInfo};
 
-use super::admission::{AdmissionQueue, OPENING_DURATION};
+use super::admission::{AdmissionQueue, OPENING_DURATION, ReturnSchedule};
 use super::connections::Connections;
 use super::failure::LinkFailure;
 use super::input::{Input, InputBudget, InputPermit, InputQueue};
@@ -48,6 +48,7 @@ pub(super) struct DeferredWork {
     /// Links that got a turn while their sessions were not available.
     pub(super) session_turns: BTreeSet<LinkId>,
     pub(super) admissions: AdmissionQueue,
+    pub(super) returns: ReturnSchedule,
 }
 
 /// Consumes and produces the bytes of links.

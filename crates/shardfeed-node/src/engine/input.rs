@@ -42,6 +42,9 @@ pub struct StepConfig {
     pub quantum_bytes: u32,
     /// How many bytes a link is charged for each microsecond that its input takes.
     pub bytes_per_microsecond: usize,
+    /// The time that a relay allocates to each dial when it paces the devices that return from a sibling.
+    /// A device that has to wait dials twice.
+    pub admission_interval: Duration,
 }
 
 impl Default for StepConfig {
@@ -51,6 +54,7 @@ impl Default for StepConfig {
             max_input_duration: Duration::from_millis(40),
             quantum_bytes: 4096,
             bytes_per_microsecond: 16,
+            admission_interval: Duration::from_millis(2),
         }
     }
 }

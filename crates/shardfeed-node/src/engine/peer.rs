@@ -14,6 +14,39 @@ use super::{AddressKind, PeerErrorCode, UpgradeSide};
 const MIN_PROBE_DELAY: Duration = Duration::from_secs(5);
 const MAX_PROBE_DELAY: Duration = Duration::from_secs(300);
 
+/// A relay whose link ends within this time after a return from its sibling is flapping.
+const STABLE_LINK_LIFETIME: Duration = Duration::from_secs(60);
+/// Each such return doubles the failback delay, this many times at most.
+const MAX_FAILBACK_DOUBLING_COUNT: u32 = 4;
+
+/// A device's returns to its own relay from a sibling.
+#[derive(Default)]
+pub(super) struct Failback {
+    /// Whether the relay has named a time for the next dial, which then does not wait again.
+    pub(super) is_granted: bool,
+    /// Whether the present link replaced one to a sibling.
+    pub(super) has_returned: bool,
+    failed_return_count: u32,
+}
+
+impl Failback {
+    /// Called when a dial fails, or when a link ends after `lifetime`.
+    pub(super) fn record_link_end(&mut self, lifetime: Option<Duration>) {
+        self.is_granted = false;
+        let has_returned = std::mem::take(&mut self.has_returned);
+        self.failed_return_count = match lifetime {
+            Some(lifetime) if lifetime >= STABLE_LINK_LIFETIME => 0,
+            Some(_) if has_returned => self.failed_return_count.saturating_add(1),
+            _ => self.failed_return_count,
+        };
+    }
+
+    /// Returns the longest time for which the device stays with a sibling before it dials its relay.
+    pub(super) fn compute_delay(&self, config: &DialConfig) -> Duration {
+        config.failback_delay * (1 << self.failed_return_count.min(MAX_FAILBACK_DOUBLING_COUNT))
+    }
+}
+
 /// When a node dials, and when it tries another relay.
 #[derive(Debug, Clone, Copy)]
 pub struct DialConfig {
@@ -31,7 +64,7 @@ pub struct DialConfig {
     pub connect_failover_delay: Duration,
     /// The same if it has accepted the stream but not completed the handshake.
     pub handshake_failover_delay: Duration,
-    /// A device that has failed over dials its own relay again within this time.
+    /// A device that has failed over dials its own relay again within this time, unless that relay flaps.
     pub failback_delay: Duration,
 }
 
@@ -110,6 +143,7 @@ pub(super) struct Peer {
     pub(super) last_error: Option<(PeerErrorCode, String)>,
     /// Bytes sent and received on links that have closed.
     pub(super) closed_link_bytes: (u64, u64),
+    pub(super) failback: Failback,
     redial_delay: Duration,
     probe_delay: Duration,
     outage_started_at: Instant,
@@ -129,6 +163,7 @@ impl Peer {
             must_upgrade: None,
             last_error: None,
             closed_link_bytes: (0, 0),
+            failback: Failback::default(),
             redial_delay: Duration::ZERO,
             probe_delay: MIN_PROBE_DELAY,
             outage_started_at: now,

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use shardfeed_core::{Instant, PeerKey};
-use shardfeed_sync::link::RelayChoice;
+use shardfeed_sync::link::{RelayChoice, ReturnPolicy};
 use shardfeed_sync::{LinkId, LinkKind};
 
 use super::connections::DialRequirements;
@@ -231,9 +231,17 @@ impl Engine {
                     state = DialState::Redundant;
                 }
                 _ => {
-                    let link = self
-                        .connections
-                        .insert_outgoing(address.clone(), self.get_dial_requirements(peer));
+                    let may_wait = !peer.failback.is_granted && self.is_served_by_sibling(peer);
+                    let return_policy = match may_wait {
+                        true => ReturnPolicy::Wait,
+                        false => ReturnPolicy::Immediate,
+                    };
+                    let requirements = self.get_dial_requirements(peer);
+                    let link = (self.connections).insert_outgoing(
+                        address.clone(),
+                        requirements,
+                        return_policy,
+                    );
                     self.outputs.push_back(Output::Dial(link, address.clone()));
                     state = DialState::Dialling(link, now);
                 }
@@ -287,6 +295,8 @@ impl Engine {
 
     /// Pins `key` on first use.
     pub(super) fn record_dial_success(&mut self, address: &Address, link: LinkId, key: PeerKey) {
+        let is_return =
+            (self.peers.get(address)).is_some_and(|peer| self.is_served_by_sibling(peer));
         let Some(peer) = self
             .peers
             .get_mut(address)
@@ -294,6 +304,7 @@ impl Engine {
         else {
             return;
         };
+        peer.failback.has_returned = is_return;
         (peer.state, peer.current_key) = (DialState::Established(link), Some(key));
         (peer.last_error, peer.must_upgrade, peer.is_failing) = (None, None, false);
         if peer.has_key_changed() {

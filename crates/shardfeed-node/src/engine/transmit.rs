@@ -25,6 +25,11 @@ impl Engine {
 
     pub(super) fn transmit_messages(&mut self) {
         self.send_inbox_messages();
+        if !self.app.config.is_relay
+            && let Some(link) = self.router.get_status().parent
+        {
+            self.refresh_sync_state(link);
+        }
         let (mut forwarder, mut storer) = self.split();
         while let Some(link) = forwarder.deferred.session_turns.pop_first() {
             forwarder.queue_bulk_messages(link, Source::Session(&mut storer));

@@ -676,3 +676,66 @@ fn a_device_keeps_the_sibling_for_a_while_after_it_accepts_a_new_key() {
     assert_eq!(link_counts, [2, 1]);
     assert!(valley.is_post_delivered(relay, seconds(1)));
 }
+
+/// Counts the devices that are linked to `relay`.
+fn count_devices(network: &Network, relay: NodeIndex) -> usize {
+    let peers = network.get_engine(relay).list_peers();
+    (peers.iter().filter(|peer| peer.source.is_none())).count()
+}
+
+#[test]
+fn devices_return_to_their_relay_at_the_rate_that_it_grants() {
+    let mut valley = Valley::new(1, 2);
+    let [own, sibling] = valley.relays[..] else {
+        unreachable!()
+    };
+    for _ in 0..39 {
+        let device = valley.network.add_device();
+        valley.network.connect(device, own);
+    }
+    valley.network.run_for(seconds(5));
+    let store = valley.network.stop_node(own);
+    valley.network.run_for(seconds(25));
+    valley.network.get_config_mut(own).step.admission_interval = Duration::from_millis(250);
+    valley.network.start_node(own, store).unwrap();
+    let mut returned_count = 0;
+    for _ in 0..20 {
+        valley.network.run_for(seconds(1));
+        let [own_count, sibling_count] =
+            [own, sibling].map(|relay| count_devices(&valley.network, relay));
+        assert!(
+            own_count <= returned_count + 8,
+            "{returned_count} to {own_count}"
+        );
+        assert!(own_count + sibling_count >= 40);
+        returned_count = own_count;
+    }
+    assert_eq!(returned_count, 40);
+}
+
+#[test]
+fn a_device_without_a_sibling_does_not_wait_for_a_busy_relay() {
+    let mut valley = Valley::new(1, 1);
+    let relay = valley.relays[0];
+    let store = valley.network.stop_node(relay);
+    valley.network.get_config_mut(relay).step.admission_interval = seconds(10);
+    valley.network.start_node(relay, store).unwrap();
+    assert!(valley.is_post_delivered(relay, seconds(1)));
+}
+
+#[test]
+fn a_device_returns_less_and_less_often_to_a_relay_that_flaps() {
+    let mut valley = Valley::new(1, 2);
+    let own = valley.relays[0];
+    let mut return_count = 0;
+    for _ in 0..30 {
+        let store = valley.network.stop_node(own);
+        valley.network.run_for(seconds(2));
+        valley.network.start_node(own, store).unwrap();
+        valley.network.run_for(seconds(18));
+        return_count += count_devices(&valley.network, own);
+    }
+    assert!(return_count <= 6, "{return_count} returns");
+    valley.network.run_for(seconds(320));
+    assert_eq!(count_devices(&valley.network, own), 1);
+}

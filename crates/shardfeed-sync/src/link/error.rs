@@ -20,6 +20,9 @@ pub enum LinkError {
         /// The key that the peer proved.
         actual: PeerKey,
     },
+    /// The relay is admitting other devices, and this one has a link to a sibling.
+    #[error("the relay asks for a return in {} s", .0.as_secs())]
+    ReturnDelayed(std::time::Duration),
     /// A handshake message or record failed authentication.
     #[error("Noise failure: {0}")]
     Noise(#[from] snow::Error),

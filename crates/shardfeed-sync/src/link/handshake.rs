@@ -1,9 +1,12 @@
 //! The Noise XX handshake. Its three messages have fixed lengths, so they need no framing.
 
+use std::time::Duration;
+
 use shardfeed_core::{Hash, Instant, PeerKey, SeededRng};
 
 use super::{
-    AddressScope, LinkConfig, LinkError, RelayChoice, Release, WIRE_VERSION, WIRE_VERSIONS,
+    AddressScope, LinkConfig, LinkError, RelayChoice, Release, ReturnPolicy, WIRE_VERSION,
+    WIRE_VERSIONS,
 };
 use crate::{LinkKind, Locality, PeerInfo, Role, noise};
 
@@ -18,6 +21,9 @@ const UPLINK_FLAG: u8 = 2;
 const PUBLIC_ADDRESS_FLAG: u8 = 4;
 /// The sender discovered the peer on its local network.
 const DISCOVERED_FLAG: u8 = 8;
+/// The bits from this one on are a relay's return delay in seconds.
+const RETURN_DELAY_SHIFT: u8 = 4;
+const MAX_RETURN_DELAY_S: u64 = 15;
 
 fn encode_flags(config: &LinkConfig) -> u8 {
     let scope_flag = match config.address_scope {
@@ -25,7 +31,11 @@ fn encode_flags(config: &LinkConfig) -> u8 {
         AddressScope::NotPublic => 0,
         AddressScope::Public => PUBLIC_ADDRESS_FLAG,
     };
-    scope_flag | if config.is_relay { RELAY_FLAG } else { 0 }
+    let delay_s = match config.return_policy {
+        ReturnPolicy::Announce(delay) => delay.as_secs().min(MAX_RETURN_DELAY_S) as u8,
+        _ => 0,
+    };
+    delay_s << RETURN_DELAY_SHIFT | scope_flag | if config.is_relay { RELAY_FLAG } else { 0 }
 }
 
 /// `combined_flags` is the union of the flags of both ends.
@@ -43,6 +53,7 @@ pub(super) struct Handshake {
     release: Release,
     expected_key: Option<PeerKey>,
     relay_choice: RelayChoice,
+    return_policy: ReturnPolicy,
     peer_wire_version: Option<u8>,
     /// What a peer with another wire version has sent after that version.
     refused_byte_count: usize,
@@ -71,6 +82,7 @@ impl Handshake {
             release: config.release,
             expected_key: config.expected_key,
             relay_choice: config.relay_choice.clone(),
+            return_policy: config.return_policy,
             peer_wire_version: None,
             refused_byte_count: 0,
             message_index: 0,
@@ -111,6 +123,12 @@ impl Handshake {
             let round_trip_time = now - self.last_sent_at;
             // The initiator checks the pin before it reveals its own key.
             let key = self.check_peer_key()?;
+            let delay_s = peer_flags >> RETURN_DELAY_SHIFT;
+            if self.return_policy == ReturnPolicy::Wait && delay_s > 0 {
+                return Err(LinkError::ReturnDelayed(Duration::from_secs(
+                    delay_s.into(),
+                )));
+            }
             let [is_relay, is_peer_relay] =
                 [self.flags, peer_flags].map(|flags| flags & RELAY_FLAG != 0);
             let is_chosen = match (self.role, &self.relay_choice) {

@@ -81,6 +81,8 @@ pub struct LinkConfig {
     pub relay_choice: RelayChoice,
     /// What this end knows about the peer's address.
     pub address_scope: AddressScope,
+    /// How a relay paces the devices that return from its siblings.
+    pub return_policy: ReturnPolicy,
     /// The tuning values.
     pub transport: Arc<TransportConfig>,
 }
@@ -92,6 +94,18 @@ pub enum RelayChoice {
     Any,
     /// The address was found by other means. These are the keys of the user's relays.
     Keys(Vec<PeerKey>),
+}
+
+/// A relay's handshake says how long a device that a sibling serves should wait before it returns.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum ReturnPolicy {
+    /// This end neither announces a delay nor waits.
+    #[default]
+    Immediate,
+    /// This end, a relay, announces this delay. It is rounded down to seconds, and at most 15 s.
+    Announce(Duration),
+    /// This end, a device, fails with [`LinkError::ReturnDelayed`] if the relay announces a delay.
+    Wait,
 }
 
 /// One end's evidence for the link's [`Locality`](crate::Locality). The handshake combines both ends.

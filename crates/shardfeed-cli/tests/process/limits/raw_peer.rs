@@ -43,6 +43,7 @@ impl RawPeer {
             expected_key: None,
             relay_choice: RelayChoice::Any,
             address_scope: AddressScope::default(),
+            return_policy: Default::default(),
             release: Release::CURRENT,
             transport: Default::default(),
         };

@@ -5,8 +5,10 @@ use std::time::Duration;
 use shardfeed_node::App;
 use shardfeed_node::app::feed::Audience;
 use shardfeed_node::app::identity::IdentitySource;
+use shardfeed_node::engine::PeerSource;
+use shardfeed_node::testing::Network;
 
-use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY};
+use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY, RIGHT_RELAY};
 use super::mirrors::create_mirrored_group;
 use super::new_device::publish_entries;
 
@@ -59,4 +61,29 @@ fn a_join_through_a_mirror_does_not_wait_for_the_public_backlog_of_other_links()
     fixture.wait_for_value(expected_count, |fixture| fixture.count_ciphertexts(joiner));
     let duration = fixture.network.get_elapsed_time() - started_at;
     assert!(duration < Duration::from_secs(6), "{duration:?}");
+}
+
+#[test]
+fn a_member_that_waits_only_for_a_group_leaves_an_overloaded_relay_that_hangs() {
+    let fixture = &mut Fixture::new(3);
+    let author = fixture.add_member(RIGHT_RELAY);
+    let member = fixture.add_member(LEFT_RELAY);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.network.disconnect(member, LEFT_RELAY);
+    publish_entries(fixture, author, Audience::Group(fixture.group_id), 600);
+    saturate_uplink(fixture);
+    fixture.network.connect(member, LEFT_RELAY);
+    let is_synced =
+        |fixture: &mut Fixture| fixture.network.get_engine(member).list_peers()[0].synced;
+    fixture.wait_for_value(true, is_synced);
+    fixture.network.run_for(Duration::from_secs(2));
+    assert!(fixture.count_ciphertexts(member) < 600);
+
+    fixture.network.set_paused(LEFT_RELAY, true);
+    let has_left = |network: &mut Network| {
+        let peers = network.get_engine(member).list_peers();
+        (peers.iter()).any(|peer| peer.source == Some(PeerSource::Failover) && peer.connected)
+    };
+    assert!(fixture.network.run_until(Duration::from_secs(5), has_left));
+    fixture.wait_for_value(600, |fixture| fixture.count_ciphertexts(member));
 }

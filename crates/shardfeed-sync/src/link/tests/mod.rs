@@ -24,6 +24,7 @@ fn create_link_with(role: Role, modify_config: impl FnOnce(&mut LinkConfig)) -> 
         expected_key: None,
         relay_choice: RelayChoice::Any,
         address_scope: AddressScope::default(),
+        return_policy: Default::default(),
         release: Release::CURRENT,
         transport: Arc::default(),
     };
