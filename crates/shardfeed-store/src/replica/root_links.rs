@@ -16,16 +16,17 @@ pub(super) struct LinkHistory {
     unknown_sequences: BTreeMap<DeviceId, u64>,
     /// Maps each device to the sequence of its `EnrollDevice` entry.
     link_sequences: BTreeMap<DeviceId, u64>,
-    /// Maps each revoked device to the sequence of its revocation, or to 0 if it joined the chain revoked.
-    revocation_sequences: BTreeMap<DeviceId, u64>,
-    /// The devices that signed an entry or that an adoption names as a linker.
-    primary_ids: BTreeSet<DeviceId>,
+    revoked_ids: BTreeSet<DeviceId>,
+    /// The primary with the delegation number 0, if it signed an entry.
+    first_primary_id: Option<DeviceId>,
 }
 
 impl LinkHistory {
     pub(super) fn apply_entry(&mut self, entry: &RootEntry) {
         let (signer_id, sequence) = (entry.delegation.primary, entry.sequence);
-        self.primary_ids.insert(signer_id);
+        if entry.delegation.number == 0 {
+            self.first_primary_id = Some(signer_id);
+        }
         self.links.insert(signer_id, (signer_id, signer_id));
         self.unknown_sequences.remove(&signer_id);
         match &entry.operation {
@@ -37,18 +38,22 @@ impl LinkHistory {
                 (self.links.entry(*device_id)).and_modify(|link| link.1 = signer_id);
             }
             RootOperation::RevokeDevice(device_id, _) => {
-                self.revocation_sequences.insert(*device_id, sequence);
+                self.revoked_ids.insert(*device_id);
             }
             RootOperation::AdoptDevice {
                 enroller_id,
                 record,
             } => {
-                self.primary_ids.insert(*enroller_id);
                 let device_id = record.device_id;
-                let link = self
-                    .links
-                    .entry(device_id)
-                    .or_insert((*enroller_id, signer_id));
+                let Some(link) = self.links.get_mut(&device_id) else {
+                    self.links.insert(device_id, (*enroller_id, signer_id));
+                    // Release 0.4.0 named the signer of a certificate, which only the first primary
+                    // is sure to be the linker of. Any other is unknown until an amendment names it.
+                    if ![Some(device_id), self.first_primary_id].contains(&Some(*enroller_id)) {
+                        self.unknown_sequences.insert(device_id, sequence);
+                    }
+                    return;
+                };
                 // Only the primary that vouches for the device amends its linker, so that the
                 // revocation of that primary covers a false amendment.
                 if record.status != DeviceStatus::Live || link.1 != signer_id {
@@ -63,9 +68,7 @@ impl LinkHistory {
             RootOperation::SettleFork { records, .. } => {
                 for record in records {
                     if matches!(record.status, DeviceStatus::Revoked(_)) {
-                        let is_listed = self.links.contains_key(&record.device_id);
-                        (self.revocation_sequences.entry(record.device_id))
-                            .or_insert(if is_listed { sequence } else { 0 });
+                        self.revoked_ids.insert(record.device_id);
                     }
                     (self.links.entry(record.device_id)).or_insert((signer_id, signer_id));
                 }
@@ -81,18 +84,12 @@ impl LinkHistory {
             .collect()
     }
 
-    /// Whether a revoked device may have linked the one that was adopted at `adoption_sequence`.
+    /// Whether a revoked device may have linked the one that was adopted at `adoption_sequence`. Any
+    /// device that was not linked later may have been the primary of a branch that is not stored.
     fn has_revoked_candidate(&self, adoption_sequence: u64) -> bool {
-        self.revocation_sequences
-            .iter()
-            .any(|(device_id, &revocation_sequence)| {
-                let is_linked_later = (self.link_sequences.get(device_id))
-                    .is_some_and(|&link_sequence| link_sequence > adoption_sequence);
-                // Any older device may have been the primary of a branch that is not stored.
-                !is_linked_later
-                    && (revocation_sequence > adoption_sequence
-                        || self.primary_ids.contains(device_id)
-                        || self.unknown_sequences.contains_key(device_id))
-            })
+        self.revoked_ids.iter().any(|device_id| {
+            (self.link_sequences.get(device_id))
+                .is_none_or(|&link_sequence| link_sequence < adoption_sequence)
+        })
     }
 }

@@ -264,3 +264,25 @@ fn losing_branch_resolves_an_unknown_linker() {
         (DeviceState::Live, Some(enroller_id))
     );
 }
+
+/// The last recovery cannot tell that the revoked tablet was never a primary, and so did not link the laptop.
+#[test]
+fn device_with_an_unknown_linker_is_suspended_after_an_earlier_revocation() {
+    let mut fixture = Fixture::new(8);
+    let [laptop, tablet] = [(); 2].map(|()| fixture.pair_device());
+    for node in [PRIMARY, laptop, tablet] {
+        fixture.publish_post(node, "post");
+    }
+    fixture.run_sync();
+    fixture.revoke_device(PRIMARY, tablet);
+    let first = fixture.start_recovery();
+    fixture.connect_and_sync(first, RELAY);
+    fixture.sync_and_disconnect(&[PRIMARY, laptop, tablet, first, FOLLOWER]);
+    let second = fixture.start_recovery();
+    fixture.connect_and_sync(second, FOLLOWER);
+    let [laptop_id, tablet_id] = [laptop, tablet].map(|node| fixture.get_device_id(node));
+    assert_eq!(
+        [laptop_id, tablet_id].map(|id| fixture.get_device_state(second, id)),
+        [Some(DeviceState::Suspended), Some(DeviceState::Revoked)]
+    );
+}
