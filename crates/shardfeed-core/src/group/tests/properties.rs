@@ -205,12 +205,19 @@ proptest! {
     }
 
     /// An exclusion is permanent if it took effect in its author's view, as that of any unmodified client does.
-    /// Any other exclusion is permanent too, unless the steps include a demotion.
+    /// Any other exclusion is permanent too, unless a demotion names its signer or one of that signer's appointers.
     #[test]
     fn merging_views_readmits_no_excluded_member(steps in generate_steps()) {
         let mut views = run_steps(&[]);
         let mut authorized_targets = BTreeSet::new();
-        let has_demotion = steps.iter().any(|(action, ..)| *action == 9);
+        let mut demoted_users = BTreeSet::from_iter(steps.iter().filter(|(action, ..)| *action == 9).map(|(.., target)| *target));
+        for &(action, author, target) in steps.iter().cycle().take(steps.len() * usize::from(USER_COUNT)) {
+            if action == 1 && demoted_users.contains(&author) {
+                demoted_users.insert(target);
+            }
+        }
+        let exclusions = steps.iter().filter(|(action, ..)| matches!(action, 2 | 3));
+        let voidable_targets = BTreeSet::from_iter(exclusions.filter(|(_, author, _)| demoted_users.contains(author)).map(|(.., target)| Membership::from(get_user_id(*target))));
         for step @ (action, author, target) in steps.into_iter().filter(|(action, ..)| *action != 8) {
             run_step(&mut views, step);
             let (view, membership) = (&views[usize::from(author)], Membership::from(get_user_id(target)));
@@ -221,7 +228,7 @@ proptest! {
         let merged = merge_views(views.iter()).compute_roster();
         for roster in views.iter().map(View::compute_roster) {
             // Users above 2 are not admins at first, so they removed nobody unless appointed.
-            for membership in (3..USER_COUNT).map(|user| Membership::from(get_user_id(user))).filter(|membership| !has_demotion || authorized_targets.contains(membership)) {
+            for membership in (3..USER_COUNT).map(|user| Membership::from(get_user_id(user))).filter(|membership| !voidable_targets.contains(membership) || authorized_targets.contains(membership)) {
                 prop_assert!(!roster.is_removed(&membership) || merged.is_removed(&membership) || merged.was_admin(&membership));
             }
         }
