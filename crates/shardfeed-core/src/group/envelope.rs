@@ -46,6 +46,11 @@ impl Envelope {
         seal_envelope(ENVELOPE_VERSION, recipient, device_keys, &plaintext, rng)
     }
 
+    /// Whether `sealed` claims to be an invitation, and no other message of an inbox.
+    pub fn has_invitation_tag(sealed: &[u8]) -> bool {
+        sealed.first() == Some(&ENVELOPE_VERSION)
+    }
+
     /// Decrypts `sealed`. Returns `None` if it is malformed or not sealed to `key`.
     pub fn open(recipient: &UserId, key: &DecryptionKey, sealed: &[u8]) -> Option<Self> {
         let plaintext = open_envelope(ENVELOPE_VERSION, recipient, key, sealed)?;

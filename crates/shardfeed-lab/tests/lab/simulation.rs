@@ -88,33 +88,3 @@ fn device_keeps_its_linker_after_concurrent_recoveries() {
         panic!("{error:#}");
     }
 }
-
-fn assert_script_passes(text: &str) {
-    if let Err(error) = run_script(&Script::parse_text(text).unwrap(), &[]) {
-        panic!("{error:#}");
-    }
-}
-
-#[test]
-#[should_panic(expected = "does not list it as late")]
-fn revoked_device_delivers_its_message_although_a_departed_member_answers_first() {
-    assert_script_passes(include_str!(
-        "open_scripts/departed_member_ends_removal_check.ron"
-    ));
-}
-
-#[test]
-#[should_panic(expected = "written after all members knew of its exclusion")]
-fn restored_mirror_gives_no_effect_to_an_excluded_members_message() {
-    assert_script_passes(include_str!(
-        "open_scripts/restored_mirror_witnesses_excluded_message.ron"
-    ));
-}
-
-#[test]
-#[should_panic(expected = "node 7 is None in group 1")]
-fn recovered_device_gets_a_group_that_a_retired_device_created() {
-    assert_script_passes(include_str!(
-        "open_scripts/recovered_device_misses_group_of_retired_device.ron"
-    ));
-}

@@ -77,9 +77,10 @@ impl App {
         self.get_listed_record(group_id)?;
         let history = self.load_membership_history(group_id)?;
         let (mut events, mut reported) = (Vec::new(), BTreeSet::new());
+        let final_departure_id = self.find_final_departure(group_id, &history)?;
         for operation in history.roster.iter_valid_operations(&history.graph) {
             let mut changes = self.classify_operation(group_id, operation)?;
-            if history.final_departure_id == Some(operation.source.id) {
+            if final_departure_id == Some(operation.source.id) {
                 changes.push((GroupEventKind::Ended, operation.source.author.membership));
             }
             for (kind, membership) in changes {

@@ -76,14 +76,15 @@ fn find_late_prefixes(
     Ok(Some(LatePrefixes { cut_off, agreed }))
 }
 
-/// Whether `witness` is the user of `author`, whose late messages an admin has dismissed. That user's
-/// devices show all that they wrote, which must not overrule the decision after a new invitation.
-pub(in crate::app) fn is_dismissed_author(
+/// Whether `witness` is the user of `author`, on whose late messages only an admin decides. That user's
+/// devices show all that they wrote, which must not replace the decision after a new invitation.
+pub(in crate::app) fn is_barred_witness(
     roster: &Roster,
     witness: &Membership,
     author: &Membership,
 ) -> bool {
-    witness.user_id == author.user_id && roster.get_moderation().is_dismissed(author)
+    witness.user_id == author.user_id
+        && (roster.is_excluded(author) || roster.get_moderation().is_dismissed(author))
 }
 
 /// Whether `prefix` counts for the message `log` of `author`.
@@ -155,7 +156,11 @@ impl App {
         };
         // Entries that arrive in one transaction with their cut-off were never shown.
         let stored = self.store.get_row(ACCEPTED_PREFIXES, &key)?;
-        let previous = stored.unwrap_or_else(|| self.store.get_committed_sequence(log));
+        let previous = match stored {
+            Some(accepted) => accepted,
+            None if self.may_have_lost_removal(group_id, history, author, log) => 0,
+            None => self.store.get_committed_sequence(log),
+        };
         let accepted = previous.max(prefixes.agreed.min(log.head.sequence));
         // A device may have got a message in its erased form only, or the proof before the cut-off. It
         // cannot show that message, so all members must apply the deletion. A thief's awaits a decision
@@ -169,7 +174,7 @@ impl App {
         self.store.set_late_cut_off(log, Some(prefixes.cut_off))?;
         if accepted.min(log.head.sequence) > prefixes.agreed
             && self.may_witness(group_id, roster)?
-            && !is_dismissed_author(
+            && !is_barred_witness(
                 roster,
                 &self.get_stored_group(group_id)?.membership,
                 &author.membership,
@@ -180,6 +185,21 @@ impl App {
             self.schedule_witnesses()?;
         }
         Ok(Some(accepted))
+    }
+
+    /// Whether this node is a mirror that may have stored the entries of `log` only because it had lost
+    /// the removal of `author`. It has shown none, so all that is not agreed can await a decision.
+    fn may_have_lost_removal(
+        &self,
+        group_id: GroupId,
+        history: &MembershipHistory,
+        author: &Author,
+        log: &LogRow,
+    ) -> bool {
+        let confirmations = &self.groups.mirrors.roster_confirmations;
+        self.is_file_mirror(group_id)
+            && history.get_message_visibility(author, &log.head.log_id) != Visibility::Visible
+            && !confirmations.has_remaining_member(group_id, &history.roster, author)
     }
 
     /// Accepts the stored messages of departed members that only a restriction on posting hides. The
@@ -309,7 +329,7 @@ impl App {
                     .store
                     .get_entry(log.key, accepted.min(log.head.sequence))?
                 && let author = self.get_log_author(&log)?
-                && !is_dismissed_author(&history.roster, &own, &author.membership)
+                && !is_barred_witness(&history.roster, &own, &author.membership)
                 && let Some(prefixes) = find_late_prefixes(&self.store, history, &author, &log)?
                 && entry.sequence > prefixes.agreed
                 && unwitnessed.len() < MAX_CUT_OFFS

@@ -17,6 +17,6 @@ pub use self::direct::PartnerState;
 pub use self::events::{GroupEvent, GroupEventKind};
 pub(crate) use self::history_ends::read_history_end;
 pub(super) use self::history_ends::save_history_end;
-pub(super) use self::late::is_dismissed_author;
+pub(super) use self::late::is_barred_witness;
 pub(crate) use self::names::NameUpdate;
 pub(super) use self::visibility::UnreadableLogs;

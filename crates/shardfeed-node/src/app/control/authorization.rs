@@ -188,6 +188,9 @@ impl App {
         let Some(hello) = session.unanswered_hello.take() else {
             return Ok(());
         };
+        if self.get_session_standing(session, peer)? != Standing::Revoked {
+            self.copy_reported_revocations(session.group_id, peer, &hello.revocations)?;
+        }
         let history = self.load_membership_history(session.group_id)?;
         let standing = self.get_session_standing(session, peer)?;
         tracing::debug!(group_id = ?session.group_id, device_id = ?self.get_device_id(), ?peer, ?standing, "answering a control session");

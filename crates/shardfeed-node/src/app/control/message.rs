@@ -69,6 +69,8 @@ pub(in crate::app) struct Hello {
     pub(in crate::app) is_member: bool,
     /// Whether the sender's user has left, whatever becomes of the device that signed the departure.
     pub(in crate::app) has_left: bool,
+    /// From a former member: the revoked devices of its user that its roster does not show as revoked.
+    pub(in crate::app) revocations: Vec<DeviceCertificate>,
 }
 
 /// The head of a log.

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use rand::RngExt;
 use shardfeed_core::GroupId;
 use shardfeed_core::group::{Author, Standing, Statement, Visibility};
 
@@ -16,6 +17,9 @@ use crate::app::App;
 use crate::app::membership::{GroupState, MembershipHistory, is_device_revoked};
 
 const FIRST_CHECK_DELAY: Duration = Duration::from_secs(30);
+/// Each delay is shorter by up to this much. Devices that were removed together would otherwise check
+/// together for ever, and answer each other before a member does.
+const CHECK_JITTER: Duration = Duration::from_secs(5);
 /// The interval stays at about 34 hours after this many doublings.
 const MAX_DOUBLING_COUNT: u32 = 12;
 /// An exclusion has this many further checks at the first delay, while it may have only one copy.
@@ -68,7 +72,8 @@ impl App {
             || self.is_departed_holder(group_id)?
         {
             let delay = FIRST_CHECK_DELAY * (1 << doubling_count.min(MAX_DOUBLING_COUNT));
-            self.set_group_deadline(group_id, delay);
+            let jitter = CHECK_JITTER.mul_f64(self.rng.random());
+            self.set_group_deadline(group_id, delay - jitter);
         }
         Ok(())
     }

@@ -44,6 +44,8 @@ pub(in crate::app) struct ControlSession {
     peer_delegation_number: u32,
     /// Whether the peer is a member in its own view. Only a member stays anonymous.
     pub(in crate::app) is_peer_member: bool,
+    /// Whether the peer's hello had `has_left` set.
+    pub(in crate::app) has_peer_left: bool,
     /// The state of the peer's device. A retired or revoked one only hands over.
     pub(in crate::app) peer_state: DeviceState,
     /// The role of a peer that joined after the roster of this former member stopped growing.
@@ -205,11 +207,15 @@ impl App {
         }
         self.finish_handover(&session)?;
         self.confirm_departure(&session)?;
+        self.record_refusing_leaver(&session)?;
         if !session.has_refusal {
             // The peer may have just returned, with a data digest that causes no circuit.
             self.renew_receipt(Topic::Group(group_id));
             if let Some(peer) = session.peer {
                 self.expedite_audit(group_id, peer.membership.user_id);
+                if session.is_peer_member && self.is_file_mirror(group_id) {
+                    (self.groups.mirrors.roster_confirmations).insert_device(group_id, &peer);
+                }
             }
         }
         let peer = session.peer.map(|author| Signer {
@@ -238,6 +244,9 @@ impl App {
             && self.get_stored_group(group_id)?.is_checking_removal
             && self.count_inconclusive_authorization_result(group_id)?
         {
+            return Ok(());
+        }
+        if self.count_offer_session(&session)? {
             return Ok(());
         }
         // The member that needs this device's secrets may be the next peer.
@@ -298,6 +307,7 @@ impl App {
             is_peer_primary: false,
             peer_delegation_number: 0,
             is_peer_member: true,
+            has_peer_left: false,
             peer_state: DeviceState::Live,
             peer_invited_role: None,
             is_peer_unattested: false,
@@ -366,6 +376,7 @@ impl App {
         }
         let proof = self.prove_identity(&session.compute_own_challenge())?;
         let available_epochs = self.list_available_epochs(session.group_id)?;
+        let revocations = self.certify_uncopied_revocations(session.group_id)?;
         let record = self.get_stored_group(session.group_id)?;
         session.claimed_membership = Some(record.membership);
         session.has_reported_departure = self.is_departure_final(session.group_id)?;
@@ -373,6 +384,7 @@ impl App {
             is_handing_over: self.is_handing_over(session.group_id)?,
             is_member: record.state == GroupState::Member && !self.is_local_device_removed(),
             has_left: session.has_reported_departure,
+            revocations,
             proof,
             admission: record.membership.admission,
             invitation: record.invitation.clone(),
@@ -605,7 +617,7 @@ impl App {
             device_id: authority.device_id,
         };
         session.peer_state = self.find_peer_state(session.group_id, &peer, &hello)?;
-        session.is_peer_member = hello.is_member;
+        (session.is_peer_member, session.has_peer_left) = (hello.is_member, hello.has_left);
         // A stolen primary device can still sign certificates for devices that nobody has revoked.
         let certifier = Author {
             device_id: hello.proof.certificate.root_entry.delegation.primary,

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use shardfeed_core::{GroupId, Hash, PeerKey, Topic};
+use shardfeed_core::{GroupId, Hash, LogId, PeerKey, Topic};
 use shardfeed_store::{ContentEntry, LogKind};
 
 use crate::app::Action;
@@ -23,6 +23,9 @@ shardfeed_store::define_tables! {
         ("volatile/receipt relay stores", Salvaged, User);
     /// Maps a topic to the arrival position before which a peer had confirmed every write at the last reset.
     const WITHDRAWN_RECEIPTS: Table<Topic, u64> = ("volatile/withdrawn receipts", Derived, User);
+    /// Maps a topic to the last sequence of each log that the last partial receipt of a handover covers.
+    const STORED_PREFIXES: Table<Topic, BTreeMap<LogId, u64>> =
+        ("volatile/stored prefixes", Derived, User);
 }
 
 /// The first unconfirmed position after a reset. No entry has it.
@@ -120,9 +123,27 @@ impl App {
         Ok(())
     }
 
+    /// A peer durably holds each log of `topic` up to its value in `sequences`. It replaces the last call.
+    pub(crate) fn save_stored_prefixes(
+        &mut self,
+        topic: Topic,
+        sequences: &BTreeMap<LogId, u64>,
+    ) -> Result<()> {
+        if *sequences == (self.store.get_row(STORED_PREFIXES, &topic)?).unwrap_or_default() {
+            return Ok(());
+        }
+        match sequences.is_empty() {
+            true => _ = self.store.delete_row(STORED_PREFIXES, &topic)?,
+            false => self.store.put_row(STORED_PREFIXES, &topic, sequences)?,
+        }
+        self.push_action(Action::Emit(Event::Stored));
+        Ok(())
+    }
+
     /// Clears `stored_elsewhere` for this user's entries of `topic`, because a node that confirmed
     /// them may have dropped them, and requests a new receipt.
     pub(crate) fn reset_receipts(&mut self, topic: Topic) -> Result<()> {
+        self.save_stored_prefixes(topic, &BTreeMap::new())?;
         let logs = self.store.list_author_logs(&topic, &self.get_user_id())?;
         let positions = logs
             .iter()
@@ -205,11 +226,15 @@ impl App {
         }
     }
 
-    pub(super) fn is_stored_elsewhere(&self, item: &ContentEntry) -> bool {
-        let positions = self.feed.unconfirmed.positions.get(&item.log.topic);
-        item.log.author != self.get_user_id()
-            || positions.is_none_or(|positions| !positions.contains(&item.cursor.position))
-                && !self.is_undelivered(item.log.topic, item.cursor.position)
+    pub(super) fn is_stored_elsewhere(&self, item: &ContentEntry) -> Result<bool> {
+        let (topic, position) = (item.log.topic, item.cursor.position);
+        let positions = self.feed.unconfirmed.positions.get(&topic);
+        Ok(item.log.author != self.get_user_id()
+            || positions.is_none_or(|positions| !positions.contains(&position))
+                && !self.is_undelivered(topic, position)
+            || (self.store.get_row(STORED_PREFIXES, &topic)?).is_some_and(|sequences| {
+                sequences.get(&item.log.head.log_id) >= Some(&item.entry.sequence)
+            }))
     }
 
     /// Returns the arrival positions of the local writes of `topic` that no peer has confirmed.

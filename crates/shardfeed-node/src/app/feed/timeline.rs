@@ -302,7 +302,7 @@ impl App {
         let (like_count, own_like_id) = reactions.count_likes(self, entry.entry_id, likes)?;
         let reply_count = reactions.count_replies(self, entry.entry_id, &posts)?;
         let has_receipt =
-            self.is_stored_elsewhere(item) && self.are_attachments_stored_elsewhere(item)?;
+            self.is_stored_elsewhere(item)? && self.are_attachments_stored_elsewhere(item)?;
         let stored_elsewhere = has_receipt
             && (item.log.author != self.get_user_id() || !self.is_empty_group(item.log.topic)?);
         Ok(TimelineEntry {

@@ -7,8 +7,8 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use shardfeed_core::codec::encode_value;
-use shardfeed_core::group::{Author, Membership, VerifiedOperation};
-use shardfeed_core::{GroupId, Topic, UserId};
+use shardfeed_core::group::{Author, Membership, Role, VerifiedOperation};
+use shardfeed_core::{GroupId, Hash, Topic, UserId};
 use shardfeed_store::LogKind;
 
 use super::message::HandoverMessage;
@@ -21,6 +21,9 @@ use crate::{App, Result};
 /// Names a topic's record of the other members on the roster when a session last showed that none remains.
 const EMPTY_REPORT_RECORD: GroupValue<Option<BTreeSet<UserId>>> =
     GroupValue::new(b"handover empty report");
+/// Names a topic's record of the users on this member's roster that said that they have left, and refused it.
+const REFUSING_LEAVERS_RECORD: GroupValue<BTreeSet<Membership>> =
+    GroupValue::new(b"handover refusing leavers");
 /// Names a topic's [`DepartureReport`].
 const REPORT_RECORD: GroupValue<DepartureReport> = GroupValue::new(b"handover departure report");
 /// The device that reported its user's departure follows it in the name of a topic's record.
@@ -196,6 +199,61 @@ impl App {
                 is_sender_listed: !is_empty,
             }),
         )
+    }
+
+    /// Records whether the peer of a `session` that has ended has left and refuses this member. It passes
+    /// its departure on to no one whose invitation followed the inviter's.
+    pub(in crate::app) fn record_refusing_leaver(
+        &mut self,
+        session: &ControlSession,
+    ) -> Result<()> {
+        let group_id = session.group_id;
+        let Some(peer) = session.peer else {
+            return Ok(());
+        };
+        let previous = self.read_group_value(group_id, &REFUSING_LEAVERS_RECORD)?;
+        let mut leavers = previous.clone();
+        if session.peer_refusal.is_none() {
+            leavers.remove(&peer.membership);
+        } else if session.has_peer_left
+            && self.get_stored_group(group_id)?.state == GroupState::Member
+            && (self.load_membership_history(group_id)?.roster).may_hold_keys(&peer)
+        {
+            leavers.insert(peer.membership);
+        }
+        if leavers != previous && !self.store.is_disk_full() {
+            self.write_group_value(group_id, &REFUSING_LEAVERS_RECORD, &leavers)?;
+            self.emit_group_event(group_id);
+        }
+        Ok(())
+    }
+
+    /// Returns the last held departure before which the group had ended: it left no member, or only
+    /// this user, its invitees and those of [`Self::record_refusing_leaver`].
+    pub(in crate::app) fn find_final_departure(
+        &self,
+        group_id: GroupId,
+        history: &MembershipHistory,
+    ) -> Result<Option<Hash>> {
+        let (leavers, own) = (
+            self.read_group_value(group_id, &REFUSING_LEAVERS_RECORD)?,
+            self.get_stored_group(group_id)?.membership,
+        );
+        if history.final_departure_id.is_some() || leavers.is_empty() {
+            return Ok(history.final_departure_id);
+        }
+        let list_inviters = |member| history.graph.list_inviters(member, |_| true).into_iter();
+        let has_ended = history.roster.iter_members().all(|(member, role)| {
+            role == Role::Mirror
+                || member == own
+                || leavers.contains(&member)
+                || list_inviters(member).any(|inviter| inviter.membership == own)
+        });
+        let inviters = BTreeSet::from_iter(list_inviters(own).map(|inviter| inviter.membership));
+        let departure = (history.iter_departures())
+            .filter(|departure| inviters.contains(&departure.source.author.membership))
+            .last();
+        Ok((departure.filter(|_| has_ended)).map(|departure| departure.source.id))
     }
 
     /// Whether the user has left, and this device would repeat a departure that becomes void.

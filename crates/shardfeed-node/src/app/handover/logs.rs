@@ -10,7 +10,8 @@ use shardfeed_store::{LogKind, LogRow, Scope};
 
 use super::GroupValue;
 use super::message::{GapStart, ManifestLog, Receipt};
-use crate::app::chat::is_dismissed_author;
+use super::sender::MAX_MANIFEST_LOGS;
+use crate::app::chat::is_barred_witness;
 use crate::app::control::{
     BlindedHead, BlindedId, ControlSession, blind_id, create_protocol_error,
 };
@@ -53,6 +54,8 @@ pub(super) struct LogImporter {
     revoked_user_id: Option<UserId>,
     witnessed_record_name: GroupValue<bool>,
     unwitnessed_prefixes: Vec<CutOff>,
+    /// The last entry of each offered log of the sender's user that this device has accepted.
+    pub(super) accepted_heads: Vec<BlindedHead>,
 }
 
 pub(super) fn index_logs(app: &App, session: &ControlSession) -> Result<LogIndex> {
@@ -109,6 +112,7 @@ impl LogImporter {
             revoked_user_id: (session.peer_state == DeviceState::Revoked).then_some(user_id),
             witnessed_record_name: name,
             unwitnessed_prefixes: Vec::new(),
+            accepted_heads: Vec::new(),
         })
     }
 
@@ -185,17 +189,7 @@ impl LogImporter {
         let is_known = roster.get_role(&author.membership).is_some()
             || roster.is_removed(&author.membership)
             || history.is_addition_void(&author);
-        let visibility = match history.get_message_visibility(&author, &log_id) {
-            // A thief's departure can name entries that it writes after the revocation.
-            Visibility::Until(cut_off)
-                if is_revoked_user
-                    && change.previous_sequence.unwrap_or(0) < cut_off.sequence
-                    && !history.has_unrevoked_departed_member(author.membership) =>
-            {
-                roster.get_visibility(&author, &log_id)
-            }
-            visibility => visibility,
-        };
+        let visibility = history.get_message_visibility(&author, &log_id);
         let cut_off = match visibility {
             Visibility::Visible if !is_revoked_user => u64::MAX,
             Visibility::Until(cut_off) => cut_off.sequence,
@@ -265,7 +259,7 @@ impl LogImporter {
             && let author = app.get_log_author(log)?.membership
             && let history = app.load_membership_history(session.group_id)?
             && !(session.peer)
-                .is_some_and(|peer| is_dismissed_author(&history.roster, &peer.membership, &author))
+                .is_some_and(|peer| is_barred_witness(&history.roster, &peer.membership, &author))
             && let Some(entry) = app.store.list_entries_at(log, sequence)?.first()
         {
             // A branch follows its log in the manifests, and extends the prefix.
@@ -278,6 +272,9 @@ impl LogImporter {
                 sequence,
                 hash: entry.hash,
             });
+        }
+        if let Some(log) = log {
+            self.record_accepted_head(app, session, log, offered)?;
         }
         // A member that leaves passes on no log of which it has accepted nothing, so the sender keeps
         // offering what awaits a decision.
@@ -292,6 +289,29 @@ impl LogImporter {
             true => Receipt::Complete,
             false => Receipt::WithoutLateEntries,
         })
+    }
+
+    /// It names no entry beyond the `offered` head, so the sender learns of no later one.
+    fn record_accepted_head(
+        &mut self,
+        app: &mut App,
+        session: &ControlSession,
+        log: &LogRow,
+        offered: &ManifestLog,
+    ) -> Result<()> {
+        if session.peer.map(|peer| peer.membership.user_id) == Some(log.author)
+            && self.accepted_heads.len() < MAX_MANIFEST_LOGS
+            && let accepted_sequence = app.find_accepted_sequence(session.group_id, log)?
+            && let sequence = accepted_sequence.min(offered.head.sequence)
+            && let Some(entry) = app.store.get_entry(log.key, sequence)?
+        {
+            self.accepted_heads.push(BlindedHead {
+                log_id: offered.head.log_id,
+                sequence,
+                hash: blind_id(&session.handshake_hash, &entry.hash.0),
+            });
+        }
+        Ok(())
     }
 
     /// Makes every member accept the late entries that the sender had accepted.

@@ -31,8 +31,9 @@ pub(in crate::app) enum HandoverMessage {
     Finish(Vec<BlindedId>),
     /// The sender does not hand over to this receiver now.
     Cancel,
-    /// `Incomplete` may come at any time.
-    Receipt(Receipt),
+    /// `Incomplete` may come at any time. With `WithoutLateEntries`, the heads end the prefixes that the
+    /// receiver has accepted, with their files, of the logs of the sender's user.
+    Receipt(Receipt, Vec<BlindedHead>),
     /// A mirror's answer to `Finish` if no remaining member can open its key packages. It names the
     /// devices of those members.
     RequestKeys(Vec<DeviceCertificate>),

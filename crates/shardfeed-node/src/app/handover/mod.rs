@@ -15,12 +15,13 @@ pub(crate) mod progress;
 mod receiver;
 mod removed_devices;
 mod repetition;
+mod revocation_reports;
 mod sender;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use shardfeed_core::group::{Author, Membership, Role, Roster, Standing};
-use shardfeed_core::{GroupId, Topic, UserId};
+use shardfeed_core::{GroupId, LogId, Topic, UserId};
 
 use self::group_value::GroupValue;
 pub(super) use self::message::HandoverMessage;
@@ -58,8 +59,10 @@ pub(super) struct Confirmation {
     receipt: Receipt,
     /// The position of the group's topic when its logs were listed.
     topic_position: u64,
-    /// The keys of the references to the offered files of this user's entries.
+    /// The keys of the references to the files of this user's entries that `receipt` covers.
     reference_keys: Vec<Vec<u8>>,
+    /// If `receipt` omits late entries, the last sequence that it covers of this user's logs.
+    accepted_sequences: BTreeMap<LogId, u64>,
 }
 
 impl Handover {
@@ -110,7 +113,7 @@ impl App {
             }
             (Handover::Receiving(mut receiver), message) if has_authorization_results => {
                 let answer = receiver.handle_message(self, session, peer, message)?;
-                let is_last = matches!(answer, Some(HandoverMessage::Receipt(_)));
+                let is_last = matches!(answer, Some(HandoverMessage::Receipt(..)));
                 session
                     .outgoing
                     .extend(answer.map(ControlMessage::Handover));

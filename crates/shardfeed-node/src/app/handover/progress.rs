@@ -11,7 +11,7 @@ use shardfeed_core::{BlobId, DeviceId, GroupId, Selection, Topic};
 use shardfeed_store::LogKind;
 
 use super::message::Receipt;
-use super::{Confirmation, GroupValue};
+use super::{Confirmation, GroupValue, Handover};
 use crate::app::Action;
 use crate::app::attachments::Keeper;
 use crate::app::control::ControlSession;
@@ -32,6 +32,11 @@ const DEPARTURE_RECORD: GroupValue<Option<Membership>> = GroupValue::new(b"hando
 /// A topic's record of the arrival positions of a departed member's writes that no other node has confirmed.
 const UNDELIVERED_RECORD: GroupValue<Option<RangeInclusive<u64>>> =
     GroupValue::new(b"handover undelivered");
+
+/// A topic's record of the sessions of the present removal check whose peer could take no offer.
+const OFFER_SESSIONS_RECORD: GroupValue<u8> = GroupValue::new(b"handover offer sessions");
+/// A removal check ends after this many of those, because no member may be reachable.
+const MAX_OFFER_SESSIONS: u8 = 16;
 
 /// Names a topic's [`FailedUploads`].
 pub(super) const FAILED_UPLOADS_RECORD: GroupValue<FailedUploads> =
@@ -328,6 +333,36 @@ impl App {
             .map(drop)
     }
 
+    /// Counts a `session` of a removal check that has ended. Returns whether the check asks further peers,
+    /// because this device has messages or revocations for the members, which the peer did not take.
+    pub(in crate::app) fn count_offer_session(&mut self, session: &ControlSession) -> Result<bool> {
+        let group_id = session.group_id;
+        if !self.get_stored_group(group_id)?.is_checking_removal {
+            return Ok(false);
+        }
+        let roster = &self.load_membership_history(group_id)?.roster;
+        let is_peer_removed = (session.peer).is_some_and(|peer| {
+            roster.is_removed(&peer.membership) || roster.is_device_barred(&peer)
+        });
+        let is_inconclusive = match session.handover {
+            Handover::GroupEmpty { .. } => false,
+            _ if !session.is_peer_member || is_peer_removed => {
+                self.is_handing_over(group_id)?
+                    || !self.certify_uncopied_revocations(group_id)?.is_empty()
+            }
+            // A member postpones handovers during its first sync.
+            Handover::None => self.is_handing_over(group_id)?,
+            _ => false,
+        };
+        let previous_count = self.read_group_value(group_id, &OFFER_SESSIONS_RECORD)?;
+        let count = match is_inconclusive {
+            true => (previous_count + 1) % MAX_OFFER_SESSIONS,
+            false => 0,
+        };
+        self.write_group_value(group_id, &OFFER_SESSIONS_RECORD, &count)?;
+        Ok(count > 0)
+    }
+
     /// Drops the sessions after a rollback. Finishing one would store or purge on stale state.
     pub(crate) fn discard_control_sessions(&mut self) {
         self.groups.control_sessions.clear();
@@ -352,10 +387,11 @@ impl App {
                 && (other_devices.iter())
                     .all(|other_device| session.has_removal_proof(other_device))
         };
-        self.write_group_value(group_id, &UNDELIVERED_RECORD, &None)?;
         let is_declined = confirmation.receipt == Receipt::WithoutLateEntries;
-        // Such a receipt does not say which entries and files it omits.
-        if !is_declined && !self.is_purge_requested(group_id)? {
+        if !is_declined {
+            self.write_group_value(group_id, &UNDELIVERED_RECORD, &None)?;
+        }
+        if !self.is_purge_requested(group_id)? {
             self.mark_writes_stored(group_id, (peer, role), confirmation)?;
         }
         self.write_group_value(group_id, &DECLINED_RECORD, &is_declined)?;
@@ -384,9 +420,11 @@ impl App {
         for key in &confirmation.reference_keys {
             self.add_keeper(key, keeper)?;
         }
+        self.save_stored_prefixes(Topic::Group(group_id), &confirmation.accepted_sequences)?;
         // A departed member's unconfirmed writes include its departure, which only a removal proof confirms.
-        if self.get_stored_group(group_id)?.state != GroupState::Left
-            || self.is_local_device_removed()
+        if confirmation.receipt == Receipt::Complete
+            && (self.get_stored_group(group_id)?.state != GroupState::Left
+                || self.is_local_device_removed())
         {
             self.handle_peer_stored(Topic::Group(group_id), confirmation.topic_position)?;
         }

@@ -200,7 +200,7 @@ impl Receiver {
         peer: &Author,
         message: HandoverMessage,
     ) -> Result<Option<HandoverMessage>> {
-        const REFUSAL: HandoverMessage = HandoverMessage::Receipt(Receipt::Incomplete);
+        const REFUSAL: HandoverMessage = HandoverMessage::Receipt(Receipt::Incomplete, Vec::new());
         if app.get_stored_group(session.group_id)?.state != GroupState::Member
             || !app.is_device_linked()
             || app.is_revoked_since_hello(session, peer)?
@@ -280,7 +280,11 @@ impl Receiver {
             }
         }
         tracing::debug!(group_id = ?session.group_id, device_id = ?app.get_device_id(), ?peer, receipt = ?self.receipt, "answering a handover");
-        Ok(HandoverMessage::Receipt(self.receipt))
+        let accepted_heads = match self.receipt {
+            Receipt::WithoutLateEntries => std::mem::take(&mut self.importer.accepted_heads),
+            _ => Vec::new(),
+        };
+        Ok(HandoverMessage::Receipt(self.receipt, accepted_heads))
     }
 
     fn start_downloads(

@@ -4,53 +4,25 @@
 
 use std::collections::BTreeSet;
 
-use shardfeed_core::group::{Author, Change, OperationBody, Role};
+use shardfeed_core::group::{Author, Change, Role};
 use shardfeed_core::replica::{LogRequest, Replica};
 use shardfeed_core::tree::{AuthorityProof, DeviceCertificate};
 use shardfeed_core::{GroupId, Hash, Topic, UserId};
 use shardfeed_store::LogKind;
 
+use super::revocation_reports::is_revocation;
 use super::{GroupValue, Handover};
 use crate::app::control::{
     BATCH_TARGET_BYTES, ControlSession, Hello, Transfer, covers_operation, create_protocol_error,
 };
 use crate::app::identity::DeviceState;
-use crate::app::membership::{
-    GroupState, MembershipHistory, get_membership_subscription, has_final_revocation,
-};
+use crate::app::membership::{GroupState, get_membership_subscription, has_final_revocation};
 use crate::app::mirrors::MAX_NAMED_RECIPIENTS;
 use crate::{App, Result};
 
 /// Names a topic's record of the users whose exclusion by this revoked device no member has shown.
 const UNDELIVERED_EXCLUSIONS_RECORD: GroupValue<Option<BTreeSet<UserId>>> =
     GroupValue::new(b"handover undelivered exclusions");
-
-/// Each revocation ends an epoch, and a former member can create any number of devices. No sender's is
-/// copied once the roster has this many of its user.
-const MAX_FORMER_USER_REVOCATIONS: usize = 64;
-/// The same for all users who are no members, because a former member can also invite any number.
-const MAX_COPIED_REVOCATIONS: usize = 512;
-
-/// Whether the revocation of `sender` is within the limits, and was not copied before. It counts the
-/// operations, because the roster omits a revocation that the sender's own resumption outranks.
-fn can_copy_revocation(history: &MembershipHistory, sender: &Author) -> bool {
-    let (mut user_count, mut copied_count) = (0, 0);
-    for operation in history.graph.iter() {
-        let Change::RevokeDevice(removal) = &operation.change else {
-            continue;
-        };
-        let is_same_user = removal.user_id == sender.membership.user_id;
-        let is_final = !removal.is_retirement && !removal.is_suspension;
-        let is_copy = operation.get_signer().membership.user_id != removal.user_id;
-        if is_same_user && is_copy && is_final && removal.device_id == sender.device_id {
-            return false;
-        }
-        let mut memberships = history.roster.iter_active_memberships(&removal.user_id);
-        user_count += usize::from(is_same_user);
-        copied_count += usize::from(is_copy && memberships.next().is_none());
-    }
-    user_count < MAX_FORMER_USER_REVOCATIONS && copied_count < MAX_COPIED_REVOCATIONS
-}
 
 impl ControlSession {
     /// Whether the peer has sent a certificate that shows the device of `author` as removed.
@@ -248,25 +220,10 @@ impl App {
         let stored = self.store.certify_device(&user_id, peer.device_id)?;
         let mut certificates =
             (stored.iter().map(DeviceCertificate::from)).chain([presented.clone()]);
-        let proof = certificates.find(|certificate| {
-            (certificate.proof.record())
-                .is_some_and(|record| DeviceState::from(&record.status) == DeviceState::Revoked)
-        });
         // Without a certificate, the roster's suspension is what shows the sender as revoked.
-        let Some(proof) = proof else {
-            return Ok(true);
-        };
-        if !can_copy_revocation(&history, peer) {
-            return Ok(false);
-        }
-        let body = OperationBody::RevokeDevice {
-            proof: Box::new(proof),
-            cut_offs: None,
-            confirmed_devices: Vec::new(),
-        };
-        self.append_operation(group_id, body)?;
-        self.recompute_group_state(group_id)?;
-        Ok(true)
+        (certificates.find(is_revocation)).map_or(Ok(true), |proof| {
+            self.copy_revocation(group_id, peer, proof)
+        })
     }
 
     /// Like `apply_transfer`, for a `peer` that was retired or revoked.

@@ -11,6 +11,7 @@ use shardfeed_core::{BlobId, DeviceId, GroupId, Instant, LogId, Topic};
 use shardfeed_store::{LogKind, LogRow, Scope};
 
 use super::files::{FileUpload, SealedFile};
+use super::logs::{find_gap, index_logs};
 use super::message::{
     Gap, GapStart, HandoverMessage, ManifestFile, ManifestItem, ManifestLog, Receipt,
 };
@@ -73,8 +74,8 @@ pub(in crate::app) struct Sender {
     /// Whether the receiver's receipt would not count.
     is_receiver_unattested: bool,
     offered_file_bytes: u64,
-    /// The keys of the references to the offered files of this user's entries.
-    reference_keys: Vec<Vec<u8>>,
+    /// The offered files of this user's entries, each with the key of its reference.
+    own_files: Vec<(ManifestFile, Vec<u8>)>,
     /// Whether the files are offered only if the receiver lacks an entry, because it verifies each one.
     omits_files: bool,
     has_sealed_keys: bool,
@@ -113,7 +114,7 @@ impl Sender {
                 (self.has_sealed_keys, self.stage) = (true, Stage::Uploading);
                 Ok(Handover::Sending(self))
             }
-            HandoverMessage::Receipt(receipt)
+            HandoverMessage::Receipt(receipt, accepted_heads)
                 if self.stage == Stage::AwaitingReceipt || receipt == Receipt::Incomplete =>
             {
                 let delay = Duration::from_secs(self.offered_file_bytes / RETRY_BYTES_PER_SECOND);
@@ -124,14 +125,30 @@ impl Sender {
                     Receipt::Incomplete => Handover::Ended,
                     // The user may have deleted the chat since, which needs a receipt for the files too.
                     _ if self.omits_files => Handover::Ended,
-                    _ => Handover::Confirmed(Confirmation {
-                        receipt,
-                        topic_position: self.topic_position,
-                        reference_keys: self.reference_keys,
-                    }),
+                    _ => {
+                        let sequences = resolve_heads(app, session, &accepted_heads)?;
+                        Handover::Confirmed(self.into_confirmation(receipt, sequences))
+                    }
                 })
             }
             _ => Err(create_protocol_error("it answers no offer")),
+        }
+    }
+
+    fn into_confirmation(
+        self,
+        receipt: Receipt,
+        accepted_sequences: BTreeMap<LogId, u64>,
+    ) -> Confirmation {
+        let files = self.own_files.into_iter().filter(|(file, _)| {
+            receipt == Receipt::Complete
+                || accepted_sequences.get(&file.log_id) >= Some(&file.sequence)
+        });
+        Confirmation {
+            receipt,
+            topic_position: self.topic_position,
+            reference_keys: files.map(|(_, key)| key).collect(),
+            accepted_sequences,
         }
     }
 
@@ -237,7 +254,7 @@ impl Sender {
                 file.size = size;
                 self.offered_file_bytes += size;
                 if copy.is_own() {
-                    self.reference_keys.push(copy.encode_reference_key());
+                    self.own_files.push((file, copy.encode_reference_key()));
                 }
                 items.push(ManifestItem::File(file));
                 self.offered.push(Source::File(file));
@@ -333,6 +350,24 @@ impl Sender {
             .start_export(&log.topic.into(), vec![request], true)?;
         Ok(Some(Upload::Log(export.into())))
     }
+}
+
+/// Maps each log to the sequence of the one of `heads` that names a stored entry of it.
+fn resolve_heads(
+    app: &mut App,
+    session: &ControlSession,
+    heads: &[BlindedHead],
+) -> Result<BTreeMap<LogId, u64>> {
+    let (logs, mut sequences) = (index_logs(app, session)?, BTreeMap::new());
+    for head in heads.iter().take(MAX_MANIFEST_LOGS) {
+        if let Some(log) = logs.get(&head.log_id)
+            && log.fork_sequence.is_none()
+            && find_gap(app, session, &logs, head)?.is_none()
+        {
+            sequences.insert(log.head.log_id, head.sequence);
+        }
+    }
+    Ok(sequences)
 }
 
 /// Records `block` unless the disk is full, which must not stop the upload of other files.

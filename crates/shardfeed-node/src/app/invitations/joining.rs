@@ -11,11 +11,13 @@ use shardfeed_core::{GroupId, UserId};
 use crate::app::membership::GroupState;
 use crate::app::settings::SharedGroup;
 use crate::app::{Action, App, Service};
-use crate::{Error, Reason, Result};
+use crate::{Error, Event, Reason, Result};
 
 shardfeed_store::define_tables! {
     /// The groups for which the inbox holds an invitation that arrived before the end of the present admission.
     const DEFERRED_INVITATIONS: Table<GroupId, ()> = ("deferred invitations/v1", Copied, User);
+    /// Set once an invitation has arrived that may be for an earlier device whose key this one lacks.
+    const UNOPENED_INVITATIONS: Table<(), ()> = ("unopened invitations/v1", Copied, User);
 }
 
 /// Envelopes for further groups are ignored while this many invitations are unanswered.
@@ -168,13 +170,40 @@ impl App {
             heads.sort_by_key(|change| change.head.sequence);
             for change in heads {
                 match self.store.get_envelope(&user_id, &change.head.log_id)? {
-                    Some(sealed) if is_own => self.open_envelope(&sealed)?,
+                    Some(sealed) if is_own => {
+                        self.open_envelope(&sealed)?;
+                        self.record_unopened_invitation(&sealed)?;
+                    }
                     Some(sealed) => self.open_join_request(user_id, &sealed)?,
                     None => {}
                 }
             }
         }
         self.repeat_evicted_invitations(user_id)
+    }
+
+    /// Records `sealed` if only the recovery phrase can open it here.
+    fn record_unopened_invitation(&mut self, sealed: &[u8]) -> Result<()> {
+        let user_id = self.get_user_id();
+        if !self.can_unlock_device_keys()
+            || !Envelope::has_invitation_tag(sealed)
+            || (self.list_decryption_keys()?.iter())
+                .any(|key| Envelope::open(&user_id, key, sealed).is_some())
+        {
+            return Ok(());
+        }
+        self.push_action(Action::Emit(Event::Devices));
+        Ok(self.store.put_row(UNOPENED_INVITATIONS, &(), &())?)
+    }
+
+    /// Whether an invitation arrived that none of this device's keys opened.
+    pub(crate) fn has_unopened_invitation(&self) -> Result<bool> {
+        Ok(self.store.has_row(UNOPENED_INVITATIONS, &())?)
+    }
+
+    pub(crate) fn clear_unopened_invitations(&mut self) -> Result<()> {
+        self.store.delete_row(UNOPENED_INVITATIONS, &())?;
+        Ok(())
     }
 
     /// Opens the stored envelopes again, after a recovery yielded the key of another device.

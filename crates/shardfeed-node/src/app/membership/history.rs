@@ -71,11 +71,16 @@ impl MembershipHistory {
         // Of several cut-offs the earliest applies, so that a thief's departure extends none.
         let departures = (self.iter_departures())
             .filter(|departure| departure.source.author.membership == membership);
-        departures.fold(visibility, |earliest, departure| {
-            let Change::Remove { cut_offs, .. } = &departure.change else {
-                return earliest;
-            };
-            let cut_off = cut_offs.iter().find(|cut_off| cut_off.log_id == *log_id);
+        let cut_offs = departures.map(|departure| match &departure.change {
+            Change::Remove { cut_offs, .. } => {
+                cut_offs.iter().find(|cut_off| cut_off.log_id == *log_id)
+            }
+            _ => None,
+        });
+        // A revoked device's departure can name entries that no member held before the revocation.
+        let witnessed = (!self.has_unrevoked_departed_member(membership))
+            .then(|| self.find_witnessed_prefix(membership.user_id, log_id));
+        (cut_offs.chain(witnessed)).fold(visibility, |earliest, cut_off| {
             match (earliest, cut_off) {
                 (Visibility::Hidden, _) | (_, None) => Visibility::Hidden,
                 (Visibility::Until(held), Some(cut_off)) if held.sequence <= cut_off.sequence => {
@@ -86,8 +91,20 @@ impl MembershipHistory {
         })
     }
 
+    /// Returns the longest prefix of `log_id` that another user than `author_id` names in a witness.
+    /// A decision to keep messages does not count, because it must apply no deletion.
+    fn find_witnessed_prefix(&self, author_id: UserId, log_id: &LogId) -> Option<&CutOff> {
+        let prefixes = (self.roster.iter_valid_operations(&self.graph))
+            .filter(|operation| operation.source.author.membership.user_id != author_id)
+            .flat_map(|operation| match &operation.change {
+                Change::Witness(prefixes) => &prefixes[..],
+                _ => &[],
+            });
+        (prefixes.filter(|prefix| prefix.log_id == *log_id)).max_by_key(|prefix| prefix.sequence)
+    }
+
     /// Whether a device that is not revoked signed a valid departure of `membership`.
-    pub(in crate::app) fn has_unrevoked_departed_member(&self, membership: Membership) -> bool {
+    fn has_unrevoked_departed_member(&self, membership: Membership) -> bool {
         let mut departed_members =
             (self.iter_departures()).map(|departure| &departure.source.author);
         departed_members.any(|departed_member| {
@@ -219,7 +236,7 @@ impl MembershipHistory {
     }
 
     /// Whether `previous` lacks a valid addition by a device that it and this membership history bar.
-    /// Until its revocation has cut-offs, a stolen device can sign any.
+    /// Until its revocation or its user's removal has cut-offs, a stolen device can sign any.
     pub(in crate::app) fn has_new_barred_addition(&self, previous: &Self) -> bool {
         self.roster
             .iter_valid_operations(&self.graph)
@@ -231,6 +248,8 @@ impl MembershipHistory {
                     && self.roster.is_device_barred(signer)
                     && !self.roster.is_only_retired(signer)
                     && !self.roster.has_revocation_cut_offs(signer)
+                    && !self.roster.is_excluded(&signer.membership)
+                    && !self.has_unrevoked_departed_member(signer.membership)
             })
     }
 

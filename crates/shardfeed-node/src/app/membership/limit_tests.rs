@@ -128,6 +128,7 @@ fn fill_session(
         is_handing_over: false,
         is_member: false,
         has_left: false,
+        revocations: Vec::new(),
     };
     [
         CircuitInput::Opened {

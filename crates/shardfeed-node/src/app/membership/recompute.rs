@@ -148,6 +148,9 @@ impl App {
         self.summarize_details(group_id, &history)?;
         self.update_mirror_contacts(group_id, &history)?;
         self.advance_handover(group_id)?;
+        if matches!(state, GroupState::Left | GroupState::Excluded) {
+            self.start_revocation_report(group_id)?;
+        }
         if self.get_stored_group(group_id)?.role == Role::Mirror {
             self.handle_hosted_group_change(group_id)?;
         }

@@ -314,6 +314,7 @@ impl App {
             if !self.get_stored_group(group_id)?.is_active() {
                 self.share_revoked_departure(group_id)?;
                 self.adopt_departure(group_id)?;
+                self.start_revocation_report(group_id)?;
                 continue;
             }
             self.check_revocations(group_id, user_id, &device_ids)?;

@@ -424,6 +424,9 @@ impl App {
             self.charge_group(group_id, founder_id, None)?;
             self.open_mirror_service();
         }
+        if self.get_stored_group(group_id)?.has_ended() {
+            (self.groups.mirrors.roster_confirmations).remove_group(group_id);
+        }
         let record = self.get_stored_group(group_id)?;
         if !record.is_active() || record.state == GroupState::Member && record.has_synced {
             self.finish_hosted_join(group_id);

@@ -18,6 +18,7 @@ mod protocol;
 pub(crate) mod quota;
 mod replacement;
 pub(crate) mod requests;
+mod roster_confirmations;
 pub(crate) mod start_history;
 mod start_ids;
 #[cfg(test)]
@@ -44,6 +45,7 @@ pub(super) struct Mirrors {
     check_budget: key_gaps::CheckBudget,
     contacts: requests::Contacts,
     circuits: protocol::Circuits,
+    pub(super) roster_confirmations: roster_confirmations::RosterConfirmations,
 }
 
 impl App {

@@ -196,24 +196,27 @@ fn excluded_user_shows_the_delivery_of_kept_messages() {
     check_delivery_state_after(Removal::Exclusion);
 }
 
-/// See `journal/bugs/undecided_message_withholds_receipt.md`.
 #[test]
-#[should_panic(expected = "the kept message lacks stored_elsewhere")]
 fn kept_message_is_stored_elsewhere_while_another_is_undecided() {
     let mut fixture = Fixture::new(6);
     let member = fixture.add_member(LEFT_RELAY);
     fixture.disconnect_nodes(&[member]);
     fixture.send_message(member, "kept");
-    let entry_ids = [fixture.list_entries(member)[0].entry_id];
+    fixture.attach_file(member, Visibility::Group, PHOTO_BYTES);
+    let entry_ids = [fixture.list_entries(member)[1].entry_id];
     fixture.send_message(member, "undecided");
     fixture.call_with_user(FOUNDER, App::exclude_member, member);
     fixture.reconnect_nodes(&[member]);
     fixture.call(FOUNDER, |app, id| app.keep_late_messages(id, &entry_ids));
-    fixture.wait_for_texts(FOUNDER, &["kept"]);
+    fixture.wait_for_value(2, |fixture| fixture.list_entries(FOUNDER).len());
     fixture.network.run_for(REPETITION_TIMEOUT);
+    restart_node(&mut fixture, member);
     assert_eq!(
-        list_labels(&mut fixture, member)[0],
-        Label::StoredElsewhere,
-        "the kept message lacks stored_elsewhere"
+        list_labels(&mut fixture, member),
+        [
+            Label::StoredElsewhere,
+            Label::StoredElsewhere,
+            Label::OnlyCopy
+        ]
     );
 }

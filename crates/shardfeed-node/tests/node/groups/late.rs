@@ -126,9 +126,10 @@ fn witness_is_written_after_a_restart() {
 #[test]
 fn mirror_witnesses_what_only_it_had_stored() {
     let mut fixture = Fixture::new(5);
-    let author = fixture.add_member(RIGHT_RELAY);
     let invite_code = fixture.call_with_user(FOUNDER, App::add_mirror, RIGHT_RELAY);
     fixture.call(RIGHT_RELAY, |app, _| app.join_group_by_code(&invite_code));
+    fixture.wait_for_state(RIGHT_RELAY, GroupState::Member);
+    let author = fixture.add_member(RIGHT_RELAY);
     fixture.start_partition();
     fixture.send_message(author, "stored");
     fixture.call_with_user(FOUNDER, App::exclude_member, author);

@@ -8,11 +8,12 @@ use shardfeed_core::replica::Replica;
 use shardfeed_core::{SeededRng, Topic};
 use shardfeed_node::App;
 use shardfeed_node::app::feed::MAX_UNREAD_COUNT;
+use shardfeed_node::app::feed::PageRequest;
 use shardfeed_node::app::groups::{GroupState, NewGroup};
 use shardfeed_node::app::identity::IdentitySource;
 use shardfeed_node::testing::NodeIndex;
 
-use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY, RIGHT_RELAY};
+use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY, RIGHT_RELAY, read_text};
 
 #[test]
 fn member_without_an_epoch_keeps_its_checkpoints_until_it_leaves() {
@@ -315,6 +316,18 @@ fn run_random_changes(seed: u64) {
         .collect();
     fixture.send_message(FOUNDER, "last");
     fixture.assert_agreement(&members);
+    // A user that was excluded and invited again shows its own late messages before the decision.
+    let page = PageRequest::default();
+    let late = (fixture.call(FOUNDER, |app, id| app.list_late_messages(id, &page))).entries;
+    for &node in &members {
+        let (user_id, mut expected) = (fixture.get_user_id(node), fixture.list_texts(FOUNDER));
+        let own_entries = late.iter().filter(|late| late.entry.author == user_id);
+        expected.extend(own_entries.map(|late| read_text(&late.entry)));
+        assert_eq!(fixture.list_texts(node), expected, "{node:?}");
+    }
+    let entry_ids = Vec::from_iter(late.iter().map(|late| late.entry.entry_id));
+    fixture.call(FOUNDER, |app, id| app.keep_late_messages(id, &entry_ids));
+    fixture.network.run_for(DELIVERY_TIMEOUT);
     for node in members {
         assert_eq!(
             fixture.list_texts(node),

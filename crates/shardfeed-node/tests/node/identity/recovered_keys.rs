@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use shardfeed_core::crypto::DecryptionKey;
+use shardfeed_node::app::groups::GroupState;
 use shardfeed_node::app::identity::LateKind;
 use shardfeed_node::testing::{NodeIndex, declare_table};
 use shardfeed_node::{Error, Reason};
@@ -169,4 +170,31 @@ fn running_device_drops_the_keyring_key_after_a_day() {
         assert_eq!(fixture.needs_phrase(recovered), expected);
         assert_eq!(fixture.list_follows(recovered).is_empty(), expected);
     }
+}
+
+#[test]
+fn invitation_that_is_sealed_only_to_the_lost_device_needs_the_phrase() {
+    let mut fixture = Fixture::new(6);
+    let group_id = fixture.create_group(FOLLOWER, &[]);
+    fixture.sync_and_disconnect(&[PRIMARY, FOLLOWER]);
+    let recovered = fixture.start_recovery();
+    fixture.connect_and_sync(recovered, RELAY);
+    fixture.sync_and_disconnect(&[recovered]);
+    fixture.restart_node(recovered);
+    // The inviter has the root from before the recovery, and reaches only a relay that lacks the new one.
+    let (user_id, other_relay) = (fixture.author, fixture.network.add_relay());
+    fixture.call(FOLLOWER, |app| app.invite_member(group_id, user_id));
+    fixture.connect_and_sync(FOLLOWER, other_relay);
+    fixture.network.stop_node(FOLLOWER);
+    assert!(!fixture.needs_phrase(recovered));
+
+    fixture.connect_and_sync(recovered, other_relay);
+    fixture.restart_node(recovered);
+    assert!(fixture.needs_phrase(recovered));
+    fixture.unlock_keyring(recovered);
+    let view = fixture.call(recovered, |app| app.get_group(group_id));
+    assert_eq!(view.state, GroupState::Invited);
+    fixture.restart_node(recovered);
+    fixture.run_sync();
+    assert!(!fixture.needs_phrase(recovered));
 }

@@ -12,7 +12,9 @@ use shardfeed_node::app::identity::IdentitySource;
 use shardfeed_node::testing::NodeIndex;
 
 use crate::groups::devices::revoke_device;
-use crate::groups::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY, read_text};
+use crate::groups::fixture::{
+    DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY, RIGHT_RELAY, read_text,
+};
 
 /// A group with `member` and a user whose offline `tablet` has sent "sent".
 struct Scenario {
@@ -160,7 +162,6 @@ fn revocation_of_the_departed_member_leaves_the_deletion_of_another_device_witho
 }
 
 #[test]
-#[should_panic(expected = "messages that are shown or listed")]
 fn admin_decides_on_the_messages_of_a_departed_member_revoked_during_its_handover() {
     const MESSAGE_COUNT: usize = 40;
     let mut scenario = Scenario::new(5);
@@ -175,13 +176,15 @@ fn admin_decides_on_the_messages_of_a_departed_member_revoked_during_its_handove
     fixture.wait_for_value(2, |fixture| fixture.list_user_ids(FOUNDER).len());
     fixture.network.disconnect(tablet, LEFT_RELAY);
     fixture.disconnect_nodes(&[FOUNDER, scenario.member]);
-    assert!(fixture.list_entries(FOUNDER).len() <= MESSAGE_COUNT);
+    let shown_count = fixture.list_entries(FOUNDER).len();
+    assert!(shown_count <= MESSAGE_COUNT);
     revoke_device(fixture, phone, tablet);
     fixture.network.run_for(DELIVERY_TIMEOUT);
     fixture.reconnect_nodes(&[tablet]);
     fixture.reconnect_nodes(&[FOUNDER, scenario.member]);
     fixture.network.run_for(Duration::from_hours(2));
-    let shown_count = fixture.list_entries(FOUNDER).len();
+    assert_eq!(fixture.list_entries(FOUNDER).len(), shown_count);
+    assert_eq!(fixture.list_late_texts(FOUNDER), [""; 0]);
     let own_list = fixture.call(phone, |app, _| {
         app.list_late_entries(&PageRequest::default())
     });
@@ -190,4 +193,46 @@ fn admin_decides_on_the_messages_of_a_departed_member_revoked_during_its_handove
         MESSAGE_COUNT + 1,
         "messages that are shown or listed"
     );
+    let (entry_ids, _) = scenario.list_late_messages();
+    let fixture = &mut scenario.fixture;
+    fixture.call(FOUNDER, |app, id| app.keep_late_messages(id, &entry_ids));
+    fixture.wait_for_value(MESSAGE_COUNT + 1, |fixture| {
+        fixture.list_entries(scenario.member).len()
+    });
+}
+
+/// No member holds the user's root, and the tablet presents its certificate from before the revocation.
+#[test]
+fn former_member_reports_a_revocation_before_the_revoked_device_deletes_a_message() {
+    for (is_excluded, is_recovered) in [(false, false), (true, false), (false, true)] {
+        let mut scenario = Scenario::new(6);
+        let (fixture, phone, tablet) = (&mut scenario.fixture, scenario.phone, scenario.tablet);
+        if is_excluded {
+            fixture.call_with_user(FOUNDER, App::exclude_member, phone);
+        } else {
+            fixture.call(phone, App::leave_group);
+        }
+        // The next periodic removal check is then hours away.
+        fixture.network.run_for(Duration::from_hours(5));
+        fixture.disconnect_nodes(&[phone, FOUNDER, scenario.member]);
+        let mut primary = phone;
+        if is_recovered {
+            let phrase = fixture.call(phone, |app, _| app.get_recovery_phrase());
+            primary = fixture.add_device(RIGHT_RELAY, IdentitySource::Recover(phrase));
+            fixture.wait_for_state(primary, GroupState::Left);
+            fixture.network.run_for(DELIVERY_TIMEOUT);
+            fixture.network.disconnect(primary, RIGHT_RELAY);
+        }
+        revoke_device(fixture, primary, tablet);
+        fixture.network.connect(scenario.member, FOUNDER);
+        fixture.network.connect(primary, FOUNDER);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        fixture.network.disconnect(primary, FOUNDER);
+
+        let entry_id = fixture.list_entries(tablet)[0].entry_id;
+        fixture.call(tablet, |app, _| app.delete_entry(entry_id));
+        fixture.network.connect(tablet, scenario.member);
+        fixture.network.run_for(Duration::from_mins(10));
+        scenario.assert_texts(&["sent"]);
+    }
 }

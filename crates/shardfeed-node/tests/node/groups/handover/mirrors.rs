@@ -311,6 +311,13 @@ fn member_that_becomes_a_mirror_serves_the_files_of_its_own_messages() {
         fixture.call_with_user(FOUNDER, App::exclude_member, author);
         fixture.call_with_user(FOUNDER, App::add_mirror, author);
         fixture.reconnect_nodes(&[FOUNDER]);
+        fixture.call(FOUNDER, |app, group_id| {
+            let late = app
+                .list_late_messages(group_id, &Default::default())?
+                .entries;
+            app.keep_late_messages(group_id, &[late[0].entry.entry_id])
+        });
+        fixture.network.run_for(DELIVERY_TIMEOUT);
         if is_mirror_removed {
             fixture.call_with_user(FOUNDER, App::exclude_member, author);
             fixture.wait_until_purged(author);

@@ -254,7 +254,6 @@ fn invitee_of_a_stale_device_is_told_that_a_mirrored_group_had_ended() {
 }
 
 #[test]
-#[should_panic(expected = "the invitee is not told of the end")]
 fn invitee_of_a_stale_device_is_told_that_a_group_without_a_mirror_had_ended() {
     check_invitee_is_told_of_the_end(false);
 }
