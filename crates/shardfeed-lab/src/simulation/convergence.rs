@@ -259,8 +259,9 @@ impl Simulation<'_> {
                 && model.has_removal(deleter.user)
                 && (members.iter()).all(|node| self.model.nodes[node].user != deleter.user)
         });
-        if !is_undecidable {
-            self.check_delivery(index, sources, members)?;
+        match is_undecidable {
+            true => self.check_shown_or_erased(index, sources, members)?,
+            false => self.check_delivery(index, sources, members)?,
         }
         if let Some(void) = &entry.void_message
             && let Some(node) = void.informed_reader
@@ -270,15 +271,27 @@ impl Simulation<'_> {
                 Removal,
                 void.has_uninformed_reader
                     || self.model.may_be_kept(index)
-                    || !void.uninformed_mirrors.is_empty()
                     || !self.model.is_steady(group, node)
                     || !model.has_change(entry.author.user, ChangeKind::Exclusion)
-                    || !self.model.is_securely_removed(group, entry.author.user),
+                    || !self.model.was_securely_removed(group, entry.author.user),
                 "node {node} shows {entry}, which was written after all members knew of its exclusion"
             );
         }
         self.check_review(index, group, &witnesses)?;
         self.check_handover(index, group, &witnesses)
+    }
+
+    /// Checks that each of `members` shows a deleted message that one of `sources` shows, unless it has
+    /// erased it. None may lack it, or store it without showing it.
+    fn check_shown_or_erased(
+        &self,
+        index: EntryIndex,
+        sources: &[NodeId],
+        members: &[NodeId],
+    ) -> Result<()> {
+        let mut members = members.to_vec();
+        members.retain(|node| !self.model.nodes[node].view.erased_messages.contains(&index));
+        self.check_delivery(index, sources, &members)
     }
 
     /// Checks that all `subscribers` show an entry if one of `sources` does, and that the sources

@@ -130,6 +130,14 @@ impl Model {
         }
     }
 
+    /// Counts the devices of `user` that are or were the primary.
+    fn count_primaries(&self, user: UserIndex) -> usize {
+        let nodes = || self.nodes.values().filter(|node| node.user == user);
+        (self.former_primaries.iter())
+            .filter(|device_id| nodes().any(|node| node.device_ids.contains(device_id)))
+            .count()
+    }
+
     fn list_device_removals(&self, target: DeviceId) -> impl Iterator<Item = &DeviceRemoval> {
         (self.device_removals.iter()).filter(move |removal| removal.target == target)
     }
@@ -156,7 +164,8 @@ impl Model {
             && self.device_removals.iter().any(|removal| {
                 (removal.actor.user, removal.state) == (user, DeviceState::Revoked)
                     && removal.target != device_id
-                    && self.former_primaries.contains(&removal.target)
+                    && (self.former_primaries.contains(&removal.target)
+                        || self.devices_without_linker.contains(&device_id))
             })
     }
 
@@ -270,6 +279,12 @@ impl Simulation<'_> {
         let is_primary = (devices.iter()).any(|device| device.is_local && device.is_primary);
         let primaries = devices.iter().filter(|device| device.is_primary);
         (self.model.former_primaries).extend(primaries.map(|device| device.device_id));
+        if is_primary && self.model.count_primaries(actor.user) > 2 {
+            let store = self.network.get_store(self.get_index(node));
+            let unknown_links = store.list_unknown_links(&self.model.users[&actor.user].user_id)?;
+            (self.model.devices_without_linker).extend(unknown_links.into_keys());
+            self.model.cut_disputed_retirees();
+        }
         let states = BTreeMap::from_iter(
             devices
                 .iter()

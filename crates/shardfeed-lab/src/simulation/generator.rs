@@ -17,7 +17,9 @@ use super::{FaultKind, Feed, Operation, Simulation, Step};
 
 const PURPOSES: [&str; 3] = ["posts", "recipes", "weather"];
 const MAX_NODE_COUNT: NodeId = 16;
-const MAX_GROUP_COUNT: usize = 4;
+/// The most groups that a run starts with, apart from a direct conversation.
+const SET_UP_GROUP_COUNT: GroupIndex = 3;
+const MAX_GROUP_COUNT: usize = 5;
 const YEAR_MS: i64 = 365 * 86_400_000;
 
 pub(super) struct Generator {
@@ -135,8 +137,12 @@ impl Generator {
                 self.push_call(node, operation);
             }
         }
-        for group in 0..self.rng.random_range(1..=3) {
+        for group in 0..self.rng.random_range(1..=SET_UP_GROUP_COUNT) {
             self.generate_group(group, &users, relay_count);
+        }
+        if self.rng.random_bool(0.3) {
+            let pair = Vec::from_iter(users.sample(&mut self.rng, 2).copied());
+            self.push_direct_chat(pair[0], SET_UP_GROUP_COUNT, pair[1]);
         }
         self.pending.push_back(Step::Converge);
     }
@@ -188,6 +194,11 @@ impl Generator {
                 self.push_call(founder, Operation::Appoint { group, user });
             }
         }
+    }
+
+    fn push_direct_chat(&mut self, node: NodeId, group: GroupIndex, user: NodeId) {
+        self.push_call(node, Operation::CreateDirectChat { group, user });
+        self.push_call(user, Operation::Join { group });
     }
 
     fn generate_creation(&mut self, group: GroupIndex) -> Operation {
@@ -321,6 +332,31 @@ impl Generator {
         }
     }
 
+    /// `admin` excludes `user`, which is cut off and writes. It may then dismiss that message, and invite
+    /// the user again. Independent steps seldom form this sequence.
+    fn push_late_message_decision(&mut self, admin: NodeId, group: GroupIndex, user: NodeId) {
+        let duration_ms = self.rng.random_range(0..6000);
+        self.pending.push_back(Step::Partition {
+            side: vec![user],
+            is_one_way: false,
+            duration_ms,
+        });
+        self.push_call(admin, Operation::Exclude { group, user });
+        self.pending
+            .push_back(Step::Wait(duration_ms.saturating_sub(1)));
+        let publication = self.generate_entries(Feed::Group(group));
+        self.push_call(user, publication);
+        self.pending
+            .extend([Step::Wait(1), Step::Wait(self.rng.random_range(0..15_000))]);
+        if self.rng.random() {
+            self.push_call(admin, Operation::DismissLateMessages { group });
+        }
+        if self.rng.random() {
+            self.push_call(admin, Operation::Invite { group, user });
+            self.push_call(user, Operation::Join { group });
+        }
+    }
+
     /// Draws a change by `node` that the view of `viewer`, a device of the same user, allows.
     fn generate_roster_change(
         &mut self,
@@ -340,7 +376,15 @@ impl Generator {
         }
         let Some((group, view)) = views.choose(&mut self.rng).filter(|_| choice > 0) else {
             let group = model.groups.keys().last().map_or(0, |last| last + 1);
-            return (model.groups.len() < MAX_GROUP_COUNT).then(|| self.generate_creation(group));
+            if model.groups.len() >= MAX_GROUP_COUNT {
+                return None;
+            }
+            if self.rng.random_bool(0.3) {
+                let user = *model.users.keys().choose(&mut self.rng)?;
+                self.push_direct_chat(node, group, user);
+                return None;
+            }
+            return Some(self.generate_creation(group));
         };
         let users = model
             .users
@@ -355,6 +399,10 @@ impl Generator {
             1 => Operation::LeaveAndDelete { group },
             2..=5 if is_admin => {
                 let user = *members.choose(&mut self.rng)?;
+                if self.rng.random_bool(0.25) {
+                    self.push_late_message_decision(node, group, user);
+                    return None;
+                }
                 Operation::Exclude { group, user }
             }
             6 | 7 if is_admin => {
@@ -374,7 +422,8 @@ impl Generator {
                 let age = self.rng.random_range(0..4);
                 Operation::Hide { group, age }
             }
-            11 if is_admin => Operation::KeepLateMessages { group },
+            11 if is_admin && self.rng.random() => Operation::KeepLateMessages { group },
+            11 if is_admin => Operation::DismissLateMessages { group },
             _ => {
                 let user = *outsiders.choose(&mut self.rng)?;
                 self.push_call(node, Operation::Invite { group, user });

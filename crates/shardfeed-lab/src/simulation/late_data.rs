@@ -136,6 +136,31 @@ impl Simulation<'_> {
         Ok(())
     }
 
+    /// Dismisses the late messages of one removed member, if `node` is an admin of `group`.
+    pub(super) fn dismiss_late_messages(&mut self, node: NodeId, group: GroupIndex) -> Result<()> {
+        let mut late = self.read_late_messages(node, group)?;
+        let Some(user_id) = late.first().map(|item| item.entry.author) else {
+            return Ok(());
+        };
+        late.retain(|item| item.entry.author == user_id);
+        let (group_id, actor) = (
+            self.model.groups[&group].group_id,
+            self.model.get_actor(node),
+        );
+        if (self.try_call(node, |app| app.dismiss_late_messages(group_id, user_id))?).is_some() {
+            self.log_step(format_args!(
+                "node {node} dismisses {} late messages",
+                late.len()
+            ));
+            for index in self.list_entry_indexes(&late) {
+                let entry = &self.model.entries[index];
+                let model = self.model.groups.get_mut(&group).expect("it exists");
+                (model.dismissals).insert((entry.author.user, entry.admission), actor);
+            }
+        }
+        Ok(())
+    }
+
     fn record_decision(&mut self, node: NodeId, decision: Decision, late: &[LateEntry]) {
         self.log_step(format_args!(
             "node {node} decides {decision:?} on {} late entries",
@@ -308,19 +333,33 @@ impl Simulation<'_> {
         {
             return Ok(());
         }
-        let is_kept =
-            |keeper: Actor| model.is_decision_durable(keeper) && witnesses.contains(&keeper.node);
+        let is_in_force =
+            |actor: Actor| model.is_decision_durable(actor) && witnesses.contains(&actor.node);
         require!(
             self,
             Review,
-            !entry.keeper.is_some_and(is_kept),
+            !entry.keeper.is_some_and(is_in_force),
             "{entry} was kept, and not all of {witnesses:?} show it"
         );
+        let group_model = &model.groups[&group];
+        let dismisser = group_model.dismissals.get(&(author.user, entry.admission));
+        if dismisser.is_some_and(|dismisser| is_in_force(*dismisser)) {
+            for node in witnesses {
+                require!(
+                    self,
+                    Review,
+                    !model.nodes[node].view.groups[&group]
+                        .late_messages
+                        .contains(&index),
+                    "{entry} was dismissed, and node {node} lists it as late"
+                );
+            }
+        }
         if entry.has_lost_copy || !sender.view.shown.contains(&index) {
             return Ok(());
         }
-        let group_model = &model.groups[&group];
         let is_excluded = model.is_live(author.node)
+            && dismisser.is_none()
             && !group_model.has_change(author.user, ChangeKind::Departure)
             && model.is_securely_removed(group, author.user)
             && model.is_securely_added(group_model, author.user, group_model.changes.len());

@@ -16,6 +16,10 @@ use super::script::{GroupIndex, NodeId, UserIndex};
 pub(super) struct GroupModel {
     pub(super) group_id: GroupId,
     pub(super) founder: UserIndex,
+    /// The other user of a direct conversation.
+    pub(super) partner: Option<UserIndex>,
+    /// Maps each membership whose late messages an admin dismissed to that admin.
+    pub(super) dismissals: BTreeMap<(UserIndex, u32), Actor>,
     /// The users that have deleted the chat after leaving.
     pub(super) chat_deleters: BTreeSet<UserIndex>,
     pub(super) invite_codes: BTreeMap<UserIndex, String>,
@@ -109,6 +113,19 @@ impl Change {
 }
 
 impl GroupModel {
+    pub(super) fn new(group_id: GroupId, founder: UserIndex, partner: Option<UserIndex>) -> Self {
+        Self {
+            group_id,
+            founder,
+            partner,
+            dismissals: BTreeMap::new(),
+            chat_deleters: BTreeSet::new(),
+            invite_codes: BTreeMap::new(),
+            changes: Vec::new(),
+            joined_nodes: BTreeSet::new(),
+        }
+    }
+
     pub(super) fn list_changes(&self, target: UserIndex) -> impl Iterator<Item = &Change> {
         let changes = self.changes.iter();
         changes.filter(move |change| change.target == target)
@@ -322,6 +339,13 @@ impl Model {
     /// Whether `user` must be off the final roster, and must not return to a roster that it left.
     pub(super) fn is_securely_removed(&self, index: GroupIndex, user: UserIndex) -> bool {
         !self.groups[&index].is_readmitted(user)
+            && !self.list_effective_removals(index, user).is_empty()
+    }
+
+    /// Like [`Self::is_securely_removed`], and also true if `user` was invited again after its only removal.
+    pub(super) fn was_securely_removed(&self, index: GroupIndex, user: UserIndex) -> bool {
+        let group = &self.groups[&index];
+        (!group.is_readmitted(user) || group.list_removals(user).count() == 1)
             && !self.list_effective_removals(index, user).is_empty()
     }
 

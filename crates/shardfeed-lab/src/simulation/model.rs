@@ -12,7 +12,7 @@ use shardfeed_node::testing::NodeIndex;
 
 use super::Feed;
 use super::devices::DeviceRemoval;
-use super::membership::{ChangeKind, GroupModel};
+use super::membership::GroupModel;
 use super::prefix::{ForkView, Rollback};
 use super::script::{GroupIndex, NodeId, UserIndex};
 
@@ -25,6 +25,8 @@ pub(super) struct Model {
     pub(super) device_removals: Vec<DeviceRemoval>,
     /// The devices that a node has listed as the primary.
     pub(super) former_primaries: BTreeSet<DeviceId>,
+    /// The devices that a primary adopted without knowing their linker, after at least two recoveries.
+    pub(super) devices_without_linker: BTreeSet<DeviceId>,
     /// The devices whose suspension a user ended.
     pub(super) confirmed_devices: BTreeSet<DeviceId>,
     /// In the order of writing.
@@ -79,6 +81,8 @@ pub(super) struct NodeView {
     pub(super) excerpts: BTreeSet<EntryIndex>,
     /// The messages that it stores as a mirror, or has shown and hides until their handover.
     pub(super) unshown_messages: BTreeSet<EntryIndex>,
+    /// The deleted messages that it stores without their content.
+    pub(super) erased_messages: BTreeSet<EntryIndex>,
     /// The node's own entries that it marks as stored elsewhere.
     pub(super) marked_stored: BTreeSet<EntryIndex>,
     pub(super) forks: BTreeMap<LogId, ForkView>,
@@ -126,6 +130,8 @@ pub(super) struct EntryModel {
     pub(super) receipt: PublishedEntry,
     pub(super) author: Actor,
     pub(super) feed: Feed,
+    /// For a message, the admission in which its author wrote it.
+    pub(super) admission: u32,
     pub(super) content: serde_json::Value,
     /// The entry that precedes it in its log.
     pub(super) parent: Option<EntryIndex>,
@@ -168,9 +174,6 @@ pub(super) struct VoidMessage {
     pub(super) informed_nodes: BTreeSet<NodeId>,
     /// One of them that has shown the message.
     pub(super) informed_reader: Option<NodeId>,
-    /// The mirrors that were added before the exclusion and had yet to join, unless they learned of
-    /// it, or `informed_reader` was set, before they committed the message.
-    pub(super) uninformed_mirrors: BTreeSet<NodeId>,
     /// Whether a new or restored device of another user has shown it.
     pub(super) has_uninformed_reader: bool,
 }
@@ -250,24 +253,11 @@ impl Model {
         author: UserIndex,
     ) -> Option<VoidMessage> {
         let (model, mut void) = (&self.groups[&group], VoidMessage::default());
-        let is_added_earlier = |user| {
-            let mut earlier = model.changes.iter().take_while(|change| {
-                (change.kind, change.target) != (ChangeKind::Exclusion, author)
-            });
-            earlier.any(|change| (change.kind, change.target) == (ChangeKind::Invitation, user))
-        };
         for (&node, state) in self.nodes.iter().filter(|(_, state)| state.user != author) {
             let is_invited =
                 state.user == model.founder || model.invite_codes.contains_key(&state.user);
             match state.view.groups.get(&group) {
                 Some(view) if !view.former_members.contains(&author) => return None,
-                // Its invitation could not name the removal, and a mirror shows nothing that it accepts.
-                None if state.is_relay
-                    && !model.has_removal(state.user)
-                    && is_added_earlier(state.user) =>
-                {
-                    void.uninformed_mirrors.insert(node);
-                }
                 None if is_invited => {}
                 _ => drop(void.informed_nodes.insert(node)),
             }

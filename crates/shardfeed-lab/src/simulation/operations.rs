@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result};
 use serde_json::json;
+use shardfeed_core::Topic;
 use shardfeed_core::group::Invitation;
 use shardfeed_node::app::feed::{Audience, NewEntry, PublishedEntry};
 use shardfeed_node::app::groups::{GroupState, NewGroup};
@@ -35,6 +36,9 @@ impl Simulation<'_> {
                 group,
                 members_can_invite,
             } => self.create_group(node, group, members_can_invite),
+            Operation::CreateDirectChat { group, user } => {
+                self.create_direct_chat(node, group, user)
+            }
             Operation::Invite { group, user } => {
                 self.change_roster(node, group, ChangeKind::Invitation, user)
             }
@@ -61,6 +65,7 @@ impl Simulation<'_> {
                 })
             }
             Operation::KeepLateMessages { group } => self.keep_late_messages(node, group),
+            Operation::DismissLateMessages { group } => self.dismiss_late_messages(node, group),
             Operation::Leave { group } => {
                 self.change_roster(node, group, ChangeKind::Departure, own_user)
             }
@@ -161,15 +166,39 @@ impl Simulation<'_> {
             members_can_invite,
         };
         if let Some(group_id) = self.try_call(node, |app| app.create_group(request))? {
-            let model = GroupModel {
-                group_id,
-                founder: self.model.nodes[&node].user,
-                chat_deleters: BTreeSet::new(),
-                invite_codes: Default::default(),
-                changes: Vec::new(),
-                joined_nodes: BTreeSet::new(),
-            };
+            let model = GroupModel::new(group_id, self.model.nodes[&node].user, None);
             self.model.groups.insert(group, model);
+        }
+        Ok(())
+    }
+
+    fn create_direct_chat(
+        &mut self,
+        node: NodeId,
+        group: GroupIndex,
+        user: UserIndex,
+    ) -> Result<()> {
+        let actor = self.model.get_actor(node);
+        let pairs = [(actor.user, Some(user)), (user, Some(actor.user))];
+        let Some(partner) = self.model.users.get(&user).filter(|partner| {
+            partner.phrase.is_some()
+                && user != actor.user
+                && (self.model.groups.iter()).all(|(&index, other)| {
+                    index != group && !pairs.contains(&(other.founder, other.partner))
+                })
+        }) else {
+            return Ok(());
+        };
+        let user_id = partner.user_id;
+        let result = self.try_call(node, |app| {
+            let group_id = app.create_direct_group(user_id, None)?;
+            Ok((group_id, app.invite_member(group_id, user_id)?))
+        })?;
+        if let Some((group_id, code)) = result {
+            let mut model = GroupModel::new(group_id, actor.user, Some(user));
+            model.invite_codes.insert(user, code);
+            self.model.groups.insert(group, model);
+            (self.model).add_change(group, actor, ChangeKind::Invitation, user, 0);
         }
         Ok(())
     }
@@ -188,7 +217,20 @@ impl Simulation<'_> {
             return Ok(());
         };
         let is_mirror = target.phrase.is_none();
+        let (founder, partner) = (
+            self.model.groups[&group].founder,
+            self.model.groups[&group].partner,
+        );
         let is_applicable = match kind {
+            // The users of a direct conversation can only leave, and invite each other again.
+            _ if partner.is_some_and(|partner| match kind {
+                ChangeKind::Invitation => !is_mirror && ![founder, partner].contains(&user),
+                ChangeKind::Exclusion => !is_mirror,
+                _ => kind != ChangeKind::Departure,
+            }) =>
+            {
+                false
+            }
             ChangeKind::Invitation => !view.roster.contains_key(&user),
             ChangeKind::Appointment => view.roster.contains_key(&user) && !is_mirror,
             ChangeKind::Demotion => view.roster.get(&user) == Some(&true),
@@ -288,6 +330,9 @@ impl Simulation<'_> {
         let Some(&index) = view.and_then(|view| view.chat.iter().nth_back(age)) else {
             return Ok(());
         };
+        if self.model.groups[&group].partner.is_some() {
+            return Ok(());
+        }
         let group_id = self.model.groups[&group].group_id;
         let entry_id = self.model.entries[index].receipt.entry_id;
         if (self.try_call(node, |app| app.set_message_hidden(group_id, entry_id, true))?).is_some()
@@ -340,11 +385,13 @@ impl Simulation<'_> {
         for (receipt, content) in receipts.into_iter().flatten().zip(contents) {
             let index = self.model.entries.len();
             let parent = self.find_parent(node, &receipt)?;
+            let admission = self.read_admission(node, &feed, &receipt)?;
             self.model.entry_indexes.insert(receipt.entry_id, index);
             self.model.entries.push(EntryModel {
                 receipt,
                 author,
                 feed: feed.clone(),
+                admission,
                 content,
                 parent,
                 causal_past: causal_past.clone(),
@@ -369,6 +416,19 @@ impl Simulation<'_> {
         }
         self.record_receipt_faults();
         Ok(first_index..self.model.entries.len())
+    }
+
+    /// Returns the admission of the message log of `entry`, which `node` has just written, or 0 for a post.
+    fn read_admission(&mut self, node: NodeId, feed: &Feed, entry: &PublishedEntry) -> Result<u32> {
+        let Feed::Group(group) = feed else {
+            return Ok(0);
+        };
+        let topic = Topic::Group(self.model.groups[group].group_id);
+        let store = self.network.get_store(self.get_index(node));
+        let log = store.get_log(&topic, &entry.log_id)?;
+        Ok(store
+            .describe_leaf(&log.context("the author lacks the log")?)?
+            .instance)
     }
 
     /// Returns the newest entry of the same log that the author `node` stores. After a rollback

@@ -46,9 +46,9 @@ impl Simulation<'_> {
         self.model.add_holder(node, store)?;
         self.check_forks(node)?;
         self.check_entries(node)?;
+        self.record_erased_messages(node)?;
         self.record_revocations(node)?;
         self.check_purges(node)?;
-        self.update_uninformed_mirrors(node)?;
         self.check_timelines(node)?;
         self.record_stored_entries(node)?;
         self.check_outsider_store(node)
@@ -255,32 +255,22 @@ impl Simulation<'_> {
         Ok(())
     }
 
-    /// Removes from each void message the mirrors that cannot have passed it on unknowingly.
-    fn update_uninformed_mirrors(&mut self, node: NodeId) -> Result<()> {
-        let nodes = &self.model.nodes;
-        for entry in &mut self.model.entries {
-            let (Some(void), &Feed::Group(group)) = (&mut entry.void_message, &entry.feed) else {
-                continue;
-            };
-            let (model, author) = (&self.model.groups[&group], entry.author.user);
-            let mut is_informed = false;
-            if void.uninformed_mirrors.contains(&node)
-                && let Some(view) = nodes[&node].get_member_view(group)
-                && !view.roster.contains_key(&author)
+    fn record_erased_messages(&mut self, node: NodeId) -> Result<()> {
+        let (store, mut erased) = (
+            self.network.get_store(self.get_index(node)),
+            BTreeSet::new(),
+        );
+        for (index, entry) in self.model.entries.iter().enumerate() {
+            if let (Feed::Group(group), true) = (&entry.feed, entry.is_deleted())
+                && let topic = Topic::Group(self.model.groups[group].group_id)
+                && let Some(log) = store.get_log(&topic, &entry.receipt.log_id)?
+                && (store.list_entries_at(&log, entry.receipt.sequence)?.iter())
+                    .any(|stored| stored.is_erased)
             {
-                let store = self.network.get_store(nodes[&node].index);
-                let user_id = self.model.users[&author].user_id;
-                for removal in model.list_removals(author) {
-                    is_informed |= holds_removal(store, model.group_id, removal.actor, user_id)?;
-                }
+                erased.insert(index);
             }
-            void.uninformed_mirrors.retain(|mirror| {
-                let sequence = (self.network)
-                    .get_committed_sequence(nodes[mirror].index, &entry.receipt.log_id);
-                sequence >= entry.receipt.sequence
-                    || (void.informed_reader.is_none() && !(*mirror == node && is_informed))
-            });
         }
+        self.model.get_node_mut(node).view.erased_messages = erased;
         Ok(())
     }
 

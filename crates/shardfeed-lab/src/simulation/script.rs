@@ -110,6 +110,8 @@ pub enum Operation {
         group: GroupIndex,
         members_can_invite: bool,
     },
+    /// Creates `group` as the direct conversation with `user`, unless the two users have one.
+    CreateDirectChat { group: GroupIndex, user: UserIndex },
     /// Invites `user`, or adds the relay `user` as a mirror.
     Invite { group: GroupIndex, user: UserIndex },
     /// Joins by the latest invite code.
@@ -140,6 +142,8 @@ pub enum Operation {
     DeleteLateEntries,
     /// Keeps the messages of removed members of `group` that their removal missed.
     KeepLateMessages { group: GroupIndex },
+    /// Dismisses the messages of the first removed member of `group` that has some awaiting a decision.
+    DismissLateMessages { group: GroupIndex },
     /// Becomes the primary device with the recovery phrase.
     ClaimPrimary,
 }
