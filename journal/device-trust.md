@@ -70,8 +70,16 @@ After a departure, its messages waited for cut-offs for ever (`handover/former_u
 | | That of a departure by a device that is not revoked | Built first. The leaver's later revocation removed the cut-off, and the stored deletion erased its target. |
 | | The earliest of all departures (chosen) | It also outlasts a return, at which the primary names heads that include undecided messages. |
 
-Three limits remain. The first and the last follow from the code and have no test:
+That left a device that presents its earlier certificate, as an unmodified one does until it learns of its revocation. A member without the user's root took it for live and applied its deletions
+(`former_member_reports_a_revocation_before_the_revoked_device_deletes_a_message`).
 
-- A sender that presents its earlier certificate to a member that lacks its user's root counts as live.
-- If the leaver is revoked too, its departure may name entries that a thief wrote later. A receiver that lacks part of that prefix takes none of the log from a revoked sender ([open](bugs/leaver_revoked_during_handover_keeps_messages.md)).
-- A copied revocation under a later delegation bars the user's unconfirmed devices, and a former member cannot confirm one. After an exclusion, their deletions then have no effect.
+| Option, compared by argument | Effect |
+|---|---|
+| Apply no deletion by a former member | A former member could no longer delete its own messages. |
+| Members watch the roots of former members | The subscriptions show a relay who was in a group. |
+| The user's live devices report the revocation in their `Hello` (chosen) | A certificate needs no key, so a recovered device can report too. Each one ends an epoch in each former group. |
+
+The first version made a member refuse the additions of the revoked device that it had not seen, although the departure's cut-offs covered them
+(`recovered_device_delivers_a_departure_without_voiding_additions`). An exclusion, or a departure by a device that is not revoked, now bounds additions as a revocation's cut-offs do.
+
+One limit remains, by the code and without a test. A copied revocation under a later delegation bars the user's unconfirmed devices, and a former member cannot confirm one. After an exclusion, their deletions then have no effect.

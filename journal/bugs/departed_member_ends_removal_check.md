@@ -1,6 +1,6 @@
 # A departed member ends every removal check of a revoked device
 
-**Status:** open. **Found by** simulation seed 41001322 at cd641b12 (`review`, P4). It is a bug of the product.
+**Status:** fixed. **Found by** simulation seed 41001322 at cd641b12 (`review`, P4). It is a bug of the product.
 
 **Symptom.** A revoked device's unsent message is neither shown nor listed as late. The device keeps its copy.
 The minimized script still fails when the faults end at 19 s and 1,000 s pass before the check.
@@ -20,7 +20,9 @@ The minimized script still fails when the faults end at 19 s and 1,000 s pass be
 **Cause, inferred from `app/control/removal_checks.rs`.** `finish_removal_check` clears `is_checking_removal` after any refusal, also one from a peer that the roster shows as removed.
 `schedule_removal_check` has no jitter, so two nodes that were removed in the same second open the control channel together at every check, and the neighbour answers first.
 
-**Fix to try.** Treat a refusal from a peer that is off the roster as inconclusive (`count_inconclusive_authorization_result`) while the device has undelivered or undecided entries.
-Add jitter to the delay, so that former members do not stay synchronized. Separately, a retired device could offer the late entries that it stores. None was built.
+**Fix.** While a device has messages or revocations for the members, a session with a peer that is no member does not end its check, up to 16 times. Each delay is shortened by up to 5 s at random.
 
-**Test.** `revoked_device_delivers_its_message_although_a_departed_member_answers_first` in `crates/shardfeed-lab/tests/lab/simulation.rs` is expected to fail.
+The jitter exposed a second case in `last_members_devices_serve_an_invitee_without_having_been_online_together`: a member ended the check without starting the handover, as it does
+during its first sync. That session is inconclusive too.
+
+**Test.** The lab's script of this name.

@@ -1,6 +1,6 @@
 # The last member deleted messages that the invitee of its stale device needed
 
-**Status:** fixed for the last member's own devices. No fix exists for what only a mirror or another leaver holds. The invitee is told so, except in the open case below.
+**Status:** fixed for the last member's own devices. No fix exists for what only a mirror or another leaver holds. The invitee is told so.
 
 **Found by** an independent check of the core at 5727263, by a model that wrote none of the code.
 
@@ -27,6 +27,9 @@ a notice. The invitee then lists that leaver as a member and shows no event. Com
 the later departures, appointments and epochs. The test then passed. It was reverted, because a review by a model showed that it breaks P3: a former member, or the thief of a revoked device, can backdate an invitation
 for a second account and so read log ids, sequence numbers and roster changes that followed the removal.
 
+The leaver's `Hello` already says that it has left. The invitee now records that, and shows the event once its inviter has left and every other earlier member on its roster has said so and refused it.
+No node sends anything new. The invitee still lists that leaver as a member.
+
 **Test:** `last_member_keeps_its_messages_for_the_invitee_of_a_stale_device`, its variant for a mirrored group, and
-`last_members_devices_serve_an_invitee_without_having_been_online_together`. Expected to fail: `invitee_of_a_stale_device_is_told_that_a_group_without_a_mirror_had_ended`.
-Its variant for a mirrored group passes.
+`last_members_devices_serve_an_invitee_without_having_been_online_together`. For the notice, `invitee_of_a_stale_device_is_told_that_a_group_without_a_mirror_had_ended`
+and its variant for a mirrored group.

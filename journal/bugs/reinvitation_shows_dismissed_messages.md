@@ -10,7 +10,7 @@
 
 **Fix.** A device witnesses no dismissed membership of its user, and the receiver of that user's later handover does not either.
 
-The same rule for undecided messages was built and undone. The author, a member again, then showed messages that the others did not, which failed
-`random_membership_changes_converge`. A member can post the same text anyway, so only an explicit decision is worth that difference.
+The rule covers every excluded membership, also an undecided one. Otherwise any member who may invite, or an admin who had not seen the list, would show those messages without a decision.
+The author, a member again, shows them before the others do. `random_membership_changes_converge` therefore requires that its list differs by exactly the messages that the admin lists, and by none once they are kept.
 
-**Test.** `dismissed_message_stays_hidden_when_its_author_joins_and_leaves_again`, and `tests/reproductions/fixed/reinvitation_shows_dismissed_messages.py`.
+**Test.** `undecided_message_awaits_a_decision_although_its_author_joins_and_leaves_again`, `dismissed_message_stays_hidden_when_its_author_joins_and_leaves_again`, and `tests/reproductions/fixed/reinvitation_shows_dismissed_messages.py`.

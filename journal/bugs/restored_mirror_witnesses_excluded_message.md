@@ -1,6 +1,6 @@
 # A restored mirror makes members show a message that follows its author's exclusion
 
-**Status.** Open; no fix was attempted. `restored_mirror_gives_no_effect_to_an_excluded_members_message` in `crates/shardfeed-lab/tests/lab/simulation.rs` runs its script and is expected to fail.
+**Status.** Fixed.
 
 **Found by** simulation seed 41002373 at cd641b12, in the check `removal`. The script was reduced by hand. It fails in the same way
 with the simulation of 0.4.0, and passes if the restore is omitted or replaced by a restart.
@@ -25,7 +25,15 @@ Inferred from the code, because the log does not name operations: when the exclu
 `Witness`, and every member shows the witnessed prefix. This is the product's behaviour: the simulation
 [deliberately](../checking.md) does not accept a restored mirror as an excuse, because a mirror shows nothing.
 
-**Proposed fix.** A mirror that detects its restore records its log heads at that start. It witnesses no entry beyond them until it has synced the membership logs
-with a member other than that entry's author, and never one that it stored before that sync. Such entries stay stored, so that an admin can keep them. Its receipts for them must be checked too, since
-they would no longer imply that members show the message. This does not cover a rollback that the mirror cannot detect.
-The alternative, that no mirror witnesses an excluded author's messages, covers both, but makes an honest message that only the mirror held at the exclusion await a decision.
+**Fix.** A mirror remembers, in memory, the last 8 devices with which it completed a control session. When a removal arrives, it accepts its stored entries beyond the cut-off
+only if one of those devices remains a member, because that one lacked the removal too. Otherwise they stay stored, with their files, and await a decision.
+
+| Option, compared by argument | Effect |
+|---|---|
+| Record the heads at a detected restore | It misses a rolled-back disk image and a rebuild. |
+| End the distrust at a sync with any other user | Two excluded users would vouch for each other. |
+| Count a member's audit too | It needs a digest in each request, and members do not audit after a restart that lost nothing. |
+| No mirror ever witnesses | Every honest message that only the mirror held would await a decision. |
+| Control sessions since the start (chosen) | After a restart, such a message awaits a decision until the group's membership next changes. |
+
+**Tests.** The lab's script of this name, and `mirror_that_lost_a_removal_leaves_later_messages_to_a_decision`, which has two excluded users or two revoked devices and an undetectable rollback.

@@ -1,6 +1,6 @@
 # An undecided message withholds the receipt of a kept one
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** reading the handover's receipts, then reproduced on the simulated network.
 
@@ -9,7 +9,7 @@ By the code, a revoked device does the same. The label understates the delivery,
 
 **Cause.** A handover has one receipt. `WithoutLateEntries` says neither which entries were declined or are undecided, nor which files were omitted, so the sender confirms none.
 
-**Fix.** None was built. An offer that gets no request shows that the receiver stores a log, but not how much of it is accepted, and a member that leaves passes on no log of which it has accepted nothing.
-The receipt would have to name the accepted sequence of each log, which changes the wire format.
+**Fix.** That receipt names the accepted head of each log of the sender's user, never beyond the offered one. The sender marks those prefixes and their files as stored.
+Other receipts are ranges of arrival positions, which cannot leave out one log's undecided message, so the prefixes have a table of their own.
 
-**Test.** `kept_message_is_stored_elsewhere_while_another_is_undecided` in `crates/shardfeed-node/tests/node/groups/delivery_states.rs` is expected to fail.
+**Test.** `kept_message_is_stored_elsewhere_while_another_is_undecided`.
