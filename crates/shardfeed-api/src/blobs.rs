@@ -12,6 +12,7 @@ use axum::{
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use shardfeed_core::{BlobId, GroupId};
+use shardfeed_node::app::feed::{PrefetchSettings, PrefetchStatus};
 use shardfeed_node::{BlobLocation, BlobReader, BlobWriter, Error, Node, api::StoredBlob};
 use utoipa::{IntoParams, ToSchema};
 
@@ -21,6 +22,7 @@ pub(super) fn create_router() -> ApiRouter {
     ApiRouter::new()
         .routes(routes!(upload_blob))
         .routes(routes!(download_blob, delete_blob))
+        .routes(routes!(get_prefetch, set_prefetch_settings))
 }
 
 /// Unknown parameters are refused, because a misspelt `group_id` would make the file public.
@@ -126,6 +128,25 @@ async fn delete_blob(
         false => node.delete_blob(blob_id).await?,
     }
     Ok(Json(Empty {}))
+}
+
+/// Get the settings for prefetching files, and their effect.
+///
+/// A device fetches the voice notes and small pictures of direct chats and of recently read groups as their
+/// messages arrive. It fetches other pictures in advance only from its LAN.
+#[utoipa::path(get, path = "/v1/prefetch", tag = "blobs", responses((status = OK, body = PrefetchStatus)))]
+async fn get_prefetch(State(node): State<Node>) -> ApiResult<PrefetchStatus> {
+    Ok(Json(node.get_prefetch_status().await?))
+}
+
+/// Change this device's settings for prefetching files. Files that are read are always fetched.
+#[utoipa::path(put, path = "/v1/prefetch", tag = "blobs", request_body = PrefetchSettings,
+    responses((status = OK, body = PrefetchStatus)))]
+async fn set_prefetch_settings(
+    State(node): State<Node>,
+    Json(settings): Json<PrefetchSettings>,
+) -> ApiResult<PrefetchStatus> {
+    Ok(Json(node.set_prefetch_settings(settings).await?))
 }
 
 /// Returns `None` unless the request has exactly one range.

@@ -2,12 +2,39 @@
 
 use shardfeed_core::{BlobId, GroupId, UserId};
 use shardfeed_node::BlobLocation;
+use shardfeed_node::app::feed::{NetworkKind, PrefetchSettings, PrefetchStatus};
 use tokio::sync::Mutex;
 
 use crate::{
     error::{Result, ShardfeedError},
     node::Node,
 };
+
+#[uniffi::remote(Enum)]
+enum NetworkKind {
+    Wifi,
+    Mobile,
+    DataSaver,
+}
+
+#[uniffi::remote(Record)]
+struct PrefetchSettings {
+    #[uniffi(default = None)]
+    wifi_only: Option<bool>,
+    #[uniffi(default = None)]
+    daily_bytes_max: Option<u64>,
+    #[uniffi(default = None)]
+    network: Option<NetworkKind>,
+}
+
+#[uniffi::remote(Record)]
+struct PrefetchStatus {
+    wifi_only: bool,
+    daily_bytes_max: u64,
+    network: NetworkKind,
+    daily_bytes_used: u64,
+    pending_file_count: u64,
+}
 
 /// An upload. Nothing is stored unless `finish` succeeds.
 #[derive(uniffi::Object)]
@@ -51,6 +78,16 @@ impl Node {
     /// Deletes this device's copy of a file.
     async fn delete_blob(&self, blob_id: BlobId) -> Result<()> {
         Ok(self.0.delete_blob(blob_id).await?)
+    }
+
+    /// Returns the settings for prefetching files, and their effect.
+    async fn get_prefetch_status(&self) -> Result<PrefetchStatus> {
+        Ok(self.0.get_prefetch_status().await?)
+    }
+
+    /// Changes the non-null settings for prefetching files. Report each change of the `network` with it.
+    async fn set_prefetch_settings(&self, settings: PrefetchSettings) -> Result<PrefetchStatus> {
+        Ok(self.0.set_prefetch_settings(settings).await?)
     }
 }
 

@@ -143,6 +143,7 @@ enum Event {
     Notifications,
     Stored,
     Peers,
+    Prefetch,
 }
 
 #[uniffi::export(async_runtime = "tokio")]

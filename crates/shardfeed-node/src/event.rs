@@ -48,4 +48,6 @@ pub enum Event {
     Stored,
     /// A peer connected, disconnected, fell behind or caught up.
     Peers,
+    /// The number of files that wait to be prefetched, or the settings for that, changed.
+    Prefetch,
 }

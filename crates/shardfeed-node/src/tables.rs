@@ -7,6 +7,7 @@ pub(crate) const TABLE_LISTS: &[&[TableInfo]] = &[
     crate::app::attachments::damage::TABLES,
     crate::app::attachments::losses::TABLES,
     crate::app::attachments::own_files::TABLES,
+    crate::app::attachments::prefetch::TABLES,
     crate::app::attachments::readers::TABLES,
     crate::app::attachments::reference::TABLES,
     crate::app::attachments::release::TABLES,

@@ -7,6 +7,7 @@ use std::{
 };
 
 use anyhow::{Context as _, Result, ensure};
+use bytesize::ByteSize;
 use clap::Subcommand;
 use serde_json::json;
 use shardfeed_core::{BlobId, GroupId, UserId};
@@ -39,6 +40,18 @@ pub(super) enum Command {
     },
     /// Delete this device's copy of a file; the file is lost if no other node has one
     Delete { blob_id: BlobId },
+    /// Show or change the limits for fetching voice notes and previews before they are opened
+    Prefetch {
+        /// Whether to prefetch nothing from outside the LAN while the network is `mobile`
+        #[arg(long, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
+        wifi_only: Option<bool>,
+        /// The most data prefetched from outside the LAN in one UTC day, such as 20MB; 0 disables that
+        #[arg(long, value_name = "SIZE")]
+        daily_bytes_max: Option<ByteSize>,
+        /// The network that this device is on
+        #[arg(long, value_parser = ["wifi", "mobile", "data_saver"])]
+        network: Option<String>,
+    },
 }
 
 pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
@@ -64,6 +77,29 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
                 .create_client()?
                 .delete(&format!("/v1/blobs/{blob_id}"))?;
             context.print_response(&response, &format!("Deleted {blob_id}"))
+        }
+        Command::Prefetch {
+            wifi_only,
+            daily_bytes_max,
+            network,
+        } => {
+            let settings = json!({
+                "wifi_only": wifi_only,
+                "daily_bytes_max": daily_bytes_max.map(|size| size.as_u64()),
+                "network": network,
+            });
+            let status = context.create_client()?.put("/v1/prefetch", &settings)?;
+            let format_size =
+                |name: &str| ByteSize(status[name].as_u64().unwrap_or(0)).display().si();
+            let text = format!(
+                "Prefetched today: {} of {}\nPending files: {}\nOnly on Wi-Fi: {}\nNetwork: {}",
+                format_size("daily_bytes_used"),
+                format_size("daily_bytes_max"),
+                status["pending_file_count"],
+                status["wifi_only"],
+                status["network"].as_str().unwrap_or_default(),
+            );
+            context.print_response(&status, &text)
         }
     }
 }

@@ -410,3 +410,16 @@ fn deleting_an_entry_keeps_uploads_that_are_in_use() {
     });
     assert!(is_kept(&shared) && is_kept(&unposted));
 }
+
+#[test]
+fn prefetch_settings_are_changed_singly_and_survive_a_restart() {
+    let mut node = TestNode::start(&[]);
+    node.run_json_command(&["blob", "prefetch", "--wifi-only", "--network", "mobile"]);
+    node.run_json_command(&["blob", "prefetch", "--daily-bytes-max", "5MB"]);
+    node.restart();
+    assert_eq!(
+        node.get("/v1/prefetch"),
+        json!({"wifi_only": true, "daily_bytes_max": 5_000_000, "network": "mobile",
+            "daily_bytes_used": 0, "pending_file_count": 0})
+    );
+}

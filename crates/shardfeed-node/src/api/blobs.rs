@@ -7,6 +7,7 @@ use shardfeed_store::BlobArea;
 use tokio::sync::oneshot;
 
 use super::BlobWriter;
+use crate::app::feed::{PrefetchSettings, PrefetchStatus};
 use crate::engine::{BlobLocation, FileChunk, FileHandle};
 use crate::handle::WeakNode;
 use crate::{Error, Node, Result};
@@ -44,6 +45,20 @@ impl Node {
     /// Deletes this device's copy of a file. Copies that peers have fetched remain.
     pub async fn delete_blob(&self, blob_id: BlobId) -> Result<()> {
         self.call_engine(move |engine| engine.delete_file(blob_id))
+            .await
+    }
+
+    /// Returns the settings for prefetching files, and their effect.
+    pub async fn get_prefetch_status(&self) -> Result<PrefetchStatus> {
+        self.call(|app| Ok(app.get_prefetch_status())).await
+    }
+
+    /// Changes this device's settings for prefetching files. Files that a user opens are always fetched.
+    pub async fn set_prefetch_settings(
+        &self,
+        settings: PrefetchSettings,
+    ) -> Result<PrefetchStatus> {
+        self.call(move |app| app.set_prefetch_settings(settings))
             .await
     }
 

@@ -9,6 +9,7 @@ mod forwarded;
 pub(crate) mod losses;
 mod mirrored;
 pub(crate) mod own_files;
+pub(crate) mod prefetch;
 mod quota;
 pub(crate) mod readers;
 pub(crate) mod reference;
@@ -25,6 +26,7 @@ use self::damage::ReferenceCheck;
 use self::forwarded::ForwardedFiles;
 use self::losses::LossSchedule;
 pub(crate) use self::losses::{FileLossMessage, compute_tag};
+use self::prefetch::PrefetchQueue;
 pub use self::quota::MAX_REPLICA_BYTES;
 pub(crate) use self::readers::{OWN_DEVICE_TAG, ReaderRelation, ReaderTag};
 pub(super) use self::reference::restore_mirrored_references;
@@ -40,6 +42,7 @@ pub(crate) struct Attachments {
     check: ReferenceCheck,
     forwarded: ForwardedFiles,
     losses: LossSchedule,
+    prefetch: PrefetchQueue,
     /// Committed deletions of files that have yet to be carried out.
     releases: BTreeSet<Release>,
     /// References in this user's entries that may need a transfer.
@@ -56,6 +59,7 @@ impl App {
         if super::migrations::is_upgrade_pending(&self.store)? {
             self.copy_mirrored_references()?;
         }
+        self.attachments.prefetch = PrefetchQueue::load(&self.store)?;
         self.load_scans()?;
         self.load_releases()?;
         self.load_uploads()?;

@@ -235,6 +235,11 @@ impl App {
         }
         let key = reference.encode_key();
         self.store.delete_row(REFERENCES, &key)?;
+        if (self.attachments.prefetch.get_files()).contains_key(&reference.blob_id)
+            && self.list_blob_references(reference.blob_id)?.is_empty()
+        {
+            (self.attachments.prefetch).set_file(&mut self.store, reference.blob_id, None)?;
+        }
         (self.store).delete_attribute(
             AttributeOwner::Topic(entry.topic),
             &reference.encode_copy_name(),

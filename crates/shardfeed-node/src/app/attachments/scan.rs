@@ -1,7 +1,7 @@
 //! Finds the references in entries that have arrived.
 //!
 //! This user's entries are scanned in the transaction that stores them. Other entries are scanned in
-//! the background, and only on a node that holds or fetches a file, so that a catch-up pays nothing.
+//! the background, and only on a node that holds, fetches or may prefetch a file.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -60,6 +60,9 @@ impl App {
 
     pub(super) fn scan_own_entries(&mut self) -> Result<()> {
         if self.store.has_uncommitted_writes() {
+            self.attachments.scans.is_requested |= !self.config.is_relay
+                && !self.needs_full_scan()
+                && (self.list_known_group_ids().into_iter()).any(|id| self.is_chat_prefetched(id));
             self.attachments.scans.own =
                 self.run_scan_slice(self.attachments.scans.own.clone(), Some(self.get_user_id()))?;
         }
@@ -169,11 +172,17 @@ impl App {
                 );
                 scan.gaps.entry(group_id).or_insert(gap);
             }
+            let mut new_ids = Vec::new();
             for blob_id in blob_ids.unwrap_or_default() {
                 let reference = self.load_reference(&item, blob_id)?;
-                // A repeated scan must not attach an upload to an earlier entry.
-                if reference.is_own && self.get_reference(&reference.encode_key())?.is_none() {
-                    self.mark_attached(blob_id)?;
+                // A repeated scan must not attach an upload to an earlier entry, or fetch a file again.
+                match (
+                    self.get_reference(&reference.encode_key())?,
+                    reference.is_own,
+                ) {
+                    (Some(_), _) => {}
+                    (None, true) => self.mark_attached(blob_id)?,
+                    (None, false) => new_ids.push(blob_id),
                 }
                 self.save_reference(&reference)?;
                 has_written = true;
@@ -181,6 +190,7 @@ impl App {
                     self.queue_reference(reference);
                 }
             }
+            self.queue_prefetches(&item, &new_ids)?;
         }
         scan.position = end;
         if has_written || end.abs_diff(scan.saved_position) >= UNSAVED_POSITION_COUNT_MAX {

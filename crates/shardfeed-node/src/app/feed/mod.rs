@@ -62,6 +62,7 @@ pub(crate) use self::terms::normalize_text;
 pub use self::timeline::{MAX_REACTION_COUNT, Timeline, TimelineEntry, TimelineQuery};
 pub use self::unread::{MAX_UNREAD_COUNT, UnreadCount, UnreadList};
 use super::Action;
+pub use super::attachments::prefetch::{NetworkKind, PrefetchSettings, PrefetchStatus};
 use crate::{App, Event, Result};
 
 /// The purpose of posts: `{text, reply_to?, attachments?}`.

@@ -121,6 +121,7 @@ impl App {
         if !marks.is_empty() {
             stored.extend(marks.iter().copied());
             self.store.put_row(READ_MARKS, &group_id, &stored)?;
+            self.record_chat_read(group_id)?;
         }
         Ok(marks)
     }

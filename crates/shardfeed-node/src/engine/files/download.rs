@@ -86,6 +86,8 @@ pub(super) struct Download {
     pub(super) failed_links: Vec<LinkId>,
     /// How often a mirror has answered without the valid block, since the last valid one from a mirror.
     pub(super) mirror_failure_count: u32,
+    /// The bytes of the responses from outside the LAN.
+    pub(super) remote_bytes: u64,
     /// The failures of merged routes since the last valid block from one: without a seal, and with one.
     merged_failure_counts: [u32; 2],
     /// The bytes that have yet to reach `buffer`.
@@ -116,6 +118,7 @@ impl Download {
             holder: Holder::Unneeded,
             failed_links: Vec::new(),
             mirror_failure_count: 0,
+            remote_bytes: 0,
             range,
             buffer: Vec::new(),
             failed_at: None,
@@ -185,6 +188,18 @@ impl Download {
             }
             Some(_) => None,
         }
+    }
+
+    /// Returns the size of `block` if it is a part of the file's content, and the size of all from it to the range's end.
+    pub(super) fn measure_content(&self, block: Block) -> Option<(u64, u64)> {
+        let Block::Node { level: 0, index } = block else {
+            return None;
+        };
+        let remaining_bytes = self
+            .range
+            .end
+            .saturating_sub(u64::from(index) * BLOCK_BYTES as u64);
+        Some((remaining_bytes.min(BLOCK_BYTES as u64), remaining_bytes))
     }
 
     pub(super) fn count_pending(&self) -> usize {

@@ -11,10 +11,13 @@ use shardfeed_core::blob::{BLOCK_BYTES, Block};
 use shardfeed_core::{BlobId, GroupId, Instant, Topic, UserId};
 use shardfeed_store::BlobArea;
 use shardfeed_sync::LinkId;
-use shardfeed_sync::files::{MAX_WINDOW, RouteEvent, RouteId};
+use shardfeed_sync::files::{MAX_WINDOW, RouteEvent, RouteId, Scope};
+use shardfeed_sync::router::{DemandClass, Direction};
 
+use super::credit::Demands;
 use super::download::{Download, Holder, SEARCH_TIMEOUT, Source};
 use super::message::Audience;
+use super::prefetch::PrefetchResult;
 use super::search::{Purpose, QUERY_INTERVAL_MIN};
 use crate::app::attachments::{EntryAddress, LocalCopy};
 use crate::engine::Engine;
@@ -71,6 +74,8 @@ enum Consumer {
         /// `None` until space is reserved for a file of this user, whose header gives its size.
         size_max: Option<u64>,
     },
+    /// The file is prefetched.
+    Cache { purpose: Purpose, size_max: u64 },
 }
 
 struct Job {
@@ -82,8 +87,26 @@ struct Job {
     is_runnable: bool,
 }
 
+impl Job {
+    fn get_purpose(&self) -> Purpose {
+        match self.consumer {
+            Consumer::Reader { .. } => Purpose::Opened,
+            Consumer::Storage { .. } => Purpose::Kept,
+            Consumer::Cache { purpose, .. } => purpose,
+        }
+    }
+
+    fn get_class(&self) -> DemandClass {
+        match self.get_purpose() {
+            Purpose::Opened => DemandClass::Urgent,
+            _ => DemandClass::File,
+        }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Downloads {
+    pub(super) demands: Demands,
     jobs: BTreeMap<DownloadId, Job>,
     pub(super) routes: BTreeMap<RouteId, DownloadId>,
     link_windows: BTreeMap<LinkId, usize>,
@@ -122,7 +145,7 @@ impl Downloads {
     pub(super) fn iter_retained(&self) -> impl Iterator<Item = (&Download, &EntryAddress)> {
         self.jobs.values().filter_map(|job| match &job.consumer {
             Consumer::Storage { entry, .. } => Some((&job.download, entry)),
-            Consumer::Reader { .. } => None,
+            _ => None,
         })
     }
 
@@ -153,6 +176,18 @@ impl Downloads {
                 },
             );
         }
+    }
+
+    /// Fetches `copy` into the cache. [`Engine::handle_prefetched`] follows.
+    pub(super) fn prefetch_file(
+        &mut self,
+        copy: LocalCopy,
+        source: Source,
+        purpose: Purpose,
+        size_max: u64,
+    ) {
+        let download = Download::new(copy, source, 0..u64::MAX);
+        self.insert_job(download, Consumer::Cache { purpose, size_max });
     }
 
     fn insert_job(&mut self, download: Download, consumer: Consumer) {
@@ -229,6 +264,7 @@ impl Engine {
             )));
         }
         self.app.request_attachment_scan();
+        self.cancel_prefetches(|other_id, _| other_id == blob_id);
         let source = Source {
             audience: match group_id {
                 Some(group_id) => Audience::Members(self.select_source_group(blob_id, group_id)?),
@@ -253,7 +289,11 @@ impl Engine {
 
     /// Returns the group of the conversation `group_id` in which to search for `blob_id`. A message may name a
     /// file that was uploaded to another group of a direct conversation, which one of its users has left.
-    fn select_source_group(&self, blob_id: BlobId, group_id: GroupId) -> Result<GroupId> {
+    pub(super) fn select_source_group(
+        &self,
+        blob_id: BlobId,
+        group_id: GroupId,
+    ) -> Result<GroupId> {
         let references = self.app.list_blob_references(blob_id)?;
         let mut group_ids = self.app.list_merged_groups(group_id);
         group_ids.retain(|id| self.channels.subscribed.contains_key(&Topic::Group(*id)));
@@ -319,6 +359,15 @@ impl Engine {
         self.close_served_routes(blob_ids);
     }
 
+    /// Ends the prefetches for whose file and purpose `is_match` holds. The files stay queued.
+    pub(super) fn cancel_prefetches(&mut self, is_match: impl Fn(BlobId, Purpose) -> bool) {
+        let is_cancelled = |_: &DownloadId, job: &mut Job| matches!(job.consumer, Consumer::Cache { purpose, .. } if is_match(job.download.source.blob_id, purpose));
+        for (_, mut job) in Vec::from_iter(self.files.downloads.jobs.extract_if(.., is_cancelled)) {
+            self.release_holder(&mut job.download);
+            self.handle_prefetched(&job.download, PrefetchResult::Cancelled);
+        }
+    }
+
     pub(super) fn advance_downloads(&mut self) {
         let oldest_request_time = self.files.downloads.get_oldest_request_time();
         for id in Vec::from_iter(self.files.downloads.jobs.keys().copied()) {
@@ -346,6 +395,9 @@ impl Engine {
                 }
                 (RouteEvent::Message(body), Holder::Connected(transfer)) => {
                     let link = transfer.link;
+                    if !engine.is_lan_link(link) {
+                        download.remote_bytes += body.len() as u64;
+                    }
                     match download.handle_response(now, &body) {
                         Some(requested_at) => engine.files.downloads.record_response(
                             now,
@@ -407,6 +459,14 @@ impl Engine {
                 tracing::debug!(%error, "cannot fetch a file to keep");
                 self.handle_retained(job.download.copy.get_blob_id(), false);
             }
+            Consumer::Cache { .. } => {
+                tracing::debug!(%error, "cannot prefetch a file");
+                let result = match error {
+                    Error::NotFound(_) => PrefetchResult::Finished,
+                    _ => PrefetchResult::Failed,
+                };
+                self.handle_prefetched(&job.download, result);
+            }
         }
     }
 
@@ -416,6 +476,7 @@ impl Engine {
         job: &mut Job,
         oldest_request_time: Option<Instant>,
     ) -> Result<bool> {
+        let purpose = job.get_purpose();
         let download = &mut job.download;
         job.is_runnable = false;
         match &mut job.consumer {
@@ -431,6 +492,17 @@ impl Engine {
                 {
                     reply(Ok(FileChunk { size, bytes }));
                 }
+            }
+            Consumer::Cache { size_max, .. } => {
+                download.read_local_blocks();
+                let bytes = download.take_bytes().map(|(_, bytes)| bytes);
+                if download.copy.get_size() > Some(*size_max)
+                    || bytes.as_ref().is_some_and(Vec::is_empty)
+                {
+                    self.handle_prefetched(download, PrefetchResult::Finished);
+                    return Ok(false);
+                }
+                job.is_runnable = bytes.is_some() && download.count_pending() == 0;
             }
             Consumer::Storage { area, size_max, .. } => {
                 download.read_local_blocks();
@@ -469,17 +541,16 @@ impl Engine {
             self.replace_holder(download, true)?;
             download.read_local_blocks();
         }
-        let purpose = match job.consumer {
-            Consumer::Reader { .. } => Purpose::Opened,
-            Consumer::Storage { .. } => Purpose::Kept,
-        };
         self.advance_search(id, download, purpose, oldest_request_time)
             .map(|()| true)
     }
 
-    /// Fills the window of each link. The job with the fewest pending requests goes first.
+    /// Fills the window of each link, as far as its credit allows. Opened files go first, and then the job with
+    /// the fewest pending requests.
     fn send_requests(&mut self) {
         let (now, downloads) = (self.app.now, &mut self.files.downloads);
+        let parent_link = self.router.get_scope_parent(Scope::Broadcast);
+        let mut demands = Demands::default();
         let mut link_jobs = BTreeMap::<LinkId, Vec<&mut Job>>::new();
         for job in downloads.jobs.values_mut() {
             if let Some(link) = job.download.get_transfer().map(|transfer| transfer.link) {
@@ -487,27 +558,46 @@ impl Engine {
             }
         }
         for (link, mut jobs) in link_jobs {
-            let window = downloads
-                .link_windows
-                .get(&link)
-                .copied()
-                .unwrap_or(LINK_WINDOW_MIN);
-            let mut pending_count: usize =
-                jobs.iter().map(|job| job.download.count_pending()).sum();
-            while let Some((job, block)) = select_request(&mut jobs)
-                && let Holder::Connected(transfer) = &mut job.download.holder
-                && (pending_count < window
-                    || (transfer.pending.is_empty() && pending_count < LINK_DOWNLOAD_COUNT))
-            {
-                transfer.pending.push_back((block, now));
-                (job.requested_at, pending_count) = (now, pending_count + 1);
-                let body = transfer.route.codec.encode_body(&block, &[]);
-                self.files
-                    .routes
-                    .router
-                    .send_request(now, transfer.route.id, &body);
+            let window = (downloads.link_windows.get(&link).copied()).unwrap_or(LINK_WINDOW_MIN);
+            // An opened file does not wait for the requests of the others.
+            let mut pending_count = 0;
+            for class in [DemandClass::Urgent, DemandClass::File] {
+                let mut jobs = Vec::from_iter(jobs.extract_if(.., |job| job.get_class() == class));
+                pending_count += (jobs.iter())
+                    .map(|job| job.download.count_pending())
+                    .sum::<usize>();
+                while let Some((index, block)) = select_request(&jobs)
+                    && (pending_count < window
+                        || (jobs[index].download.count_pending() == 0
+                            && pending_count < LINK_DOWNLOAD_COUNT))
+                {
+                    let job = &mut *jobs[index];
+                    // The LAN's claimant would pass the request on to its relay.
+                    let credit_link = match job.get_purpose() {
+                        Purpose::Prefetched => parent_link.unwrap_or(link),
+                        _ => link,
+                    };
+                    if let Some((block_bytes, total_bytes)) = job.download.measure_content(block)
+                        && !self.router.consume_credit(
+                            now,
+                            credit_link,
+                            Direction::Down,
+                            class,
+                            block_bytes as u32,
+                        )
+                    {
+                        demands.add_bytes(credit_link, class, total_bytes);
+                        jobs.swap_remove(index);
+                    } else if let Holder::Connected(transfer) = &mut job.download.holder {
+                        transfer.pending.push_back((block, now));
+                        (job.requested_at, pending_count) = (now, pending_count + 1);
+                        let body = transfer.route.codec.encode_body(&block, &[]);
+                        (self.files.routes.router).send_request(now, transfer.route.id, &body);
+                    }
+                }
             }
         }
+        (downloads.demands).replace(&mut self.router, Direction::Down, demands);
     }
 
     fn replace_holder(&mut self, download: &mut Download, is_route_lost: bool) -> Result<()> {
@@ -532,12 +622,16 @@ impl Engine {
     }
 }
 
-fn select_request<'a>(jobs: &'a mut [&mut Job]) -> Option<(&'a mut Job, Block)> {
-    let requests = jobs.iter_mut().filter_map(|job| {
-        let block = job.download.get_next_request()?;
-        Some((&mut **job, block))
-    });
-    requests.min_by_key(|(job, _)| (job.download.count_pending(), job.requested_at))
+/// Returns the index of the job that sends the next request, and the block.
+fn select_request(jobs: &[&mut Job]) -> Option<(usize, Block)> {
+    let requests = (jobs.iter().enumerate())
+        .filter_map(|(index, job)| Some((index, job.download.get_next_request()?)));
+    requests.min_by_key(|(index, _)| {
+        (
+            jobs[*index].download.count_pending(),
+            jobs[*index].requested_at,
+        )
+    })
 }
 
 pub(super) fn create_unreachable_error(blob_id: BlobId) -> Error {

@@ -1,10 +1,12 @@
 //! Fetching, serving, replicating and deleting files, as a part of the engine's step.
 
 mod comparisons;
+mod credit;
 mod download;
 mod downloads;
 mod inventory;
 mod message;
+mod prefetch;
 mod replication;
 mod routes;
 mod search;
@@ -22,6 +24,7 @@ use self::comparisons::{Comparisons, InventoryScope};
 use self::downloads::Downloads;
 pub use self::downloads::{BlobLocation, FileChunk, FileHandle};
 use self::message::Codec;
+use self::prefetch::Prefetcher;
 use self::replication::Replication;
 use self::routes::Routes;
 use self::serve::ServedRoute;
@@ -36,6 +39,7 @@ pub(super) struct Files {
     served: BTreeMap<RouteId, ServedRoute>,
     /// The routes on which other nodes read this node's inventory of a topic.
     served_inventories: BTreeMap<RouteId, (Codec, InventoryScope)>,
+    prefetcher: Prefetcher,
     replication: Replication,
     comparisons: Comparisons,
     topic_sizes: TopicSizes,
@@ -45,6 +49,7 @@ impl Files {
     pub(super) fn handle_link_up(&mut self, link: LinkId, peer: &PeerInfo) {
         self.routes.handle_link_up(link, peer);
         self.downloads.handle_link_up();
+        self.prefetcher.check_at = Some(Instant::ZERO);
         self.replication.handle_link_up(peer);
         self.comparisons.handle_link_up(peer);
     }
@@ -89,6 +94,7 @@ impl Engine {
         loop {
             self.handle_route_outputs();
             log_failure("replicate files", self.advance_replication());
+            log_failure("prefetch files", self.advance_prefetches());
             self.advance_downloads();
             if !self.handle_route_outputs() {
                 return;
@@ -97,9 +103,17 @@ impl Engine {
     }
 
     pub(super) fn poll_file_timeout(&self) -> Option<Instant> {
+        let demands = [
+            &self.files.downloads.demands,
+            &self.files.replication.demands,
+        ];
         let deadlines = [
+            (demands.iter().any(|demands| !demands.is_empty()))
+                .then(|| self.app.now + credit::RECHECK_INTERVAL),
             self.files.routes.router.poll_timeout(),
             self.files.downloads.poll_timeout(),
+            self.files.prefetcher.check_at,
+            (self.app.get_prefetch_queue().is_changed()).then_some(self.app.now),
             self.files.replication.poll_timeout(),
             self.files.comparisons.poll_timeout(),
             self.files.topic_sizes.next_round_at,

@@ -28,6 +28,10 @@ pub(super) enum Purpose {
     Opened,
     /// This node keeps it durably.
     Kept,
+    /// A user is likely to open it.
+    Prefetched,
+    /// The same, but it is fetched only if a phone on the LAN has it.
+    PrefetchedFromLan,
 }
 
 /// A query, and the seal of the copy that it asks for.
@@ -65,6 +69,11 @@ impl Engine {
             return Ok(());
         }
         let mut queries = self.encode_fetch_queries(download, purpose, attempt, block)?;
+        if purpose == Purpose::PrefetchedFromLan
+            && (attempt > 0 || !matches!(&queries[..], [(query, _)] if query.header.is_mergeable))
+        {
+            return Err(create_unreachable_error(download.source.blob_id));
+        }
         let excluded_links = std::mem::take(&mut download.failed_links);
         let Holder::Searching(search) = &mut download.holder else {
             return Ok(());
@@ -75,6 +84,7 @@ impl Engine {
         if let [(query, _)] = &mut queries[..]
             && query.header.is_mergeable
             && claim != Claim::Ended
+            && purpose != Purpose::PrefetchedFromLan
             && !self.app.config.is_relay
         {
             let tag = FileTag::from_query(query.header.scope, &query.body);
@@ -86,7 +96,9 @@ impl Engine {
                 search.next_query_at = now + CLAIM_TIMEOUT;
                 return Ok(());
             }
-            if self.router.find_file_claimant(tag).is_some() {
+            if self.router.is_file_claim_answered(tag)
+                && self.router.find_file_claimant(tag).is_some()
+            {
                 query.header.reach = Reach::Claimant;
                 (search.next_query_at, search.query_count) = (now + CLAIMANT_TIMEOUT, attempt);
             }
@@ -146,6 +158,7 @@ impl Engine {
             let header = QueryHeader {
                 scope,
                 reach: match is_on_relays && is_mergeable && attempt == 0 {
+                    _ if purpose == Purpose::PrefetchedFromLan => Reach::Claimant,
                     true => Reach::Relays,
                     false => Reach::All,
                 },

@@ -36,8 +36,9 @@ impl Router {
         self.lan.tree.is_empty() || self.lan.table.get_holder(&compute_token(tag)).is_some()
     }
 
-    /// Returns the link toward another phone that has claimed the file `tag`.
+    /// Returns the link toward another phone that has claimed the file `tag`. If this phone knows of no claim,
+    /// that is the link to its parent in the LAN's tree.
     pub fn find_file_claimant(&self, tag: FileTag) -> Option<LinkId> {
-        self.lan.table.get_holder(&compute_token(tag)).flatten()
+        (self.lan.table.get_holder(&compute_token(tag))).unwrap_or(self.lan.tree.get_parent())
     }
 }

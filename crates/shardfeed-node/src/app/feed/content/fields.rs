@@ -17,6 +17,8 @@ const ABOUT: &str = "about";
 const ATTACHMENTS: &str = "attachments";
 const BLOB_ID: &str = "blob_id";
 const MEDIA_TYPE: &str = "media_type";
+const SIZE: &str = "size";
+const IS_ORIGINAL: &str = "is_original";
 const PREVIEW: &str = "preview";
 
 /// The members of a JSON object.
@@ -147,6 +149,16 @@ impl<'a> Attachment<'a> {
 
     pub(crate) fn get_media_type(&self) -> Option<&'a str> {
         self.0[MEDIA_TYPE].as_str()
+    }
+
+    /// Returns the size in bytes that the author declares.
+    pub(crate) fn get_size(&self) -> Option<u64> {
+        self.0[SIZE].as_u64()
+    }
+
+    /// Whether this is the unreduced version of the preceding picture.
+    pub(crate) fn is_original(&self) -> bool {
+        self.0[IS_ORIGINAL] == true
     }
 }
 
