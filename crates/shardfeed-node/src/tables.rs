@@ -12,6 +12,7 @@ pub(crate) const TABLE_LISTS: &[&[TableInfo]] = &[
     crate::app::attachments::reference::TABLES,
     crate::app::attachments::release::TABLES,
     crate::app::attachments::scan::TABLES,
+    crate::app::attachments::second_copies::TABLES,
     crate::app::chat::chats::TABLES,
     crate::app::chat::history_ends::TABLES,
     crate::app::chat::late::TABLES,

@@ -216,6 +216,14 @@ impl FileRouter {
         }
     }
 
+    /// Returns the link toward the requester of route `id`, unless that is this node.
+    pub fn get_requester_link(&self, id: RouteId) -> Option<LinkId> {
+        match self.routes.get(&id)?.requester {
+            Hop::Link(link) => Some(link),
+            Hop::Local | Hop::Merged => None,
+        }
+    }
+
     /// Offers this node as the holder.
     pub fn accept_query(&mut self, now: Instant, id: RouteId) {
         if let Some(route) = self.routes.get_mut(&id) {

@@ -7,7 +7,7 @@ use shardfeed_core::{
     codec::{DecodeError, Reader, decode_value, encode_value, write_bytes},
 };
 
-const MAX_HEADER_BYTES: usize = 64;
+const MAX_HEADER_BYTES: usize = 80;
 /// The largest body of a query or request, and the most that a response adds to its block.
 const MAX_CONTROL_BODY_BYTES: usize = 192;
 
@@ -45,6 +45,8 @@ pub enum Reach {
     Neighbour,
     /// The path to the phone that has claimed the file on this LAN.
     Claimant,
+    /// The path back to the requester of this route.
+    Requester(RouteId),
 }
 
 /// The part of a query that forwarders read.

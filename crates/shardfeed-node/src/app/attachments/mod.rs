@@ -15,6 +15,7 @@ pub(crate) mod readers;
 pub(crate) mod reference;
 pub(crate) mod release;
 pub(crate) mod scan;
+pub(crate) mod second_copies;
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -670,6 +670,7 @@ impl Engine {
                 audience: Audience::Mirrors(group_id),
                 blob_id,
                 masked_id: None,
+                keep_route: None,
                 author: None,
             };
             self.files.comparisons.active_fetches.insert(blob_id);

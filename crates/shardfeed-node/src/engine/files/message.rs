@@ -70,6 +70,8 @@ pub(super) enum KeepTarget {
     Reader,
     Relay,
     Mirror(UserId),
+    /// A sibling of the relay that sends the query. It passes the file on to no other.
+    SecondRelay,
 }
 
 /// The id of a private file, masked so that only members can read it. It follows the alias in a query,

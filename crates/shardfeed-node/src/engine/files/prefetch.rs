@@ -166,6 +166,7 @@ impl Engine {
             audience: Audience::Members(self.select_source_group(blob_id, group_id)?),
             blob_id,
             masked_id: None,
+            keep_route: None,
             author: None,
         };
         let purpose = match file.is_lan_only {

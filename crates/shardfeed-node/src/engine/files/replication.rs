@@ -1,8 +1,9 @@
 //! Gets the files of this user's entries onto every device of the user, the user's relay and the
 //! group's mirrors. The author's devices repeat their requests until they hold a confirmation.
-//! Any member does the same for the files that an audit finds missing on a mirror.
+//! Any member does the same for the files that an audit finds missing on a mirror, and a relay
+//! for the second copy of a public file.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use shardfeed_core::blob::BlobSeal;
@@ -16,7 +17,7 @@ use super::credit::Demands;
 use super::download::Source;
 use super::message::{Audience, Codec, KeepQuery, KeepTarget, Query};
 use super::tasks::{RETRY_DELAY_MIN, Task, TaskKey, Tasks};
-use crate::app::attachments::{Keeper, MAX_REPLICA_BYTES, Reference};
+use crate::app::attachments::{Keeper, MAX_REPLICA_BYTES, Reference, second_copies};
 use crate::engine::Engine;
 use crate::{Error, Result};
 
@@ -199,6 +200,7 @@ impl Engine {
         {
             self.app
                 .mark_own_references_changed(Some(Topic::User(self.app.get_user_id())))?;
+            self.app.queue_second_copies()?;
         }
         for reference in self.app.take_changed_references() {
             let is_fetch = self.app.is_own_file_missing(&reference)?;
@@ -332,6 +334,15 @@ impl Engine {
             .filter(|_| codec.audience == Audience::Public)
             .and_then(|(_, bytes)| bytes.split_first_chunk());
         let response = response.as_ref().map(|(keeper, _)| *keeper);
+        if target == KeepTarget::SecondRelay {
+            // The author neither learns of that copy nor relies on it.
+            let is_kept = response.flatten().is_some();
+            self.end_keep_attempt(&key, is_kept);
+            return match is_kept {
+                true => second_copies::remove_pending(&mut self.app.store, &key),
+                false => Ok(()),
+            };
+        }
         let previous = self.app.get_reference(&key)?;
         let is_new = |keeper: &Keeper| {
             previous
@@ -388,6 +399,13 @@ impl Engine {
             return Ok(targets);
         }
         let relays = Vec::from_iter(self.files.routes.iter_trusted_relays());
+        if !reference.is_own && self.app.config.is_relay {
+            let is_missing =
+                !relays.is_empty() && second_copies::is_pending(&self.app.store, reference)?;
+            return Ok(Vec::from_iter(
+                is_missing.then_some(KeepTarget::SecondRelay),
+            ));
+        }
         let is_on_relay = reference.keepers.iter().any(|keeper| {
             matches!(keeper, Keeper::Relay(key) if relays.is_empty() || relays.contains(key))
         });
@@ -427,6 +445,7 @@ impl Engine {
                 audience,
                 blob_id,
                 masked_id: None,
+                keep_route: None,
                 author: Some(author),
             };
             copy.set_damaged_block(self.app.get_damaged_block(blob_id)?);
@@ -479,7 +498,10 @@ impl Engine {
         let header = QueryHeader {
             // A mirror is nearly always a relay, and the group's other subscribers are many.
             reach: match target {
-                KeepTarget::Mirror(_) if failure_count == 0 => Reach::Relays,
+                KeepTarget::Mirror(_) if failure_count < PREFERRED_ATTEMPT_COUNT - 1 => {
+                    Reach::Relays
+                }
+                KeepTarget::SecondRelay => Reach::Neighbour,
                 _ => Reach::All,
             },
             ..Scope::Author(author).into()
@@ -490,7 +512,17 @@ impl Engine {
             &query,
             masked_id.as_slice().as_flattened(),
         )?;
-        self.send_query(&query, &[]);
+        if target == KeepTarget::SecondRelay {
+            // An author's files go to one sibling, unless that fails.
+            let keys = Vec::from_iter(BTreeSet::from_iter(self.files.routes.iter_trusted_relays()));
+            let index =
+                usize::from(author.0[0]) + (failure_count / PREFERRED_ATTEMPT_COUNT) as usize;
+            let link = self.files.routes.find_relay_link(keys[index % keys.len()]);
+            (self.files.routes.router).open_route(self.app.now, query.route, header);
+            self.pass_query(query.route, header, &query.body, link.as_slice(), false);
+        } else {
+            self.send_query(&query, &[]);
+        }
         if let Some(link) = self.router.get_scope_parent(Scope::Broadcast) {
             let byte_count = u32::try_from(size).unwrap_or(u32::MAX);
             (self.router).consume_credit(

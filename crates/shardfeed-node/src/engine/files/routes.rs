@@ -333,6 +333,9 @@ impl Engine {
                 links
             }
             Reach::Neighbour => BTreeSet::new(),
+            Reach::Requester(route) => {
+                BTreeSet::from_iter(self.files.routes.router.get_requester_link(route))
+            }
             Reach::Claimant => BTreeSet::from_iter(
                 self.router
                     .find_file_claimant(FileTag::from_query(scope, body)),

@@ -15,6 +15,8 @@ use crate::engine::Engine;
 
 /// The wait for an offer before the next query. It doubles up to [`SEARCH_TIMEOUT`].
 pub(super) const QUERY_INTERVAL_MIN: Duration = Duration::from_secs(1);
+/// The first wait if no user waits. The second query reaches every subscriber, and a busy relay answers late.
+const BACKGROUND_QUERY_INTERVAL: Duration = Duration::from_secs(3);
 /// The wait for the answer to a claim, and then for an offer from the claimant, which may still be searching.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(1);
 const CLAIMANT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -78,7 +80,10 @@ impl Engine {
         let Holder::Searching(search) = &mut download.holder else {
             return Ok(());
         };
-        let interval = QUERY_INTERVAL_MIN * 2_u32.saturating_pow(attempt);
+        let interval = match (purpose, attempt) {
+            (Purpose::Kept | Purpose::Prefetched, 0) => BACKGROUND_QUERY_INTERVAL,
+            _ => QUERY_INTERVAL_MIN * 2_u32.saturating_pow(attempt),
+        };
         (search.claim, search.query_count) = (Claim::Ended, attempt + 1);
         search.next_query_at = now + interval.min(SEARCH_TIMEOUT);
         if let [(query, _)] = &mut queries[..]
@@ -141,6 +146,7 @@ impl Engine {
                 audience: Audience::Mirrors(group_id),
                 blob_id: alias,
                 masked_id: self.mask_id(group_id, alias, source.blob_id.0),
+                keep_route: None,
                 author: None,
             };
             (sealed_source, Some(seal))
@@ -157,10 +163,12 @@ impl Engine {
                 || matches!(scope, Scope::Author(_)) && source.audience == Audience::Public;
             let header = QueryHeader {
                 scope,
-                reach: match is_on_relays && is_mergeable && attempt == 0 {
+                reach: match source.keep_route {
                     _ if purpose == Purpose::PrefetchedFromLan => Reach::Claimant,
-                    true => Reach::Relays,
-                    false => Reach::All,
+                    _ if attempt > 0 || !is_mergeable => Reach::All,
+                    Some(route) if !download.has_lost_holder() => Reach::Requester(route),
+                    _ if is_on_relays => Reach::Relays,
+                    _ => Reach::All,
                 },
                 is_mergeable,
                 is_urgent: purpose == Purpose::Opened,

@@ -8,12 +8,12 @@ use shardfeed_sync::files::{QueryHeader, RouteEvent, RouteId, Scope};
 use super::comparisons::InventoryScope;
 use super::download::Source;
 use super::message::{Audience, Codec, KeepQuery, KeepTarget, MaskedId, Query, apply_id_mask};
-use crate::Result;
 use crate::app::attachments::{
     EntryAddress, Keeper, LocalCopy, MAX_REPLICA_BYTES, OWN_DEVICE_TAG, ReaderRelation, ReaderTag,
     Reference,
 };
 use crate::engine::{Engine, log_failure};
+use crate::{App, Result};
 
 /// The most files that are fetched for keeping at one time: for one log, for one topic and in all.
 /// A download that has lost its holder counts only toward the last two.
@@ -35,7 +35,7 @@ enum Role {
     /// Offered to keep the file, and waits for the request.
     Candidate(KeepQuery, EntryAddress, Option<MaskedId>),
     /// Fetches the file, and responds once it is durable.
-    Keeper(Topic),
+    Keeper(EntryAddress, KeepTarget),
 }
 
 impl Engine {
@@ -67,11 +67,13 @@ impl Engine {
         );
         let is_durable = is_durable && self.app.store.get_blobs().has_durable_copy(blob_id);
         let is_waiting = |_: &RouteId, served: &mut ServedRoute| {
-            matches!(served.role, Role::Keeper(_)) && served.copy.get_blob_id() == blob_id
+            matches!(served.role, Role::Keeper(..)) && served.copy.get_blob_id() == blob_id
         };
         for (route, served) in Vec::from_iter(self.files.served.extract_if(.., is_waiting)) {
             match served.role {
-                Role::Keeper(topic) if is_durable => self.confirm_copy(route, &served.codec, topic),
+                Role::Keeper(entry, target) if is_durable => {
+                    self.confirm_copy(route, &served, entry, target)
+                }
                 _ => self.files.routes.router.close_route(route),
             }
         }
@@ -163,7 +165,9 @@ impl Engine {
                     });
                 }
                 // The author's own relay will accept once it has the entry, which spares the backhaul.
-                if query.target == KeepTarget::Relay && self.app.config.is_relay {
+                if matches!(query.target, KeepTarget::Relay | KeepTarget::SecondRelay)
+                    && self.app.config.is_relay
+                {
                     return None;
                 }
             }
@@ -336,7 +340,7 @@ impl Engine {
                 let result = self.start_keeping(route, &mut served, &query, entry, masked_id);
                 return result.is_ok_and(|is_started| is_started).then_some(served);
             }
-            Role::Keeper(_) => return None,
+            Role::Keeper(..) => return None,
         };
         let response = served.codec.encode_body(&block, &bytes);
         self.files
@@ -363,7 +367,7 @@ impl Engine {
             Some(size) if size > MAX_REPLICA_BYTES => Some(size),
             _ => served.copy.verify_durable_size(),
         };
-        served.role = Role::Keeper(entry.topic);
+        served.role = Role::Keeper(entry, query.target);
         if !matches!(audience, Audience::Mirrors(_)) {
             self.app
                 .charge_file(reference.clone(), Some(durable_size.unwrap_or(query.size)))?;
@@ -376,7 +380,7 @@ impl Engine {
             return Ok(true);
         }
         if durable_size.is_some() {
-            self.confirm_copy(route, &served.codec, entry.topic);
+            self.confirm_copy(route, served, entry, query.target);
             return Ok(true);
         }
         let author = match entry.topic {
@@ -387,6 +391,7 @@ impl Engine {
             audience,
             blob_id: query.blob_id,
             masked_id,
+            keep_route: Some(route),
             author,
         };
         let area = if reference.is_own {
@@ -401,8 +406,23 @@ impl Engine {
         Ok(true)
     }
 
-    fn confirm_copy(&mut self, route: RouteId, codec: &Codec, topic: Topic) {
-        let mut tags = Vec::new();
+    fn confirm_copy(
+        &mut self,
+        route: RouteId,
+        served: &ServedRoute,
+        entry: EntryAddress,
+        target: KeepTarget,
+    ) {
+        if target == KeepTarget::Relay {
+            let request_copy = |app: &mut App| match app.get_shown_entry(entry)? {
+                Some(item) => {
+                    app.request_second_copy(app.load_reference(&item, served.copy.get_blob_id())?)
+                }
+                None => Ok(()),
+            };
+            log_failure("request a second copy", request_copy(&mut self.app));
+        }
+        let (topic, mut tags) = (entry.topic, Vec::new());
         if let Some(reader_tag) = self.app.get_local_reader_tag(topic) {
             let channel_tag = self.get_own_channel_tag();
             tags = [&reader_tag[..], channel_tag.as_slice().as_flattened()].concat();
@@ -410,7 +430,7 @@ impl Engine {
             tags = OWN_DEVICE_TAG.to_vec();
         }
         let keeper = self.app.get_local_keeper(topic);
-        self.send_keeper(route, codec, Some(keeper), &tags);
+        self.send_keeper(route, &served.codec, Some(keeper), &tags);
     }
 
     fn has_capacity_to_keep(&self, reference: &Reference, size: u64) -> Result<bool> {
@@ -457,7 +477,7 @@ impl Engine {
                 user_id == self.app.get_user_id() && self.app.is_file_mirror(group_id)
             }
             (KeepTarget::Mirror(_), _) | (_, Audience::Mirrors(_)) => false,
-            (KeepTarget::Relay, _) if !self.app.config.is_relay => false,
+            (KeepTarget::Relay | KeepTarget::SecondRelay, _) if !self.app.config.is_relay => false,
             _ => self
                 .app
                 .read_attachments(&item)?

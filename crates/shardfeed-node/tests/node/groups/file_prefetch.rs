@@ -37,13 +37,29 @@ fn send_file(fixture: &mut Fixture, (media_type, size): (&str, usize)) -> BlobId
     send_declared_file(fixture, media_type, size, size)
 }
 
-fn send_declared_file(fixture: &mut Fixture, media_type: &str, size: usize, declared_size: usize) -> BlobId {
-    let mut content = fixture.network.get_elapsed_time().as_nanos().to_le_bytes().to_vec();
+fn send_declared_file(
+    fixture: &mut Fixture,
+    media_type: &str,
+    size: usize,
+    declared_size: usize,
+) -> BlobId {
+    let mut content = fixture
+        .network
+        .get_elapsed_time()
+        .as_nanos()
+        .to_le_bytes()
+        .to_vec();
     content.resize(size, 1);
     let group_id = fixture.group_id;
-    let blob_id = fixture.network.upload_file(FOUNDER, Some(group_id), &content).unwrap();
+    let blob_id = fixture
+        .network
+        .upload_file(FOUNDER, Some(group_id), &content)
+        .unwrap();
     let attachment = json!({"blob_id": blob_id, "media_type": media_type, "size": declared_size});
-    let entry = NewEntry::new(Audience::Group(group_id), &json!({"attachments": [attachment]}));
+    let entry = NewEntry::new(
+        Audience::Group(group_id),
+        &json!({"attachments": [attachment]}),
+    );
     fixture.call(FOUNDER, |app, _| app.publish_entry(&entry));
     fixture.network.run_for(Duration::from_secs(5));
     blob_id
@@ -64,7 +80,13 @@ fn change_settings(fixture: &mut Fixture, node: NodeIndex, settings: PrefetchSet
 fn voice_notes_and_previews_are_prefetched_only_in_a_chat_that_was_read_recently() {
     let (mut fixture, reader) = create_fixture();
     let other = fixture.add_member(LEFT_RELAY);
-    let files = [VOICE, PREVIEW, PHOTO, ("application/pdf", 2_000), ("audio/mpeg", 1_000_001)];
+    let files = [
+        VOICE,
+        PREVIEW,
+        PHOTO,
+        ("application/pdf", 2_000),
+        ("audio/mpeg", 1_000_001),
+    ];
     let blob_ids = files.map(|file| send_file(&mut fixture, file));
     fixture.network.run_for(10 * DELIVERY_TIMEOUT);
     assert_eq!(
@@ -147,7 +169,9 @@ fn a_full_picture_is_prefetched_from_a_phone_on_the_lan_that_has_opened_it() {
     let neighbour = add_reader(&mut fixture);
     fixture.network.connect(reader, neighbour);
     let [opened_id, other_id] = [PHOTO; 2].map(|file| send_file(&mut fixture, file));
-    let download = fixture.network.start_download(neighbour, opened_id, Default::default());
+    let download = fixture
+        .network
+        .start_download(neighbour, opened_id, Default::default());
     fixture.network.finish_download(download.unwrap()).unwrap();
     fixture.network.run_for(30 * DELIVERY_TIMEOUT);
     assert_eq!(
@@ -163,20 +187,31 @@ fn an_unavailable_file_is_retried_until_its_message_is_deleted() {
     let (mut fixture, reader) = create_fixture();
     fixture.network.disconnect(FOUNDER, LEFT_RELAY);
     let blob_id = send_file(&mut fixture, VOICE);
-    (fixture.network.call_engine(FOUNDER, |engine| engine.delete_file(blob_id))).unwrap();
+    (fixture
+        .network
+        .call_engine(FOUNDER, |engine| engine.delete_file(blob_id)))
+    .unwrap();
     fixture.network.connect(FOUNDER, LEFT_RELAY);
     fixture.network.run_for(Duration::from_secs(15));
     let count_query_bytes = |fixture: &mut Fixture, duration| {
         let get_bytes = |fixture: &Fixture| {
-            fixture.network.get_engine(LEFT_RELAY).get_traffic().access_file_bytes_received
+            fixture
+                .network
+                .get_engine(LEFT_RELAY)
+                .get_traffic()
+                .access_file_bytes_received
         };
         let initial_bytes = get_bytes(fixture);
         fixture.network.run_for(duration);
         get_bytes(fixture) - initial_bytes
     };
     assert!(count_query_bytes(&mut fixture, DELIVERY_TIMEOUT) > 0);
-    let entry_id = fixture.list_entries(reader).into_iter()
-        .find(|entry| entry.parse_content()["attachments"].is_array()).unwrap().entry_id;
+    let entry_id = fixture
+        .list_entries(reader)
+        .into_iter()
+        .find(|entry| entry.parse_content()["attachments"].is_array())
+        .unwrap()
+        .entry_id;
     fixture.call(FOUNDER, |app, _| app.delete_entry(entry_id));
     fixture.network.run_for(Duration::from_secs(10));
     assert_eq!(count_query_bytes(&mut fixture, 60 * DELIVERY_TIMEOUT), 0);

@@ -172,7 +172,11 @@ fn the_relay_keeps_every_file_of_a_backlog_and_only_then_confirms_it() {
         let blobs = fixture.network.get_store(LEFT_RELAY).get_blobs();
         assert!(blobs.contains((BlobArea::Replica, file.blob_id)));
     }
-    assert_eq!(fixture.get_file_bytes(RIGHT_RELAY), 0);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    assert_eq!(
+        fixture.get_file_bytes(RIGHT_RELAY),
+        fixture.get_file_bytes(LEFT_RELAY)
+    );
     fixture.network.disconnect(FOUNDER, LEFT_RELAY);
     fixture
         .network
@@ -264,6 +268,31 @@ fn a_relay_at_its_budget_keeps_the_newest_files() {
             blobs.contains((BlobArea::Replica, file.blob_id))
                 && blobs.get_used_bytes() <= 2_000_000
         );
+    }
+}
+
+#[test]
+fn a_public_file_outlives_its_author_and_its_relay() {
+    for is_sibling_late in [false, true] {
+        let mut fixture = Fixture::new(3);
+        let third_relay = fixture.network.add_relay();
+        fixture.network.connect(RIGHT_RELAY, third_relay);
+        if is_sibling_late {
+            fixture.start_partition();
+        }
+        let file = fixture.attach_file(FOUNDER, Visibility::Public, PHOTO_BYTES);
+        fixture.wait_until_stored(FOUNDER, &file);
+        fixture.network.disconnect(FOUNDER, LEFT_RELAY);
+        if is_sibling_late {
+            let store = fixture.network.crash_node(LEFT_RELAY);
+            fixture.network.start_node(LEFT_RELAY, store).unwrap();
+            fixture.end_partition();
+        }
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        assert_eq!(fixture.get_file_bytes(third_relay), 0);
+        fixture.network.crash_node(LEFT_RELAY);
+        let follower = fixture.add_follower(third_relay);
+        fixture.assert_readable(follower, &file);
     }
 }
 

@@ -19,6 +19,7 @@ mod file_budgets;
 mod file_crowds;
 mod file_damage;
 mod file_losses;
+mod file_prefetch;
 mod file_uploads;
 mod files;
 mod first_page;
