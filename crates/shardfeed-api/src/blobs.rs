@@ -13,7 +13,7 @@ use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use shardfeed_core::{BlobId, GroupId};
 use shardfeed_node::app::feed::{PrefetchSettings, PrefetchStatus};
-use shardfeed_node::{BlobLocation, BlobReader, BlobWriter, Error, Node, api::StoredBlob};
+use shardfeed_node::{BlobLocation, BlobReader, BlobWriter, Error, Node, api};
 use utoipa::{IntoParams, ToSchema};
 
 use super::{ApiError, ApiResult, ApiRouter, Empty, Json, Path, Query};
@@ -22,6 +22,7 @@ pub(super) fn create_router() -> ApiRouter {
     ApiRouter::new()
         .routes(routes!(upload_blob))
         .routes(routes!(download_blob, delete_blob))
+        .routes(routes!(encode_speech))
         .routes(routes!(get_prefetch, set_prefetch_settings))
 }
 
@@ -78,7 +79,7 @@ async fn upload_blob(
         })?;
         writer.write_bytes(&chunk).await?;
     }
-    let StoredBlob { blob_id, size } = writer.finish_with_size().await?;
+    let api::StoredBlob { blob_id, size } = writer.finish_with_size().await?;
     Ok(Json(UploadResponse { blob_id, size }))
 }
 
@@ -128,6 +129,21 @@ async fn delete_blob(
         false => node.delete_blob(blob_id).await?,
     }
     Ok(Json(Empty {}))
+}
+
+/// Encode speech as an MP3 file of 24 kbit/s, which every supported browser plays.
+///
+/// The body has up to 30 minutes of samples: mono, 16 kHz, signed 16-bit little-endian. Nothing is stored.
+#[utoipa::path(post, path = "/v1/speech", tag = "blobs",
+    request_body(content(("application/octet-stream"))),
+    responses((status = OK, content(("application/octet-stream")))))]
+async fn encode_speech(body: Body) -> Result<Vec<u8>, ApiError> {
+    let samples = axum::body::to_bytes(body, api::MAX_SPEECH_BYTES)
+        .await
+        .map_err(|error| {
+            ApiError::invalid_argument(format!("cannot read the request body: {error}"))
+        })?;
+    Ok(api::encode_speech(samples.into()).await?)
 }
 
 /// Get the settings for prefetching files, and their effect.

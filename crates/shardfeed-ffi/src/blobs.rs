@@ -80,6 +80,11 @@ impl Node {
         Ok(self.0.delete_blob(blob_id).await?)
     }
 
+    /// Encodes up to 30 minutes of speech as MP3. `samples` are mono, 16 kHz, and signed 16-bit little-endian.
+    async fn encode_speech(&self, samples: Vec<u8>) -> Result<Vec<u8>> {
+        Ok(shardfeed_node::api::encode_speech(samples).await?)
+    }
+
     /// Returns the settings for prefetching files, and their effect.
     async fn get_prefetch_status(&self) -> Result<PrefetchStatus> {
         Ok(self.0.get_prefetch_status().await?)

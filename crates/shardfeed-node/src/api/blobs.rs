@@ -50,7 +50,12 @@ impl Node {
 
     /// Returns the settings for prefetching files, and their effect.
     pub async fn get_prefetch_status(&self) -> Result<PrefetchStatus> {
-        self.call(|app| Ok(app.get_prefetch_status())).await
+        self.call(|app| {
+            // The files of the messages that have just arrived count too.
+            app.run_pending_scan()?;
+            Ok(app.get_prefetch_status())
+        })
+        .await
     }
 
     /// Changes this device's settings for prefetching files. Files that a user opens are always fetched.

@@ -75,6 +75,14 @@ impl App {
         Ok(())
     }
 
+    /// Runs the slices that would otherwise follow after [`SCAN_DELAY`].
+    pub(crate) fn run_pending_scan(&mut self) -> Result<()> {
+        if let Some(due_at) = &mut self.attachments.scans.due_at {
+            *due_at = self.now;
+        }
+        self.handle_scan_timeout()
+    }
+
     /// Runs one slice of each scan, if it is due.
     pub(crate) fn handle_scan_timeout(&mut self) -> Result<()> {
         let now = self.now;

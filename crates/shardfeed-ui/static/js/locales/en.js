@@ -569,6 +569,15 @@ export default {
   stopMirroringHint:
     "This relay erases the group’s messages once a member or another mirror has them. Members who are away may then miss some until another member is online.",
   storage: "Storage",
+  prefetch: "Automatic downloads",
+  prefetchUse: "{used} of {limit} used today",
+  prefetchHint:
+    "Voice notes and small previews are downloaded as they arrive, in direct chats and in groups that you have read in the last two weeks. What you open yourself is not counted.",
+  prefetchLimits: "Limit downloads",
+  dailyMegabytes: "MB a day",
+  wifiOnly: "Only on Wi-Fi",
+  networkUnknown:
+    "This browser cannot tell Wi-Fi from mobile data. Enter 0 to download nothing automatically.",
   storageLimit: "Change the limit",
   storageLimitHint:
     "At the limit, downloaded files are deleted from this device, and then all posts of the people who use the most space. Chats and your own posts are kept.",

@@ -507,6 +507,13 @@ const messages = {
   stopMirroringHint:
     "等任一成员或其他代存中继站收到后，本中继站将清除该群的消息。不在线的成员可能要等其他成员上线才能收到。",
   storage: "存储空间",
+  prefetch: "自动下载",
+  prefetchUse: "今天已用 {used}，上限 {limit}",
+  prefetchHint: "私聊和最近两周读过的群里，语音和图片小预览一到就会下载。你自己打开的内容不计入。",
+  prefetchLimits: "限制下载",
+  dailyMegabytes: "每天多少 MB",
+  wifiOnly: "仅在 Wi-Fi 下",
+  networkUnknown: "此浏览器分不清 Wi-Fi 和移动数据。填 0 即可关闭自动下载。",
   storageLimit: "修改上限",
   storageLimitHint:
     "达到上限后，本设备会先删除下载过的文件，再删除占用空间最多的人的全部动态。聊天记录和你自己的动态会保留。",
