@@ -32,17 +32,18 @@ const CONNECT_TIMEOUT_MAX: Duration = Duration::from_secs(30);
 /// The wait for the answer to a request that has been sent.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(120);
 
-/// An audit that nobody waits for follows a catch-up. It checks for the end at this interval, this many times.
-const CATCH_UP_CHECK_INTERVAL: Duration = Duration::from_secs(2);
-const MAX_CATCH_UP_CHECK_COUNT: u8 = 8;
+/// How long an audit that nobody waits for follows this device's catch-up, and the relay's overload.
+const MAX_CATCH_UP_DELAY: Duration = Duration::from_secs(16);
+const MAX_CONGESTION_DELAY: Duration = Duration::from_secs(180);
 
 /// What keeps a device from an audit that nobody waits for.
 #[derive(Clone, Copy)]
 pub(super) enum AuditObstacle {
     /// The device has no link.
     Offline,
-    CatchingUp,
-    /// Its relay is congested. The audit moves to the given time.
+    /// The audit moves to the given time.
+    CatchingUp(Instant),
+    /// The same, because its relay is overloaded.
     Congestion(Instant),
 }
 
@@ -90,8 +91,8 @@ pub(super) struct Contact {
     audit_at: Option<Instant>,
     /// Whether that audit also learns the start id.
     is_poll_deferred: bool,
-    /// How often it has been moved. It is [`MAX_CATCH_UP_CHECK_COUNT`] after a move for congestion.
-    postponement_count: u8,
+    /// When it was first due, if it has been moved.
+    postponed_since: Option<Instant>,
 }
 
 impl Contact {
@@ -248,7 +249,7 @@ impl Contact {
 
     /// Asks at `due_at` about the groups for which [`Self::awaits_audit`] holds, if there are any.
     pub(super) fn schedule_audit(&mut self, due_at: Instant) {
-        if self.postponement_count == 0
+        if self.postponed_since.is_none()
             && (self.groups.keys()).any(|group_id| self.awaits_audit(*group_id))
         {
             self.audit_at = self.audit_at.into_iter().chain([due_at]).min();
@@ -260,15 +261,14 @@ impl Contact {
         if self.audit_at.is_none_or(|due_at| now < due_at) {
             return;
         }
-        (self.audit_at, self.postponement_count) = match obstacle {
-            AuditObstacle::Offline => (None, 0),
-            _ if self.postponement_count >= MAX_CATCH_UP_CHECK_COUNT => return,
-            AuditObstacle::CatchingUp => (
-                Some(now + CATCH_UP_CHECK_INTERVAL),
-                self.postponement_count + 1,
-            ),
-            AuditObstacle::Congestion(audit_at) => (Some(audit_at), MAX_CATCH_UP_CHECK_COUNT),
+        let (retry_at, max_delay) = match obstacle {
+            AuditObstacle::Offline => return (self.audit_at, self.postponed_since) = (None, None),
+            AuditObstacle::CatchingUp(retry_at) => (retry_at, MAX_CATCH_UP_DELAY),
+            AuditObstacle::Congestion(retry_at) => (retry_at, MAX_CONGESTION_DELAY),
         };
+        if now < *self.postponed_since.get_or_insert(now) + max_delay {
+            self.audit_at = Some(retry_at);
+        }
     }
 
     /// Whether the state of a group dates from another start of the mirror than `start_id`.
@@ -352,7 +352,7 @@ impl Contact {
             self.unanswered_ids.extend(self.groups.keys().next());
         }
         if self.audit_at.take_if(|audit_at| *audit_at <= now).is_some() {
-            self.postponement_count = 0;
+            self.postponed_since = None;
             let mut group_ids = Vec::from_iter(self.groups.keys().copied());
             group_ids.retain(|group_id| self.awaits_audit(*group_id));
             if std::mem::take(&mut self.is_poll_deferred) && group_ids.is_empty() {

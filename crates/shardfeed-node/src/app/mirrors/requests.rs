@@ -36,8 +36,8 @@ const BATCH_INTERVAL_MS: u64 = 2_000;
 const LARGE_BATCH_INTERVAL_MS: u64 = 8 * BATCH_INTERVAL_MS;
 /// Lets a catch-up, an upload or a relay's hints go first.
 const REQUEST_DELAY: Duration = Duration::from_secs(2);
-/// While the relay is congested, the audit after a mirror's start waits between once and twice this long.
-const CONGESTED_AUDIT_DELAY: Duration = Duration::from_secs(90);
+/// While the relay is congested, an audit moves by between once and twice this time.
+const CONGESTED_AUDIT_DELAY: Duration = Duration::from_secs(8);
 /// Lets a new link get its routes.
 const RECONNECT_DELAY: Duration = Duration::from_millis(500);
 /// How soon a mirror that no relay lists is polled after a new link or a message.
@@ -348,7 +348,8 @@ impl App {
             let audit_at = self.compute_batch_time(CONGESTED_AUDIT_DELAY, interval_ms);
             Some(AuditObstacle::Congestion(audit_at))
         } else {
-            (self.start_ids.is_catching_up()).then_some(AuditObstacle::CatchingUp)
+            let audit_at = self.compute_batch_time(REQUEST_DELAY, BATCH_INTERVAL_MS);
+            (self.start_ids.is_catching_up()).then_some(AuditObstacle::CatchingUp(audit_at))
         };
         for mirror_id in Vec::from_iter(self.groups.mirrors.contacts.0.keys().copied()) {
             let contact = self.get_contact_mut(mirror_id);
