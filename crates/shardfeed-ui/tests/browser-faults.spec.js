@@ -95,52 +95,49 @@ test("a link carries a large entry in small messages in both directions", async 
   expect(Math.max(...sizes)).toBe(1024);
 });
 
-test("the file of a deleted post leaves the prefetch queue", async ({ relay, author, device }) => {
-  await device.callApi("PUT", `/v1/follows/${author.userId}`, {});
-  const { blob_id } = await author.callApi("POST", "/v1/blobs", { samples: "voice" });
-  const attachments = [{ blob_id, media_type: "audio/ogg" }];
-  // No node keeps the file, so its download stays queued.
-  await relay.stop();
-  const { entry_id } = await author.publishEntry("posts", { attachments });
-  await author.callApi("DELETE", `/v1/blobs/${blob_id}`);
-  await relay.start();
-  const isQueued = () =>
-    device.page.evaluate(
-      (id) => Object.values(localStorage).join().includes(id),
-      attachments[0].blob_id,
-    );
-  await expect.poll(isQueued).toBe(true);
-  await author.callApi("DELETE", `/v1/entries/${entry_id}`);
-  await expect(device.page.getByRole("article")).toHaveCount(0);
-  await device.loadApp(device.page);
-  await expect.poll(isQueued).toBe(false);
-});
-
-test("following a user prefetches the files of posts that arrived before", async ({
+test("a browser device prefetches a voice note only after it has left mobile data", async ({
   author,
   device,
 }) => {
-  const file = await author.callApi("POST", "/v1/blobs", { samples: "voice" });
-  await author.publishEntry("posts", {
-    text: "Note",
-    attachments: [{ ...file, media_type: "audio/ogg" }],
-  });
   const { page } = device;
-  await page.goto(`/#/users/${author.userId}`);
-  await expect(page.getByText("Note")).toBeVisible();
-  const isScanned = async () => {
-    const { resume } = await device.callApi("GET", "/v1/entries?order=arrival");
-    return page.evaluate((cursor) => Object.values(localStorage).join().includes(cursor), resume);
-  };
-  await expect.poll(isScanned).toBe(true);
-  const paths = await page.evaluateHandle(() => {
-    const [original, paths] = [fetch, /** @type {string[]} */ ([])];
-    globalThis.fetch = (input, options) =>
-      original(input, options).finally(() => paths.push(String(input)));
-    return paths;
+  await page.addInitScript(() => {
+    const value = Object.assign(new EventTarget(), { type: "cellular" });
+    Object.defineProperty(navigator, "connection", { value });
   });
-  await clickButton(page, "Follow");
-  await expect.poll(async () => (await paths.jsonValue()).join()).toContain(file.blob_id);
+  await device.loadApp(page);
+  await page.goto("/#/storage");
+  await clickButton(page, "Limit downloads");
+  await page.getByLabel("MB a day").fill("5");
+  await page.getByLabel("Only on Wi-Fi").check();
+  await clickButton(page, "Save");
+  await expect(page.getByText(/of 5(\.0)? MB used today/)).toBeVisible();
+
+  const { group_id } = await author.callApi("POST", "/v1/groups", { name: "Tea" });
+  await author.callApi("POST", `/v1/groups/${group_id}/members`, { user_id: device.userId });
+  await expect(() => device.callApi("POST", "/v1/groups/join", { group_id })).toPass();
+  /** @param {object} content */
+  const sendMessage = async (content) => {
+    const { entry_id } = await author.callApi("POST", "/v1/entries", { group_id, content });
+    await expect(() => device.callApi("GET", `/v1/entries/${entry_id}`)).toPass();
+  };
+  await sendMessage({ text: "Hello" });
+  await device.callApi("DELETE", `/v1/unread/${group_id}`);
+  // Otherwise the author would ask this device to keep the file.
+  await device.callApi("PUT", "/v1/storage", { author_bytes_max: 20_000 });
+  const samples = "voice".repeat(6000);
+  const file = await author.callApi("POST", `/v1/blobs?group_id=${group_id}`, { samples });
+  await sendMessage({ attachments: [{ ...file, media_type: "audio/mpeg" }] });
+  const getStatus = () => device.callApi("GET", "/v1/prefetch");
+  expect(await getStatus()).toMatchObject({
+    network: "mobile",
+    daily_bytes_used: 0,
+    pending_file_count: 0,
+  });
+  await page.evaluate(() => {
+    const { connection } = /** @type {any} */ (navigator);
+    Object.assign(connection, { type: "wifi" }).dispatchEvent(new Event("change"));
+  });
+  await expect.poll(async () => (await getStatus()).daily_bytes_used).toBeGreaterThan(file.size);
 });
 
 test("a device that refuses entries at its storage limit says so", async ({ author, device }) => {

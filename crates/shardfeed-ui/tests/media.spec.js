@@ -87,7 +87,7 @@ test("a voice note is recorded and played", { tag: "@chromium" }, async ({ clust
   await clickButton(mei, "Send");
   await followLinks(lan, "Chats", "[Voice note]");
   const [{ content }] = (await lanNode.callApi("GET", `/v1/entries?group_id=${groupId}`)).entries;
-  expect(content.attachments[0].media_type).toMatch(/^audio\/(mp4|wav)$/);
+  expect(content.attachments[0].media_type).toMatch(/^audio\/(mp4|mpeg)$/);
   await lan.getByRole("button", { name: /Voice note 0:/ }).click();
   await expect
     .poll(() =>
@@ -126,12 +126,15 @@ test("a voice note keeps its sound in a format that iOS 16.4 plays, also if the 
     const audio = await new OfflineAudioContext(1, 1, 8000).decodeAudioData(
       await file.arrayBuffer(),
     );
-    const errors = audio
-      .getChannelData(0)
-      .map((sample, index) => Math.abs(sample - encodeTone(6 * index)));
-    return { type: file.type, size: file.size, maxError: Math.max(...errors.slice(100, -100)) };
+    // The encoder delays the sound, so the best of all phases counts.
+    const samples = audio.getChannelData(0).slice(1500, 7500);
+    const measureError = (/** @type {number} */ phase) =>
+      Math.max(...samples.map((sample, index) => Math.abs(sample - encodeTone(6 * index + phase))));
+    const errors = Array.from({ length: 440 }, (_, index) => measureError(index / 4));
+    return { type: file.type, size: file.size, maxError: Math.min(...errors) };
   }, "/app/js/voice.js");
-  expect(result).toMatchObject({ type: "audio/wav", size: 8058 });
+  expect(result.type).toBe("audio/mpeg");
+  expect(result.size).toBeLessThan(3600);
   expect(result.maxError).toBeLessThan(0.05);
 });
 
@@ -237,28 +240,41 @@ test("a draft outlives its screen and the page, and is sent once without a remov
   await expect.poll(() => uploads.length).toBe(2);
   await followLinks(page, "Chats");
   await uploads[1].continue();
+  await expect.poll(() => uploads.length).toBe(3);
+  await uploads[2].continue();
   await node.waitForEntries("purpose=posts", 1);
   await followLinks(page, "Timeline");
   await expect(page.getByRole("textbox")).toHaveValue("");
   const [{ content }] = (await node.callApi("GET", "/v1/timeline")).entries;
-  expect(content).toMatchObject({ text: "A draft", attachments: [{ name: "hills.png" }] });
+  expect(content).toMatchObject({
+    text: "A draft",
+    attachments: [{ name: "hills.png" }, { name: "preview.jpg", is_preview: true }],
+  });
 });
 
-test("a picture that was never on the screen opens offline after “Up to date”", async ({
+test("the preview of a photo that was never on the screen opens offline after “Up to date”", async ({
   cluster,
 }) => {
-  const author = await cluster.startMember("Mei");
-  const reader = await cluster.startMember("Lan", author);
+  const relay = await cluster.startNode("--relay");
+  const author = await cluster.startMember("Mei", relay);
+  const reader = await cluster.startMember("Lan", relay);
   const groupId = await author.createGroup("Market", reader);
+  await author.callApi("POST", `/v1/groups/${groupId}/mirrors`, { user_id: relay.userId });
+  await author.publishTexts({ group_id: groupId }, ["Hello"]);
+  await reader.waitForEntries(`group_id=${groupId}`, 1);
+  await reader.callApi("DELETE", `/v1/unread/${groupId}`);
   const mei = await cluster.openApp(author);
   await mei.goto(`/#/groups/${groupId}`);
-  await submitComposer(mei, "Hills", [await createPicture(mei)]);
-  await reader.waitForEntries(`group_id=${groupId}`, 1);
+  await submitComposer(mei, "Hills", [await createPhoto(mei)]);
+  await reader.waitForEntries(`group_id=${groupId}`, 2);
   const lan = await cluster.openApp(reader);
   await expect(lan.getByRole("banner")).toContainText("Up to date");
-  await author.stop();
+  await Promise.all([author.stop(), relay.stop()]);
+  const { daily_bytes_used } = await reader.callApi("GET", "/v1/prefetch");
+  expect(daily_bytes_used).toBeLessThan(6000);
   await followLinks(lan, "Chats", "Market");
-  await expect(lan.getByAltText("hills.png")).toHaveJSProperty("naturalWidth", 720);
+  await expect(lan.locator("img.small-version")).toHaveJSProperty("naturalWidth", 160);
+  await expect(lan.locator(".picture, .attachment")).toHaveCount(1);
 });
 
 test("a long screenshot keeps its width, and an animation its frames", async ({ cluster }) => {
@@ -277,7 +293,7 @@ test("a long screenshot keeps its width, and an animation its frames", async ({ 
   ]);
   await expect(page.getByAltText("screenshot")).toHaveJSProperty("naturalWidth", 1080);
   const [{ content }] = (await node.callApi("GET", "/v1/timeline")).entries;
-  expect(content.attachments[1]).toMatchObject({
+  expect(content.attachments.at(-1)).toMatchObject({
     media_type: "image/webp",
     size: buffer.length,
     width: 1,

@@ -111,7 +111,11 @@ test("a file keeps a name in any script, and loses one that holds the time of a 
   }));
   await submitComposer(page, "Files", files);
   const [{ content }] = (await node.callApi("GET", "/v1/entries?purpose=posts")).entries;
-  expect(content.attachments).toMatchObject(cases.map(([, , name]) => ({ name })));
+  expect(content.attachments).toMatchObject(
+    cases.flatMap(([, , name]) =>
+      name.endsWith(".png") ? [{ name }, { name: "preview.jpg" }] : [{ name }],
+    ),
+  );
   for (const [name] of cases.slice(-3)) {
     const [download] = await Promise.all([
       page.waitForEvent("download"),

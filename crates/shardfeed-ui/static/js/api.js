@@ -14,7 +14,7 @@ const MAX_PAGE_SIZE = 1000;
 const TRANSFER_SLOTS = {
   visible: ["transfer-0", "transfer-1"],
   requested: ["transfer-2"],
-  prefetched: ["transfer-3"],
+  preview: ["transfer-3"],
 };
 
 /** The node refused a call, or did not answer (code `unreachable`). */
@@ -137,6 +137,14 @@ export async function fetchList(path, key, parameters = {}, itemCount = Infinity
 export async function uploadFile(file, groupId, signal, keepsMetadata = false) {
   const path = appendQuery("/v1/blobs", { group_id: groupId, keep_metadata: keepsMetadata });
   return (await sendRequest("POST", path, file, { signal })).json();
+}
+
+/**
+ * Resolves to the content of an MP3 file.
+ * @param {Int16Array<ArrayBuffer>} samples Mono, at 16 kHz.
+ */
+export async function encodeSpeech(samples) {
+  return (await sendRequest("POST", "/v1/speech", new Blob([samples]))).blob();
 }
 
 /**

@@ -2,8 +2,8 @@
 
 import { translate } from "./i18n.js";
 
-/** The most attachments shown for one entry: 20 files, each with its original. */
-const MAX_ATTACHMENT_COUNT = 40;
+/** The most attachments shown for one entry: 20 files, each with its original and its preview. */
+const MAX_ATTACHMENT_COUNT = 60;
 const PICTURE_TYPES = [
   "image/apng",
   "image/avif",
@@ -68,6 +68,7 @@ export function readAttachments({ content: { attachments } }) {
       duration_s: readCount(attachment.duration_s),
       preview: readString(attachment.preview),
       is_original: attachment.is_original === true,
+      is_preview: attachment.is_preview === true,
     }));
 }
 
@@ -123,7 +124,26 @@ export function getFilePath({ author }, { blob_id }) {
 
 /** @param {Attachment | undefined} attachment */
 export function isPicture(attachment) {
-  return !!attachment && PICTURE_TYPES.includes(attachment.media_type) && !attachment.is_original;
+  return (
+    !!attachment && hasPictureType(attachment) && !attachment.is_original && !attachment.is_preview
+  );
+}
+
+/**
+ * Returns the small version of the picture at `index`. It follows the picture or its original.
+ * @param {Attachment[]} attachments
+ * @param {number} index
+ */
+export function findPreview(attachments, index) {
+  const next = attachments[index + (attachments[index + 1]?.is_original ? 2 : 1)];
+  return isPicture(attachments[index]) && next?.is_preview && hasPictureType(next)
+    ? next
+    : undefined;
+}
+
+/** @param {Attachment} attachment */
+function hasPictureType({ media_type }) {
+  return PICTURE_TYPES.includes(media_type);
 }
 
 /** @param {Attachment} attachment */

@@ -237,9 +237,9 @@ class Draft extends EventTarget {
     this.#notify();
     const { signal } = createLinkedController(sendSignal, removal.signal);
     await this.#filesWrite;
-    const parts = [(await preparePicture(source.file)) ?? source];
+    const parts = (await preparePicture(source.file)) ?? [source];
     if (parts[0].file !== source.file && this.includesOriginals)
-      parts.push({ file: source.file, details: { is_original: true } });
+      parts.splice(1, 0, { file: source.file, details: { is_original: true } });
     const attachments = [];
     try {
       for (const { file, details } of parts) {

@@ -15,6 +15,10 @@ const ANIMATION_PATTERN =
 const JPEG_QUALITY = 0.75;
 /** A screenshot or drawing stays a PNG up to this size. */
 const MAX_PNG_BYTES = 300_000;
+/** A node prefetches a picture up to this size. A larger one gets a small version. */
+const MAX_PREFETCHED_BYTES = 16_000;
+const SMALL_VERSION_PIXELS = 160;
+const SMALL_VERSION_QUALITY = 0.5;
 /** The side of the square of colours that travels inside the entry. */
 const PREVIEW_PIXELS = 5;
 /** The extensions of media files for which a browser may report no type. */
@@ -86,7 +90,8 @@ export async function isResizable(file) {
  * Encodes a picture again at a small size, which also drops its location and other metadata. An
  * animation stays as it is.
  * @param {File} file
- * @returns {Promise<OutgoingFile | null>} `null` for a file that is no picture.
+ * @returns {Promise<OutgoingFile[] | null>} The picture and, if it is large, its small version. `null` for a file
+ * that is no picture.
  */
 export async function preparePicture(file) {
   if (!isRasterImage(file)) return null;
@@ -96,7 +101,10 @@ export async function preparePicture(file) {
     const { file: encoded, ...size } = (await isAnimation(file))
       ? { file, width: image.width, height: image.height }
       : await encodePicture(image, file);
-    return { file: encoded, details: { ...size, preview: encodePreview(image) } };
+    const picture = { file: encoded, details: { ...size, preview: encodePreview(image) } };
+    return encoded.size > MAX_PREFETCHED_BYTES
+      ? [picture, await encodeSmallVersion(image)]
+      : [picture];
   } finally {
     image.close();
   }
@@ -123,6 +131,14 @@ async function encodePicture(image, source) {
     width: canvas.width,
     height: canvas.height,
   };
+}
+
+/** @param {ImageBitmap} image */
+async function encodeSmallVersion(image) {
+  const { canvas } = drawScaledImage(image, SMALL_VERSION_PIXELS);
+  const blob = await canvas.convertToBlob({ type: "image/jpeg", quality: SMALL_VERSION_QUALITY });
+  const file = new File([blob], "preview.jpg", { type: blob.type });
+  return { file, details: { is_preview: true } };
 }
 
 /**

@@ -100,9 +100,18 @@ interface Attachment {
   preview: string;
   /** Marks the full-size version of the picture before it. */
   is_original: boolean;
+  is_preview: boolean;
 }
 
 /** A file to send, and the fields that its attachment gets. */
+interface PrefetchStatus {
+  wifi_only: boolean;
+  daily_bytes_max: number;
+  network: "wifi" | "mobile" | "data_saver";
+  daily_bytes_used: number;
+  pending_file_count: number;
+}
+
 interface OutgoingFile {
   /** Identifies a file of a draft across pages. */
   id?: string;

@@ -1,13 +1,11 @@
 /** Records voice notes in a format that every supported browser plays. See journal/voice-format.md. */
 
+import { encodeSpeech } from "./api.js";
 import { InputError } from "./errors.js";
 
 const AAC_OPTIONS = { mimeType: "audio/mp4;codecs=mp4a.40.2", audioBitsPerSecond: 24_000 };
-/** The parameters of G.711, which has one byte per sample. */
-const WAVE_SAMPLE_RATE = 8000;
-const WAVE_FORMAT_MULAW = 7;
-const WAVE_HEADER_BYTES = 58;
-const MULAW_BIAS = 132;
+/** The rate that the node's encoder expects. */
+const SAMPLE_RATE = 16_000;
 
 /**
  * Resolves to the recording once `signal` is aborted, and rejects if the encoder fails.
@@ -26,43 +24,19 @@ function recordStream(stream, options, signal) {
   });
 }
 
-/** @param {number} sample From -1 to 1. */
-function encodeMulaw(sample) {
-  const magnitude = Math.min(Math.round(Math.abs(sample) * 0x8000) + MULAW_BIAS, 0x7fff);
-  const exponent = 24 - Math.clz32(magnitude);
-  const mantissa = (magnitude >> (exponent + 3)) & 0x0f;
-  return ~((sample < 0 ? 0x80 : 0) | (exponent << 4) | mantissa) & 0xff;
-}
-
-/** @param {number} sampleCount An even number, because RIFF chunks are aligned. */
-function createWaveHeader(sampleCount) {
-  const encodeInteger = (/** @type {number} */ value, /** @type {number} */ byteCount) =>
-    Uint8Array.from({ length: byteCount }, (_, index) => value >>> (8 * index));
-  return [
-    ["RIFF", encodeInteger(WAVE_HEADER_BYTES - 8 + sampleCount, 4), "WAVE"],
-    ["fmt ", encodeInteger(18, 4), encodeInteger(WAVE_FORMAT_MULAW, 2)],
-    // Channels, samples per second, bytes per second, bytes per frame, bits per sample, extra bytes.
-    [encodeInteger(1, 2), encodeInteger(WAVE_SAMPLE_RATE, 4), encodeInteger(WAVE_SAMPLE_RATE, 4)],
-    [encodeInteger(1, 2), encodeInteger(8, 2), encodeInteger(0, 2)],
-    ["fact", encodeInteger(4, 4), encodeInteger(sampleCount, 4)],
-    ["data", encodeInteger(sampleCount, 4)],
-  ].flat();
-}
-
 /** @param {Blob} recording */
-async function convertToWave(recording) {
+async function convertToMp3(recording) {
   // Decoding resamples to the rate of the context.
-  const context = new OfflineAudioContext(1, 1, WAVE_SAMPLE_RATE);
+  const context = new OfflineAudioContext(1, 1, SAMPLE_RATE);
   const audio = await context.decodeAudioData(await recording.arrayBuffer());
   const channels = Array.from({ length: audio.numberOfChannels }, (_, index) =>
     audio.getChannelData(index),
   );
-  const samples = new Uint8Array(audio.length & ~1).map((_, index) =>
-    encodeMulaw(channels.reduce((sum, channel) => sum + channel[index], 0) / channels.length),
-  );
-  return new File([...createWaveHeader(samples.length), samples], "voice.wav", {
-    type: "audio/wav",
+  const samples = new Int16Array(audio.length).map((_, index) => {
+    const mean = channels.reduce((sum, channel) => sum + channel[index], 0) / channels.length;
+    return Math.round(Math.max(-1, Math.min(1, mean)) * 0x7fff);
   });
+  return new File([await encodeSpeech(samples)], "voice.mp3", { type: "audio/mpeg" });
 }
 
 /**
@@ -72,7 +46,7 @@ async function convertToWave(recording) {
 async function createPlayableFile(recording) {
   const [type] = recording.type.split(";");
   if (type === "audio/mp4") return new File([recording], "voice.m4a", { type });
-  return convertToWave(recording).catch((error) => {
+  return convertToMp3(recording).catch((error) => {
     console.warn(`cannot convert a recording of type ${type}`, error);
     return new File([recording], `voice.${type.split("/")[1]}`, { type });
   });

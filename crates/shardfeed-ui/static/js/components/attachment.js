@@ -5,6 +5,7 @@
 
 import { downloadFile } from "../api.js";
 import {
+  findPreview,
   getFilePath,
   isAudio,
   isPicture,
@@ -15,6 +16,7 @@ import { reportError } from "../errors.js";
 import { formatBytes, formatDuration, translate } from "../i18n.js";
 import { isAbortError } from "../locks.js";
 import { isElongated, paintPreview } from "../media.js";
+import { isSavingData } from "../prefetch.js";
 import { nodeEvents } from "../session.js";
 import { html, useEffect, useRef, useState } from "../ui.js";
 import { renderButton, renderHint, renderIconButton } from "./controls.js";
@@ -25,6 +27,7 @@ import { renderIcon } from "./icons.js";
 const RETRY_INTERVAL_MS = 10_000;
 const SAVED_URL_LIFETIME_MS = 60_000;
 const MAX_CACHED_URL_COUNT = 200;
+const MAX_PREVIEW_BYTES = 64_000;
 const MAX_PICTURE_HEIGHT = 360;
 
 /** The object URLs of pictures and voice notes by blob id, oldest first. @type {Map<string, string>} */
@@ -98,7 +101,9 @@ function useDownload(path) {
 /** @param {Entry} entry */
 export function renderAttachments(entry) {
   const attachments = readAttachments(entry);
+  const previews = attachments.map((_, index) => findPreview(attachments, index));
   return attachments.map((attachment, index) => {
+    if (previews.includes(attachment)) return null;
     const props = { attachment, path: getFilePath(entry, attachment) };
     if (attachment.is_original && isPicture(attachments[index - 1])) return null;
     if (isAudio(attachment)) return html`<${VoiceNote} ...${props} />`;
@@ -107,7 +112,9 @@ export function renderAttachments(entry) {
     const original =
       next?.is_original &&
       html`<${FileDownload} attachment=${next} path=${getFilePath(entry, next)} label=${translate("saveOriginal")} />`;
-    return html`<${Picture} ...${props} original=${original} />`;
+    const preview = previews[index];
+    const smallVersion = preview && { attachment: preview, path: getFilePath(entry, preview) };
+    return html`<${Picture} ...${props} original=${original} smallVersion=${smallVersion} />`;
   });
 }
 
@@ -149,13 +156,52 @@ function VoiceNote({ attachment, path }) {
   return html`<div>${renderButton(content, playNote, "attachment")}${download.progress}</div>`;
 }
 
-/** @param {{attachment: Attachment, path: string, original: Child}} props */
-function Picture({ attachment, path, original }) {
+/**
+ * Covers the blur of a picture that has not arrived. It stays empty while no holder is in reach.
+ * @param {{attachment: Attachment, path: string, attempt: string}} props `attempt` changes for a retry.
+ */
+function SmallVersion({ attachment: { blob_id, media_type }, path, attempt }) {
+  const [url, setUrl] = useState(cachedUrls.get(blob_id));
+  const controller = useRef(new AbortController());
+  const isLoading = useRef(false);
+  useEffect(() => () => controller.current.abort(), []);
+  useEffect(() => {
+    if (url || isLoading.current) return;
+    isLoading.current = true;
+    const { signal } = controller.current;
+    downloadFile(path, {
+      mediaType: media_type,
+      priority: "preview",
+      maxBytes: MAX_PREVIEW_BYTES,
+      signal,
+    })
+      .then((blob) => {
+        if (blob) cacheUrl(blob_id, blob);
+        setUrl(cachedUrls.get(blob_id));
+      })
+      .catch((error) => isAbortError(error) || console.info("cannot load a preview", error))
+      .finally(() => {
+        isLoading.current = false;
+      });
+  }, [attempt]);
+  return url && html`<img class="small-version" src=${url} alt="" />`;
+}
+
+/**
+ * @param {object} props
+ * @param {Attachment} props.attachment
+ * @param {string} props.path
+ * @param {Child} props.original
+ * @param {{attachment: Attachment, path: string}} [props.smallVersion]
+ */
+function Picture({ attachment, path, original, smallVersion }) {
   const { blob_id, name, media_type, size, width, height, preview } = attachment;
   const download = useDownload(path);
   const frame = useRef(/** @type {HTMLElement | null} */ (null));
   /** `waiting` is retried by itself, `manual` only on request. `broken` is not a picture. */
-  const [state, setState] = useState(size > MAX_AUTOMATIC_BYTES ? "manual" : "new");
+  const [state, setState] = useState(
+    size > MAX_AUTOMATIC_BYTES || (smallVersion && isSavingData()) ? "manual" : "new",
+  );
   const [isNear, setNear] = useState(false);
   const url = cachedUrls.get(blob_id);
 
@@ -229,6 +275,7 @@ function Picture({ attachment, path, original }) {
           </button>`
           : html`
           <canvas ref=${(/** @type {HTMLCanvasElement | null} */ canvas) => void (canvas && paintPreview(canvas, preview))} />
+          ${isNear && smallVersion && html`<${SmallVersion} ...${smallVersion} attempt=${state} />`}
           ${download.progress || (state !== "new" && renderButton(label, () => loadPicture(), "overlay"))}`
       }
     </div>`;

@@ -2,7 +2,7 @@
 
 import { translate } from "../i18n.js";
 import { getScrollKeeper, goBack } from "../navigation.js";
-import { countPendingFiles, hasUnscannedEntries } from "../prefetch.js";
+import { countPendingFiles } from "../prefetch.js";
 import { isBrowserDevice, isNodeReachable, isNodeUnresponsive, status } from "../session.js";
 import { html, useLayoutEffect, useMemo, useRef } from "../ui.js";
 import { renderIconButton } from "./controls.js";
@@ -123,7 +123,7 @@ function getSyncState() {
   if (status.is_account_missing) return "noAccount";
   if (states.includes("notAdded")) return "noRelay";
   if (states.includes("full")) return "full";
-  if (states.includes("syncing") || hasUnscannedEntries) return "syncing";
+  if (states.includes("syncing")) return "syncing";
   if (states.includes("refused")) return "refused";
   return states.includes("partitioned") ? "partitioned" : "synced";
 }

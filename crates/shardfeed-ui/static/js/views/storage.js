@@ -1,11 +1,18 @@
-/** Disk use and the storage limit. */
+/** Disk use, the storage limit, and the limits of automatic downloads. */
 
 import { fetchJson } from "../api.js";
-import { renderButton, renderField, renderHint, renderNotice } from "../components/controls.js";
+import {
+  renderButton,
+  renderCheckbox,
+  renderField,
+  renderHint,
+  renderNotice,
+} from "../components/controls.js";
 import { showFormDialog } from "../components/dialog.js";
 import { Screen } from "../components/screen.js";
 import { InputError } from "../errors.js";
 import { formatBytes, translate } from "../i18n.js";
+import { isNetworkKnown, prefetchStatus } from "../prefetch.js";
 import { sendChange, status, useQuery } from "../session.js";
 import { html } from "../ui.js";
 
@@ -13,6 +20,18 @@ import { html } from "../ui.js";
 const UNLIMITED_BYTES = 2 ** 40;
 const MEGABYTE = 1e6;
 const MIN_LIMIT_MEGABYTES = 50;
+
+/**
+ * Returns the bytes of a user's input.
+ * @param {string} text
+ * @param {number} minMegabytes
+ */
+function parseMegabytes(text, minMegabytes) {
+  const digits = text.normalize("NFKC").replace(/\s|,(?=\d{3}\b)|mb$/gi, "");
+  if (!/^\d{1,9}$/.test(digits) || Number(digits) < minMegabytes)
+    throw new InputError("errorStorageLimit", { count: minMegabytes });
+  return Number(digits) * MEGABYTE;
+}
 
 /** @param {StorageStatus} storage */
 function showLimitDialog({ store_bytes_max }) {
@@ -23,10 +42,8 @@ function showLimitDialog({ store_bytes_max }) {
     renderHint(translate(status.is_relay ? "relayLimitHint" : "storageLimitHint")),
   ];
   showFormDialog(translate("storageLimit"), translate("save"), body, ({ megabytes }) => {
-    const digits = megabytes.normalize("NFKC").replace(/\s|,(?=\d{3}\b)|mb$/gi, "");
-    if (!/^\d{1,9}$/.test(digits) || Number(digits) < MIN_LIMIT_MEGABYTES)
-      throw new InputError("errorStorageLimit", { count: MIN_LIMIT_MEGABYTES });
-    return sendChange("PUT", "/v1/storage", { store_bytes_max: Number(digits) * MEGABYTE });
+    const byteCount = parseMegabytes(megabytes, MIN_LIMIT_MEGABYTES);
+    return sendChange("PUT", "/v1/storage", { store_bytes_max: byteCount });
   });
 }
 
@@ -52,6 +69,39 @@ export function StorageCard() {
     </section>`;
 }
 
+/** @param {PrefetchStatus} prefetch */
+function showPrefetchDialog({ daily_bytes_max, wifi_only }) {
+  const defaultValue = Math.round(daily_bytes_max / MEGABYTE);
+  const body = [
+    renderField(translate("dailyMegabytes"), "megabytes", { inputmode: "numeric", defaultValue }),
+    isNetworkKnown
+      ? renderCheckbox(translate("wifiOnly"), { name: "wifiOnly", defaultChecked: wifi_only })
+      : renderHint(translate("networkUnknown")),
+  ];
+  showFormDialog(translate("prefetch"), translate("save"), body, ({ megabytes, wifiOnly }) =>
+    sendChange("PUT", "/v1/prefetch", {
+      daily_bytes_max: parseMegabytes(megabytes, 0),
+      wifi_only: !!wifiOnly,
+    }),
+  );
+}
+
+/** @param {PrefetchStatus} prefetch */
+function renderPrefetchCard(prefetch) {
+  const sizes = {
+    used: formatBytes(prefetch.daily_bytes_used),
+    limit: formatBytes(prefetch.daily_bytes_max),
+  };
+  return html`
+    <section class="card stack">
+      <h2>${translate("prefetch")}</h2>
+      <p>${translate("prefetchUse", sizes)}</p>
+      ${prefetch.wifi_only && html`<p>${translate("wifiOnly")}</p>`}
+      ${renderHint(translate("prefetchHint"))}
+      <div class="row actions">${renderButton(translate("prefetchLimits"), () => showPrefetchDialog(prefetch))}</div>
+    </section>`;
+}
+
 export function StorageView() {
-  return html`<${Screen} title=${translate("storage")} parentHash="#/settings"><${StorageCard} /><//>`;
+  return html`<${Screen} title=${translate("storage")} parentHash="#/settings"><${StorageCard} />${prefetchStatus && renderPrefetchCard(prefetchStatus)}<//>`;
 }
