@@ -9,7 +9,8 @@ use shardfeed_api::ApiState;
 use shardfeed_core::{Instant, SeededRng};
 use shardfeed_node::app::AppConfig;
 use shardfeed_node::engine::{
-    AddressKind, Clock, DialConfig, Engine, EngineConfig, Input, LinkId, Output,
+    AddressKind, Clock, DialConfig, Engine, EngineConfig, Input, IntroductionId, LinkId, Output,
+    Signal,
 };
 use shardfeed_node::handle::{CallBatch, CallQueue};
 use shardfeed_node::{Error, Node};
@@ -34,6 +35,12 @@ extern "C" {
 
     #[wasm_bindgen(method, js_name = dialLink)]
     fn dial_link(this: &Host, link: u64, address: &str);
+
+    #[wasm_bindgen(method, js_name = attachLink)]
+    fn attach_link(this: &Host, link: Option<u64>, stream_name: &str);
+
+    #[wasm_bindgen(method, js_name = handleSignal)]
+    fn handle_signal(this: &Host, relay_link: u64, id: u32, kind: &str, description: &str);
 
     #[wasm_bindgen(method, js_name = sendBytes)]
     fn send_bytes(this: &Host, link: u64, bytes: Vec<u8>);
@@ -63,12 +70,22 @@ extern "C" {
     fn read_elapsed_ms() -> f64;
 }
 
+/// What the worker passes to the next step.
+enum HostInput {
+    Link(LinkId, Input),
+    Signal(IntroductionId, Signal),
+    NearbyStream {
+        stream_name: String,
+        is_initiator: bool,
+    },
+}
+
 /// A running node.
 #[wasm_bindgen]
 pub struct Device {
     node: Node,
     router: Router,
-    inputs: mpsc::UnboundedSender<(LinkId, Input)>,
+    inputs: mpsc::UnboundedSender<HostInput>,
     /// Event streams end when this is dropped.
     _shutdown: watch::Sender<bool>,
 }
@@ -154,6 +171,29 @@ impl Device {
         self.push_input(link, Input::Disconnected(std::io::Error::other(reason)));
     }
 
+    /// Sends an offer or an answer to the relay, unless `description` has no mDNS candidate.
+    #[wasm_bindgen(js_name = sendSignal)]
+    pub fn send_signal(&self, relay_link: u64, id: u32, is_offer: bool, description: &str) {
+        if let Ok(description) = description.parse() {
+            let signal = match is_offer {
+                true => Signal::Offer(description),
+                false => Signal::Answer(description),
+            };
+            let relay_link = LinkId(relay_link);
+            let input = HostInput::Signal(IntroductionId { relay_link, id }, signal);
+            drop(self.inputs.send(input));
+        }
+    }
+
+    /// Starts a link on the open stream `stream_name` to a device on the LAN. `Host.attachLink` follows.
+    #[wasm_bindgen(js_name = openNearbyLink)]
+    pub fn open_nearby_link(&self, stream_name: String, is_initiator: bool) {
+        drop(self.inputs.send(HostInput::NearbyStream {
+            stream_name,
+            is_initiator,
+        }));
+    }
+
     /// Redials disconnected peers at once.
     #[wasm_bindgen(js_name = handleNetworkChange)]
     pub fn handle_network_change(&self) {
@@ -173,7 +213,7 @@ impl Device {
     }
 
     fn push_input(&self, link: u64, input: Input) {
-        drop(self.inputs.send((LinkId(link), input)));
+        drop(self.inputs.send(HostInput::Link(LinkId(link), input)));
     }
 }
 
@@ -181,7 +221,7 @@ async fn run_steps(
     mut engine: Engine,
     host: Host,
     mut calls: CallQueue,
-    mut inputs: mpsc::UnboundedReceiver<(LinkId, Input)>,
+    mut inputs: mpsc::UnboundedReceiver<HostInput>,
 ) {
     let events = calls.get_event_sender();
     loop {
@@ -204,11 +244,21 @@ async fn run_steps(
         let Some(replies) = batch.run_calls(&mut engine) else {
             return;
         };
-        for (link, input) in first_input
+        for input in first_input
             .into_iter()
             .chain(std::iter::from_fn(|| inputs.try_recv().ok()))
         {
-            engine.push_input(link, input);
+            match input {
+                HostInput::Link(link, input) => engine.push_input(link, input),
+                HostInput::Signal(introduction, signal) => engine.send_signal(introduction, signal),
+                HostInput::NearbyStream {
+                    stream_name,
+                    is_initiator,
+                } => {
+                    let link = engine.open_nearby_link(is_initiator);
+                    host.attach_link(link.map(|link| link.0), &stream_name);
+                }
+            }
         }
         let result = engine.run_step();
         while let Some(output) = engine.poll_output() {
@@ -219,6 +269,14 @@ async fn run_steps(
                 Output::Committed(_) => {}
                 Output::Event(event) => drop(events.send(event)),
             }
+        }
+        while let Some((IntroductionId { relay_link, id }, signal)) = engine.poll_signal() {
+            let (kind, description) = match signal {
+                Signal::Invite => ("invite", String::new()),
+                Signal::Offer(description) => ("offer", description.to_string()),
+                Signal::Answer(description) => ("answer", description.to_string()),
+            };
+            host.handle_signal(relay_link.0, id, kind, &description);
         }
         let is_last_step = replies.is_shutting_down();
         replies.send_replies(&result);

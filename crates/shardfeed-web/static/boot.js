@@ -80,6 +80,16 @@ async function reloadWhenReachable() {
   location.reload();
 }
 
+/**
+ * A failure, also that of a browser without WebRTC, only leaves a link unopened.
+ * @param {SignalCommand | DialCommand} command
+ */
+function runWebRtcCommand(command) {
+  import("./webrtc.js")
+    .then(({ handleCommand }) => handleCommand(command))
+    .catch((error) => console.info("cannot open a WebRTC stream", error));
+}
+
 /** Keeps a worker running while the page is, and returns the client of the origin's node. */
 function startNode() {
   /** @type {Worker | undefined} */
@@ -127,6 +137,7 @@ function startNode() {
     worker = new Worker(trustScriptUrl(WORKER_URL), { type: "module" });
     worker.onerror = (event) => event.message ?? handleFailure("cannot load the worker");
     worker.onmessage = ({ data }) => {
+      if (data.type === "signal" || data.type === "dial") return runWebRtcCommand(data);
       if (data.type !== "starting") return handleFailure(data.message);
       isNodeHere = true;
       loadStartReserve();

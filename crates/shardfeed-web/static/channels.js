@@ -10,6 +10,8 @@ const VERSION = "%VERSION%";
 export const NODE_LOCK = "shardfeed.node";
 /** From all pages to that worker. */
 export const REQUEST_CHANNEL = `shardfeed.${VERSION}.requests`;
+/** The same for a `WebRtcMessage`, which the worker needs before it serves requests. */
+export const WEBRTC_CHANNEL = `shardfeed.${VERSION}.webrtc`;
 /** From that worker to all pages: a `NodeAnnouncement`. */
 export const READY_CHANNEL = `shardfeed.${VERSION}.ready`;
 /** A page posts `ping`, and that worker answers `pong`, also while it starts. */
@@ -21,4 +23,12 @@ export const LIVENESS_CHANNEL = `shardfeed.${VERSION}.liveness`;
  */
 export function formatPageName(pageId) {
   return `shardfeed.page.${pageId}`;
+}
+
+/**
+ * Names the channel between the worker and the page that holds a WebRTC stream.
+ * @param {string} streamId
+ */
+export function formatStreamName(streamId) {
+  return `shardfeed.stream.${streamId}`;
 }

@@ -4,13 +4,25 @@ interface CommitRecordFile {
   writeCommitRecord(content: Uint8Array, mustSync: boolean): void;
 }
 
-/** What the engine's driver needs from its worker. */
-interface Host extends CommitRecordFile {
+interface Sockets {
   /** Opens a socket, which reports to the `Device`. */
   dialLink(link: bigint, address: string): void;
+  /** Completes `Device.openNearbyLink`. Without a `link`, the engine has refused the stream. */
+  attachLink(link: bigint | undefined, streamName: string): void;
+  /** Passes one step of a relay's introduction to the page. */
+  handleSignal(
+    relayLink: bigint,
+    id: number,
+    kind: SignalCommand["kind"],
+    description: string,
+  ): void;
   sendBytes(link: bigint, bytes: Uint8Array<ArrayBuffer>): void;
   /** Closes a socket without a further report. */
   closeLink(link: bigint): void;
+}
+
+/** What the engine's driver needs from its worker. */
+interface Host extends CommitRecordFile, Sockets {
   /** Resolves after the delay. The promise of the previous call resolves at once. */
   resetTimer(delayMs: number): Promise<void>;
   /** Resolves after the tasks that are already queued. */
@@ -40,6 +52,8 @@ interface Device {
   handleOpen(link: bigint): void;
   handleBytes(link: bigint, bytes: Uint8Array): void;
   handleClose(link: bigint, reason: string): void;
+  sendSignal(relayLink: bigint, id: number, isOffer: boolean, description: string): void;
+  openNearbyLink(streamName: string, isInitiator: boolean): void;
   handleNetworkChange(): void;
   saveCheckpoints(): void;
 }
@@ -83,3 +97,27 @@ type ResponseMessage = { requestId: string } & (
   | { type: "end" }
   | { type: "error"; message: string }
 );
+
+/** From that worker to the page that started it: one step of an introduction. */
+interface SignalCommand {
+  type: "signal";
+  relayLink: bigint;
+  id: number;
+  kind: "invite" | "offer" | "answer";
+  description: string;
+}
+
+/** The same for a dial of the native node at `address`, which is `IP:PORT`. */
+interface DialCommand {
+  type: "dial";
+  streamName: string;
+  address: string;
+}
+
+/** Between that worker and the page that holds a WebRTC stream. Only the page sends `open`. */
+type StreamMessage = Uint8Array<ArrayBuffer> | "open" | "close";
+
+/** From a page to that worker: an open stream to a device on the LAN, or an offer or answer. */
+type WebRtcMessage =
+  | { type: "nearby"; streamName: string; isInitiator: boolean }
+  | { type: "signal"; relayLink: bigint; id: number; isOffer: boolean; description: string };

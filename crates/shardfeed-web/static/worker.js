@@ -19,6 +19,7 @@ import {
   refillStartReserve,
   retryOpeningsWithReserve,
 } from "./reserve-files.js";
+import { createSockets } from "./sockets.js";
 import { isFirefox } from "./start-reserve.js";
 
 const ENGINE_URL = "./engine.js";
@@ -29,8 +30,6 @@ const ENGINE_LAYOUT = {
   partBytes: Number("%ENGINE_PART_BYTES%"),
 };
 const BODY_CHUNK_BYTES = 1 << 20;
-/** A relay sees only whole messages, and a large one would make a slow link look dead. */
-const MAX_MESSAGE_BYTES = 1024;
 /** A refused upload above this size restarts the worker. */
 const RESTART_BODY_BYTES = 8 << 20;
 const RESTART_DELAY_MS = 500;
@@ -48,36 +47,10 @@ function announceNode(announcement) {
  * @returns {Host}
  */
 function createHost(getDevice, commitRecord) {
-  /** @type {Map<bigint, WebSocket>} */
-  const sockets = new Map();
   const taskChannel = new MessageChannel();
   let finishTimer = () => {};
   return {
-    dialLink(link, address) {
-      try {
-        const socket = new WebSocket(`${isSecure ? "wss" : "ws"}://${address}/link`);
-        socket.binaryType = "arraybuffer";
-        socket.onopen = () => getDevice().handleOpen(link);
-        socket.onmessage = ({ data }) => getDevice().handleBytes(link, new Uint8Array(data));
-        socket.onclose = ({ code }) =>
-          getDevice().handleClose(link, `WebSocket close code ${code}`);
-        sockets.set(link, socket);
-      } catch (error) {
-        getDevice().handleClose(link, String(error));
-      }
-    },
-    sendBytes(link, bytes) {
-      const socket = sockets.get(link);
-      for (let offset = 0; offset < bytes.length; offset += MAX_MESSAGE_BYTES) {
-        if (socket?.readyState !== WebSocket.OPEN) return;
-        socket.send(bytes.subarray(offset, offset + MAX_MESSAGE_BYTES));
-      }
-    },
-    closeLink(link) {
-      const socket = sockets.get(link);
-      sockets.delete(link);
-      if (socket) Object.assign(socket, { onopen: null, onmessage: null, onclose: null }).close();
-    },
+    ...createSockets(getDevice),
     resetTimer(delayMs) {
       finishTimer();
       return new Promise((resolve) => {
