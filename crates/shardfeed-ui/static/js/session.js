@@ -69,6 +69,19 @@ export function startRefreshing(renderPage) {
   });
   document.addEventListener("visibilitychange", requestRefresh);
   setInterval(() => document.hidden || requestRefresh(), POLL_INTERVAL_MS);
+  reportNetworkChanges();
+}
+
+/** Tells the node when its links may have been cut. A change from Wi-Fi to mobile data fires no `online`. */
+function reportNetworkChanges() {
+  const reportChange = () => sendJson("POST", "/v1/network/change").catch(console.info);
+  addEventListener("online", reportChange);
+  const { connection } = /** @type {{connection?: EventTarget & {type?: string}}} */ (navigator);
+  let type = connection?.type;
+  connection?.addEventListener("change", () => {
+    if (connection.type !== type) reportChange();
+    type = connection.type;
+  });
 }
 
 export async function refreshQueries() {

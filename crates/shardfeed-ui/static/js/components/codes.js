@@ -10,6 +10,9 @@ import { showDialog } from "./dialog.js";
 
 /** Photos are scaled down to this many pixels on their longer side before decoding. */
 const MAX_SCAN_PIXELS = 1600;
+/** The same for the frames of a camera, and the pause between two of them. */
+const MAX_FRAME_PIXELS = 960;
+const FRAME_PAUSE_MS = 150;
 
 /** @param {string} text */
 export async function copyText(text) {
@@ -33,8 +36,8 @@ export function showCodeDialog(title, hint, text) {
   );
 }
 
-/** @param {{text: string}} props */
-function QrCode({ text }) {
+/** @param {{text: string, className?: string}} props */
+export function QrCode({ text, className = "" }) {
   const [url, setUrl] = useState("");
   useEffect(() => {
     sendRequest("POST", "/app/qr/encode", JSON.stringify({ text })).then(
@@ -42,7 +45,7 @@ function QrCode({ text }) {
       (error) => console.info("the text has no QR code", error),
     );
   }, [text]);
-  return url && html`<img class="qr-code" alt=${translate("qrCode")} src=${url} />`;
+  return url && html`<img class="qr-code ${className}" alt=${translate("qrCode")} src=${url} />`;
 }
 
 /**
@@ -52,7 +55,7 @@ function QrCode({ text }) {
 export function CodeField({ label, name, ...attributes }) {
   const input = useRef(/** @type {HTMLInputElement | null} */ (null));
   const scanPhoto = async (/** @type {File[]} */ [file]) => {
-    const text = await decodeQrCode(file);
+    const text = await decodePhoto(file);
     if (input.current) input.current.value = text;
   };
   return html`
@@ -62,20 +65,55 @@ export function CodeField({ label, name, ...attributes }) {
     </div>`;
 }
 
+/**
+ * Shows the rear camera until it sees a QR code. Unlike a file picker, it keeps the page in the foreground.
+ * @param {{handleText: (text: string) => Promise<unknown>, handleError: (error: unknown) => void}} props
+ */
+export function QrScanner({ handleText, handleError }) {
+  const video = useRef(/** @type {HTMLVideoElement | null} */ (null));
+  useEffect(() => {
+    const camera = navigator.mediaDevices
+      .getUserMedia({ video: { facingMode: "environment", width: 1280 } })
+      .catch(() => Promise.reject(new InputError("errorCamera")));
+    async function scanFrames() {
+      const stream = await camera;
+      if (video.current) video.current.srcObject = stream;
+      while (video.current) {
+        const frame = await createImageBitmap(video.current).catch(() => null);
+        const text = frame && (await decodeImage(frame, MAX_FRAME_PIXELS));
+        if (text && video.current) return handleText(text);
+        await new Promise((resolve) => setTimeout(resolve, FRAME_PAUSE_MS));
+      }
+    }
+    scanFrames().catch(handleError);
+    const stopCamera = (/** @type {MediaStream} */ stream) => stream.getVideoTracks()[0].stop();
+    return () => void camera.then(stopCamera, () => {});
+  }, []);
+  return html`<video ref=${video} class="camera" autoplay muted playsinline />`;
+}
+
 /** @param {File} file */
-async function decodeQrCode(file) {
+export async function decodePhoto(file) {
   const image = await createImageBitmap(file).catch(() => null);
-  if (!image) throw new InputError("errorNoQrCode");
-  const context = drawScaledImage(image, MAX_SCAN_PIXELS);
+  const text = image && (await decodeImage(image, MAX_SCAN_PIXELS));
+  if (text === null) throw new InputError("errorNoQrCode");
+  return text;
+}
+
+/**
+ * Returns the text of the first QR code in `image`, and releases `image`.
+ * @param {ImageBitmap} image
+ * @param {number} maxPixels
+ * @returns {Promise<string | null>}
+ */
+async function decodeImage(image, maxPixels) {
+  const context = drawScaledImage(image, maxPixels);
+  image.close();
   const { width, height } = context.canvas;
   // The green channel approximates luminance.
   const pixels = context
     .getImageData(0, 0, width, height)
     .data.filter((_, index) => index % 4 === 1);
-  /** @type {{text: string | null}} */
-  const { text } = await (
-    await sendRequest("POST", `/app/qr/decode?width=${width}`, pixels)
-  ).json();
-  if (text === null) throw new InputError("errorNoQrCode");
-  return text;
+  const response = await sendRequest("POST", `/app/qr/decode?width=${width}`, pixels);
+  return (await response.json()).text;
 }

@@ -20,11 +20,12 @@ import {
 } from "../components/screen.js";
 import { renderUserLink } from "../components/user.js";
 import { findTranslation, formatBytes, formatTimestamp, language, translate } from "../i18n.js";
-import { sendChange, status, useQuery } from "../session.js";
+import { isBrowserDevice, sendChange, status, useQuery } from "../session.js";
 import { html } from "../ui.js";
 import { addNames } from "../users.js";
 import { adoptRelay, findReplaceableMirror } from "./mirror-repair.js";
 import { DefaultMirrorCard } from "./mirrors.js";
+import { showPairingDialog } from "./pairing.js";
 import { StorageCard } from "./storage.js";
 
 async function fetchTraffic() {
@@ -69,6 +70,19 @@ function BranchEntries({ logId }) {
 
 export function renderAddressField() {
   return html`<${CodeField} label=${translate("peerAddress")} name="address" placeholder="KEY@host:port" />`;
+}
+
+function pauseSync() {
+  return sendChange("POST", "/v1/network/suspend", {});
+}
+
+function resumeSync() {
+  return sendChange("POST", "/v1/network/resume");
+}
+
+/** @param {string} address */
+function formatPeerAddress(address) {
+  return /^nearby:\d+$/.test(address) ? translate("nearbyPhone") : address.replace(/^webrtc:/, "");
 }
 
 export function NetworkView() {
@@ -120,8 +134,10 @@ export function NetworkView() {
       ${status.is_relay && html`<${StorageCard} />`}
       <div class="row wrap">
         ${renderButton(translate("addPeer"), showPeerDialog, "primary")}
+        ${isBrowserDevice && renderButton(translate("pairNearby"), showPairingDialog)}
         ${status.browser_app_url && renderButton(translate("browserApp"), () => showCodeDialog(translate("browserApp"), translate("browserAppHint"), status.peer_code ?? ""))}
         ${status.peer_address && renderButton(translate("showAddress"), showAddress)}
+        ${status.is_sync_suspended ? renderButton(translate("resumeSync"), resumeSync) : !status.is_relay && renderButton(translate("pauseSync"), pauseSync)}
       </div>
       ${renderList(peers, { getKey: (peer) => peer.address, renderItem: (peer) => renderPeer(peer, overview), empty: translate("emptyPeers") })}
       ${!status.is_relay && html`<${DefaultMirrorCard} />`}
@@ -144,7 +160,7 @@ function renderPeer(peer, overview) {
   });
   const remove = {
     label: translate("remove"),
-    consequence: translate("removePeerHint", { address }),
+    consequence: translate("removePeerHint", { address: formatPeerAddress(address) }),
     action: () => sendChange("DELETE", `/v1/peers/${encodeURIComponent(address)}`),
   };
   const addRelay = () => sendChange("POST", "/v1/peers", { address: peer.suggested_relay });
@@ -152,7 +168,7 @@ function renderPeer(peer, overview) {
   const acceptKey = () => adoptRelay(address, mirror);
   return html`
     <div class="card stack tight">
-      <strong>${address}</strong>
+      <strong>${formatPeerAddress(address)}</strong>
       <div class="row">
         ${peer.is_relay && html`<span class="tag">${translate("relay")}</span>`}
         <span class="tag ${state}">${translate(`sync_${state}`)}</span>
