@@ -15,7 +15,7 @@ function findExecutable(...names) {
 }
 
 /** `$TEST_BROWSER` selects one. @type {Record<string, import("@playwright/test").PlaywrightTestConfig["use"]>} */
-const BROWSERS = {
+export const BROWSERS = {
   chromium: {
     browserName: "chromium",
     launchOptions: {
