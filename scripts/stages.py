@@ -69,6 +69,7 @@ STAGES = {
     "bindings": Stage("nice scripts/build-bindings", ("binaries",)),
     "rust-tests": Stage("scripts/test-rust", ("binaries", "system-tools")),
     "web-tests": Stage("SHARDFEED_TEST_ENGINE=release scripts/test-web", BROWSER_STAGES),
+    "lan-tests": Stage("SHARDFEED_TEST_ENGINE=release scripts/test-lan", BROWSER_STAGES),
     "reproductions": Stage(
         f"{REPRODUCE} --exclude {BACKUP_SCRIPT} {UPGRADE_SCRIPTS}",
         (*BROWSER_STAGES, "bindings", *OLD_RELEASES),
@@ -110,7 +111,7 @@ SUITES = {
     "check": (*QUICK_LINTS, "rust-tests", "50-seeds"),
     "lint": (*QUICK_LINTS, "rustdoc", "lint-packages", "mypy"),
     "test": (
-        *("rust-tests", "full-disk-tests", "binding-tests", "web-tests", "500-seeds"),
+        *("rust-tests", "full-disk-tests", "binding-tests", "web-tests", "lan-tests", "500-seeds"),
         *("reproductions", "slow-backup", "slow-upgrade", "village-faults", "village-rejoin"),
     ),
 }

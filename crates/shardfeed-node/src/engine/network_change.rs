@@ -7,6 +7,7 @@ use shardfeed_core::Instant;
 use shardfeed_sync::LinkId;
 
 use super::Engine;
+use super::peer::Peer;
 
 /// A link must answer within this time plus two round trips. A peer acknowledges a request at once.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(600);
@@ -22,23 +23,29 @@ impl LinkProbes {
 }
 
 impl Engine {
-    /// Dials disconnected peers at once and tests the links to the others, because the network changed.
+    /// Dials disconnected peers at once and tests the links, because the network changed.
     pub fn handle_network_change(&mut self) {
         let now = self.app.now;
-        for address in Vec::from_iter(self.peers.keys().cloned()) {
-            if let Some(link) = self.peers[&address].get_link() {
-                match self.links.get_link_mut(link) {
-                    Some(state) if !state.is_stalled() => {
-                        state.request_acknowledgement();
-                        let deadline = now + PROBE_TIMEOUT + state.get_round_trip_time() * 2;
-                        let received_bytes = self.connections.by_link[&link].bytes_received;
-                        self.link_probes.0.insert(link, (deadline, received_bytes));
-                        continue;
-                    }
-                    _ => self.close_link(link, &"the network changed"),
+        // A relay may be too busy to hear from thousands of devices in time, and they test their own links.
+        let links = match self.app.config.is_relay {
+            true => self.peers.values().filter_map(Peer::get_link).collect(),
+            false => self.connections.list_links(),
+        };
+        for link in links {
+            match self.links.get_link_mut(link) {
+                Some(state) if !state.is_stalled() => {
+                    state.request_acknowledgement();
+                    let deadline = now + PROBE_TIMEOUT + state.get_round_trip_time() * 2;
+                    let received_bytes = self.connections.by_link[&link].bytes_received;
+                    self.link_probes.0.insert(link, (deadline, received_bytes));
                 }
+                _ => self.close_link(link, &"the network changed"),
             }
-            (self.peers.entry(address)).and_modify(|peer| peer.reset_backoff(now));
+        }
+        for peer in self.peers.values_mut() {
+            if peer.get_link().is_none() {
+                peer.reset_backoff(now);
+            }
         }
         self.are_peers_modified = true;
     }
