@@ -291,8 +291,9 @@ const fixtures = {
       runShell("ip link delete eth0 || true; ip -all netns delete");
       await rm(testbed.directory, { recursive: true });
     }
-    // Firefox reports a WebSocket that an outage has cut as an error of the page.
-    expect(testbed.pageErrors.filter(({ message }) => !message.includes("wss://"))).toEqual([]);
+    // Firefox reports a WebSocket or a probe that fails as an error of the page.
+    const errors = testbed.pageErrors.filter(({ message }) => !/wss:|ICE failed/.test(message));
+    expect(errors).toEqual([]);
   },
 };
 
