@@ -292,3 +292,27 @@ test("a device syncs again within 2 s after a change of network", async ({ testb
     await phone.waitForEntries(query, 3);
   });
 });
+
+test("a mirror behind carrier NAT delivers between members that are never online together", async ({
+  testbed,
+}) => {
+  await testbed.startRelay();
+  const startBehindNat = (/** @type {number} */ lan, /** @type {string[]} */ ...options) =>
+    testbed.startNode(testbed.addHost(lan), `--peer=${RELAY_ADDRESS}`, ...options);
+  const mirror = await startBehindNat(1, "--relay");
+  const [sender, reader] = [await startBehindNat(2), await startBehindNat(2)];
+  await sender.runCommand("group", "default-mirrors", "--mirror", mirror.userId);
+  const groupId = await sender.createGroup("Growers", reader);
+  await reader.stop();
+  await sender.publishTexts({ group_id: groupId }, ["The pump is fixed"]);
+  const listEntries = async () =>
+    (await sender.callApi("GET", `/v1/timeline?group_id=${groupId}`)).entries;
+  await expect
+    .poll(listEntries)
+    .toContainEqual(expect.objectContaining({ stored_elsewhere: true }));
+  await sender.stop();
+  await reader.start();
+  await expect
+    .poll(async () => JSON.stringify(await reader.runCommand("timeline", "--group", groupId)))
+    .toContain("The pump is fixed");
+});
