@@ -42,6 +42,7 @@ pub(crate) struct Author {
     groups: Vec<OnceLock<GroupKeys>>,
     /// For each member, the entries that the lab signs.
     signed_entries: HashMap<MemberIndex, Vec<EntryIndex>>,
+    pub(super) file_ids: parking_lot::Mutex<HashMap<EntryIndex, Vec<shardfeed_core::BlobId>>>,
 }
 
 /// A log before it is signed.
@@ -72,6 +73,7 @@ impl Author {
                 .map(|_| OnceLock::new())
                 .collect(),
             signed_entries,
+            file_ids: Default::default(),
             plan,
         }
     }
@@ -380,7 +382,9 @@ impl Author {
 
     fn encode_payload(&self, entry: EntryIndex) -> anyhow::Result<Vec<u8>> {
         let planned = self.plan.traffic.get_entry(entry);
-        let mut body = self.plan.generate_content(entry, None).into_bytes();
+        let mut body = (self.generate_file_content(entry))
+            .unwrap_or_else(|| self.plan.generate_content(entry, None))
+            .into_bytes();
         if let Target::Group(group) = planned.target {
             body = self
                 .get_group(group)

@@ -93,7 +93,9 @@ impl Author {
             Target::Public(purpose) => Audience::Public(format_purpose(purpose)),
             Target::Group(group) => Audience::Group(self.get_group(group).id),
         };
-        app.publish_bytes(&audience, &[self.plan.generate_content(entry, blob_id)])?;
+        let content = (self.generate_file_content(entry))
+            .unwrap_or_else(|| self.plan.generate_content(entry, blob_id));
+        app.publish_bytes(&audience, &[content])?;
         Ok(())
     }
 

@@ -36,6 +36,17 @@ impl<Receiver: Ord + Copy> CauseRecord<Receiver> {
         }
     }
 
+    /// Returns the bytes of `cause` that the selected receivers counted.
+    pub(super) fn sum_bytes(
+        &self,
+        cause: ByteCause,
+        is_selected: impl Fn(Receiver) -> bool,
+    ) -> u64 {
+        let changes = (self.0.iter())
+            .filter(|((receiver, other, _), _)| *other == cause && is_selected(*receiver));
+        changes.map(|(_, change)| change).sum::<i64>().max(0) as u64
+    }
+
     /// Divides the sum of `series`, which the shapers counted for the selected receivers, among the causes.
     pub(super) fn divide_bytes(
         &self,

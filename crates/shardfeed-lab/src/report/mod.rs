@@ -6,6 +6,7 @@ mod causes;
 mod checks;
 mod copies;
 mod fault_window;
+mod files;
 mod histogram;
 mod html;
 mod live;
@@ -28,6 +29,7 @@ pub use self::breakdown::{
 };
 pub use self::copies::{ComponentClassReport, CopiesReport};
 pub use self::fault_window::FaultWindow;
+pub use self::files::{FilesReport, HeldFiles};
 pub use self::histogram::Histogram;
 use self::histogram::{compute_percentile, round_seconds};
 pub use self::live::{EndpointReport, LiveRecord, LiveReport, SlowDeliveryReport};
@@ -103,6 +105,8 @@ pub struct Report {
     pub blob_fetches: LatencyReport,
     /// Fetches that had not finished when the run stopped. No promise covers them.
     pub unfinished_blob_count: u64,
+    /// The traffic of the `[files]` table.
+    pub files: FilesReport,
     /// Devices added by `new_device` events.
     pub new_devices: RefillReport,
     /// Nodes that were wiped or restored.
@@ -349,6 +353,7 @@ impl Report {
                 &external_faults,
                 run.stop_s,
             ),
+            files: files::summarize_files(plan, record),
             blob_fetches: (&record.blob_fetches).into(),
             unfinished_blob_count: record.unfinished_blob_count,
             new_devices: summarize_refills(plan, record, true),

@@ -230,6 +230,8 @@ pub struct Record {
     pub blob_fetches: Histogram,
     /// Fetches that had not finished when the run stopped.
     pub unfinished_blob_count: u64,
+    /// Empty unless the scenario has a `[files]` table.
+    pub held_files: BTreeMap<NodeIndex, super::HeldFiles>,
     /// Late deliveries, without those whose wait lies within another's on the same node.
     pub late_deliveries: Vec<LateDelivery>,
     /// Conditional entries that a subscriber shows, each with the subscriber's final component.
@@ -291,6 +293,7 @@ impl Record {
         }
         self.blob_fetches.merge(&other.blob_fetches);
         self.unfinished_blob_count += other.unfinished_blob_count;
+        self.held_files.extend(other.held_files);
         self.late_deliveries.extend(other.late_deliveries);
         self.conditional_held.extend(other.conditional_held);
         self.conditional_missing.extend(other.conditional_missing);

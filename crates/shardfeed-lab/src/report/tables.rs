@@ -193,6 +193,40 @@ fn list_bound_bytes(total: &ComponentClassReport) -> Rows {
     rows
 }
 
+fn list_files(report: &Report) -> Rows {
+    let files = &report.files;
+    let mut rows = create_rows(&["Files", "Distinct", "Sent", "Copies", "Unfinished"]);
+    let unfinished = format!(
+        "{} opened, {} prefetched",
+        report.unfinished_blob_count, files.pending_count
+    );
+    for (name, distinct_bytes, sent_bytes, unfinished) in [
+        (
+            "To each LAN",
+            files.fetched_bytes,
+            files.downlink_bytes,
+            unfinished,
+        ),
+        (
+            "From authors",
+            files.written_bytes,
+            files.uplink_bytes,
+            String::new(),
+        ),
+    ] {
+        rows.extend((distinct_bytes > 0).then(|| {
+            vec![
+                name.into(),
+                format_megabytes(distinct_bytes) + " MB",
+                format_megabytes(sent_bytes) + " MB",
+                format!("{:.2}", sent_bytes as f64 / distinct_bytes as f64),
+                unfinished,
+            ]
+        }));
+    }
+    rows
+}
+
 fn list_copies(copies: &CopiesReport) -> Rows {
     let mut rows = create_rows(&[
         "Devices per LAN",
@@ -293,11 +327,13 @@ impl fmt::Display for Tables<'_> {
         }
         write_table(formatter, list_bound_bytes(&report.copies.total))?;
         write_table(formatter, list_copies(&report.copies))?;
+        write_table(formatter, list_files(report))?;
         let times = [
             ("Join: first message", &report.invites.first_message),
             ("Join: all announcements", &report.invites.all_announcements),
             ("Live entry during a catch-up", &report.live_during_catch_up),
             ("Live entry, caught up", &report.live),
+            ("Opened file", &report.blob_fetches),
         ];
         write_table(formatter, list_times("Request", times))?;
         write_table(formatter, self.list_relays())

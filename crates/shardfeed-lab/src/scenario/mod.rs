@@ -1,6 +1,7 @@
 //! The scenario file: a population, its network, its traffic and a list of events.
 
 mod event;
+mod files;
 mod overrides;
 mod validation;
 
@@ -10,6 +11,7 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 
 pub use event::{Event, EventKind, FaultTarget};
+pub use files::FilesConfig;
 
 /// A scenario cannot be loaded or planned.
 #[derive(Debug, thiserror::Error)]
@@ -56,6 +58,9 @@ pub struct Scenario {
     /// Entries written during outages and during the run.
     #[serde(default)]
     pub traffic: TrafficConfig,
+    /// Voice notes and photos.
+    #[serde(default)]
+    pub files: FilesConfig,
     /// The length of the run.
     #[serde(default)]
     pub run: RunConfig,

@@ -87,6 +87,7 @@ pub(super) fn validate_scenario(scenario: &Scenario) -> Result<(), ScenarioError
     )?;
     check_bounds("relay", list_relay_bounds(scenario))?;
     check_bounds("traffic", list_traffic_bounds(scenario))?;
+    check_bounds("files", scenario.files.list_bounds())?;
     check_bounds(
         "run",
         [

@@ -96,7 +96,12 @@ impl Auditor<'_> {
         entry: &ShownEntry,
     ) -> Option<(EntryIndex, Option<BlobId>)> {
         let Worker { plan, author, .. } = self.worker;
-        let identified = plan.identify_content(&entry.content).filter(|&(index, _)| {
+        let identified = match plan.find_file_entry(&entry.content) {
+            Some(index) => (author.generate_file_content(index).as_deref() == Some(&entry.content))
+                .then_some((index, None)),
+            None => plan.identify_content(&entry.content),
+        };
+        let identified = identified.filter(|&(index, _)| {
             let planned = plan.traffic.get_entry(index);
             entry.author == author.get_user_id(planned.author)
                 && match planned.target {

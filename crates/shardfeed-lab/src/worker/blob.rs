@@ -1,14 +1,16 @@
 //! Files attached to generated entries.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use shardfeed_core::{BlobId, GroupId};
-use shardfeed_node::{BlobLocation, Node, Result};
+use shardfeed_node::{App, BlobLocation, Node, Result};
+use shardfeed_store::BlobArea;
 
 use super::Worker;
 use crate::plan::{EntryIndex, NodeIndex};
-use crate::report::Check;
+use crate::report::{Check, HeldFiles};
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -23,6 +25,13 @@ pub(super) async fn upload_blob(
     node: &Node,
     entry: EntryIndex,
 ) -> Result<Option<BlobId>> {
+    for part in worker.plan.list_file_parts(entry) {
+        let mut writer = node.create_blob(find_group_id(worker, entry)).await?;
+        writer
+            .write_bytes(&worker.plan.generate_file(entry, part))
+            .await?;
+        writer.finish().await?;
+    }
     if worker.plan.traffic.get_entry(entry).blob_bytes == 0 {
         return Ok(None);
     }
@@ -65,6 +74,9 @@ pub(super) async fn fetch_blob(
     for chunk in worker.plan.generate_blob(entry) {
         expected.update(&chunk);
     }
+    if let Some(&part) = worker.plan.list_file_parts(entry).first() {
+        expected.update(&worker.plan.generate_file(entry, part));
+    }
     if hash != expected.finalize() {
         worker.add_violation(
             Check::Integrity,
@@ -72,6 +84,60 @@ pub(super) async fn fetch_blob(
             format_args!("read wrong bytes from the file of entry {entry}"),
         );
     }
+}
+
+/// Returns the voice note or photo of `entry`, unless it is by the user of `node` or `handle` has begun to fetch it.
+pub(super) async fn find_lacked_file(
+    worker: &Worker,
+    (node, handle): (NodeIndex, &Node),
+    entry: EntryIndex,
+) -> Result<Option<BlobId>> {
+    let is_own =
+        worker.plan.traffic.get_entry(entry).author == worker.plan.topology.get_node(node).member;
+    let Some(&blob_id) = worker
+        .author
+        .list_file_ids(entry)
+        .first()
+        .filter(|_| !is_own)
+    else {
+        return Ok(None);
+    };
+    let is_held = move |app: &mut App| Ok(measure_file(app, blob_id) > 0);
+    Ok((!handle.call(is_held).await?).then_some(blob_id))
+}
+
+fn measure_file(app: &mut App, blob_id: BlobId) -> u64 {
+    let blobs = app.get_store().get_blobs();
+    let sizes = BlobArea::READABLE.map(|area| blobs.get_file_bytes((area, blob_id)));
+    sizes.into_iter().flatten().max().unwrap_or(0)
+}
+
+/// Records which of the generated files the device `node` holds, and how many it has yet to prefetch.
+pub(super) async fn record_held_files(
+    worker: &Arc<Worker>,
+    node: NodeIndex,
+    handle: &Node,
+) -> Result<()> {
+    let reader = worker.clone();
+    let list_files = move |app: &mut App| {
+        let mut files = BTreeSet::new();
+        for (entry, _) in reader.plan.traffic.list_entries() {
+            let blob_ids = reader.author.list_file_ids(entry);
+            for (part, blob_id) in reader.plan.list_file_parts(entry).into_iter().zip(blob_ids) {
+                if measure_file(app, blob_id) >= part.1.into() {
+                    files.insert((entry, part));
+                }
+            }
+        }
+        let pending_count = app.get_prefetch_status().pending_file_count;
+        Ok(HeldFiles {
+            files,
+            pending_count,
+        })
+    };
+    let held = handle.call(list_files).await?;
+    worker.record.lock().held_files.insert(node, held);
+    Ok(())
 }
 
 async fn hash_blob(

@@ -56,6 +56,8 @@ pub(super) struct NodeRunner {
     steps: Steps,
     joins: JoinSet<()>,
     blob_fetches: JoinSet<()>,
+    /// Whether the user has yet to open a voice note or a photo.
+    is_opening_file: bool,
 }
 
 impl NodeRunner {
@@ -73,6 +75,7 @@ impl NodeRunner {
             steps,
             joins: JoinSet::new(),
             blob_fetches: JoinSet::new(),
+            is_opening_file: worker.plan.is_opening_device(index),
             worker,
         }
     }
@@ -93,6 +96,14 @@ impl NodeRunner {
         std::mem::take(&mut self.joins).join_all().await;
         std::mem::take(&mut self.blob_fetches).join_all().await;
         if self.is_checked() {
+            if let (true, Role::Device, Ok(node)) = (
+                self.worker.plan.scenario.files.share > 0.0,
+                self.get_role(),
+                self.get_local_node(),
+            ) {
+                let result = blob::record_held_files(&self.worker, self.index, node).await;
+                self.record_failure(result.map_err(Into::into));
+            }
             let result = self.audit_final_state().await;
             self.record_failure(result);
             self.tracker.finish(
@@ -315,7 +326,14 @@ impl NodeRunner {
             self.tracker
                 .add_arrival(entry, time_s, &mut self.worker.record.lock());
             let planned = self.worker.plan.topology.get_node(self.index);
-            if let (Role::Device, 0, Some(blob_id)) = (planned.role, planned.device, blob_id) {
+            let mut blob_id =
+                blob_id.filter(|_| (planned.role, planned.device) == (Role::Device, 0));
+            if self.is_opening_file && blob_id.is_none() {
+                let node = (self.index, self.get_local_node()?);
+                blob_id = blob::find_lacked_file(&self.worker, node, entry).await?;
+                self.is_opening_file = blob_id.is_none();
+            }
+            if let Some(blob_id) = blob_id {
                 self.blob_fetches.spawn(blob::fetch_blob(
                     self.worker.clone(),
                     self.index,
@@ -417,7 +435,13 @@ impl NodeRunner {
             && now_s >= traffic_end_s
             && missing_entry_count == 0
             && !awaits_conditional
-            && self.blob_fetches.is_empty();
+            && self.blob_fetches.is_empty()
+            && match self.get_local_node() {
+                Ok(node) if plan.scenario.files.share > 0.0 => {
+                    node.get_prefetch_status().await?.pending_file_count == 0
+                }
+                _ => true,
+            };
         self.set_progress(Progress {
             ready_count: 1,
             caught_up_count: self.tracker.is_caught_up().into(),

@@ -357,3 +357,24 @@ fn groups_move_to_the_relay_that_replaces_their_mirror() {
         assert!(count.as_u64() > Some(0), "{}", report["replacement"]);
     }
 }
+
+#[test]
+fn devices_prefetch_and_open_the_files_of_every_member() {
+    let directory = tempfile::tempdir().unwrap();
+    let settings = "--set population.mirror_share=1 --set files.share=0.5 --set files.photo_bytes=40000 \
+        --set files.read_group_share=1 --set files.opening_device_share=1";
+    let output = run_lab(
+        directory.path(),
+        &format!("run SCENARIO --report report.json {settings}"),
+    );
+    let report = read_report(directory.path());
+    assert_complete_run(&output, &report);
+    assert!(report["blob_fetches"]["count"].as_u64() >= Some(6));
+    assert_eq!(report["unfinished_blob_count"], 0);
+    let get_bytes = |name: &str| report["files"][name].as_u64().unwrap();
+    let (fetched_bytes, written_bytes) = (get_bytes("fetched_bytes"), get_bytes("written_bytes"));
+    assert!(fetched_bytes > 100_000 && written_bytes > 100_000);
+    // A file of the LAN's own members may come back from its mirror.
+    let expected = fetched_bytes..(fetched_bytes + written_bytes) * 3 / 2;
+    assert!(expected.contains(&get_bytes("downlink_bytes")));
+}

@@ -10,6 +10,7 @@ pub(crate) mod losses;
 mod mirrored;
 pub(crate) mod own_files;
 pub(crate) mod prefetch;
+mod provisioning;
 mod quota;
 pub(crate) mod readers;
 pub(crate) mod reference;
