@@ -7,7 +7,7 @@
 //! The rules are in the modules `membership`, `control`, `invitations`, `chat`, `mirrors`, `handover`
 //! and `settings` of `app`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use shardfeed_core::batch::InboxCeiling;
@@ -50,6 +50,8 @@ pub(crate) struct Groups {
     /// Whether a link to a relay that the user chose has come up since the start.
     pub(super) has_reached_relay: bool,
     pub(super) handover_retry_deadlines: handover::RetryDeadlines,
+    /// The groups without a known member whose control channel stays open after a removal check.
+    pub(super) listening_group_ids: BTreeSet<GroupId>,
     pub(super) first_sync_deadlines: handover::FirstSyncDeadlines,
     pub(super) secret_deadlines: control::RequestDeadlines,
 }

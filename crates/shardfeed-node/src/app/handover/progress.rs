@@ -337,7 +337,8 @@ impl App {
     /// because this device has messages or revocations for the members, which the peer did not take.
     pub(in crate::app) fn count_offer_session(&mut self, session: &ControlSession) -> Result<bool> {
         let group_id = session.group_id;
-        if !self.get_stored_group(group_id)?.is_checking_removal {
+        let was_listening = self.groups.listening_group_ids.contains(&group_id);
+        if !self.get_stored_group(group_id)?.is_checking_removal && !was_listening {
             return Ok(false);
         }
         let roster = &self.load_membership_history(group_id)?.roster;
@@ -360,6 +361,12 @@ impl App {
             false => 0,
         };
         self.write_group_value(group_id, &OFFER_SESSIONS_RECORD, &count)?;
+        // Another former member may only have answered before the invitee of a stale device.
+        if matches!(session.handover, Handover::GroupEmpty { .. }) {
+            self.groups.listening_group_ids.insert(group_id);
+        } else if count == 0 && self.groups.listening_group_ids.remove(&group_id) {
+            self.update_group_channels(group_id)?;
+        }
         Ok(count > 0)
     }
 

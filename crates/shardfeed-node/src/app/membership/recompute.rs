@@ -234,18 +234,24 @@ impl App {
             }
             false => is_handing_over && self.is_local_device_removed(),
         };
-        let mut actions = vec![if needs_control {
-            Action::SetService {
+        let digest = if needs_control {
+            Some(record.compute_control_digest(
+                self.get_device_id(),
+                self.get_certificate_hash(),
+                is_handing_over,
+            ))
+        } else {
+            // Listening devices have equal digests, so they open no session with each other.
+            let is_listening = self.groups.listening_group_ids.contains(&group_id);
+            (is_listening && is_handing_over && self.is_device_linked()).then(Hash::default)
+        };
+        let mut actions = vec![match digest {
+            Some(digest) => Action::SetService {
                 service,
                 key: record.descriptor.derive_channel_key(),
-                digest: record.compute_control_digest(
-                    self.get_device_id(),
-                    self.get_certificate_hash(),
-                    is_handing_over,
-                ),
-            }
-        } else {
-            Action::RemoveService(service)
+                digest,
+            },
+            None => Action::RemoveService(service),
         }];
         let sync_key = record.get_current_key().map(EpochKey::derive_sync_key);
         let private_shards = self

@@ -147,8 +147,10 @@ fn last_member_of_a_mirrored_group_keeps_its_messages_for_the_invitee_of_a_stale
 
 #[test]
 fn last_members_devices_serve_an_invitee_without_having_been_online_together() {
-    for is_inviting in [false, true] {
-        let mut fixture = Fixture::new(7);
+    // The seed decides whether a sibling or the invitee answers a device's removal check first.
+    for (seed, is_inviting) in (0..20).map(|seed| (seed, true)).chain([(7, false)]) {
+        println!("seed {seed}");
+        let mut fixture = Fixture::new(seed);
         let [tablet, laptop] = [LEFT_RELAY; 2].map(|relay| fixture.link_device(FOUNDER, relay));
         fixture.add_left_mirror();
         fixture.disconnect_nodes(&[laptop]);
