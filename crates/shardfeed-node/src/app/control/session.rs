@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use shardfeed_core::group::{Author, EpochId, Membership, Role, Standing, Statement};
+use shardfeed_core::group::{Author, Certifier, EpochId, Membership, Role, Standing, Statement};
 use shardfeed_core::replica::{Origin, Replica};
 use shardfeed_core::tree::DeviceCertificate;
 use shardfeed_core::{GroupId, Hash, Topic};
@@ -42,6 +42,8 @@ pub(in crate::app) struct ControlSession {
     pub(in crate::app) peer: Option<Author>,
     pub(in crate::app) is_peer_primary: bool,
     peer_delegation_number: u32,
+    /// The primary that signed the certificate in the peer's hello.
+    pub(in crate::app) peer_certifier: Option<Certifier>,
     /// Whether the peer is a member in its own view. Only a member stays anonymous.
     pub(in crate::app) is_peer_member: bool,
     /// Whether the peer's hello had `has_left` set.
@@ -306,6 +308,7 @@ impl App {
             peer: None,
             is_peer_primary: false,
             peer_delegation_number: 0,
+            peer_certifier: None,
             is_peer_member: true,
             has_peer_left: false,
             peer_state: DeviceState::Live,
@@ -714,6 +717,7 @@ impl App {
         session.peer = Some(peer);
         session.is_peer_primary = certifier == peer;
         session.peer_delegation_number = authority.delegation_number;
+        session.peer_certifier = Some((&hello.proof.certificate).into());
         session.unanswered_hello = Some(hello);
         if session.has_sent_hello() && standing == Standing::Unknown
             || is_behind && matches!(standing, Standing::Removed(_))

@@ -244,8 +244,19 @@ impl App {
         let Some(peer) = (session.peer).filter(|_| session.peer_state == DeviceState::Live) else {
             return Ok(None);
         };
+        let roster = &self.load_membership_history(session.group_id)?.roster;
+        let is_confirmed_by_hello = roster.is_device_unconfirmed(&peer)
+            && (session.peer_certifier).is_some_and(|certifier| {
+                roster.is_certifier_trusted(peer.membership.user_id, certifier)
+            });
         let role = match self.get_peer_standing(session.group_id, &peer)? {
             Standing::Unknown => session.peer_invited_role,
+            // The operation that confirms the peer's device reaches no former member.
+            Standing::Active(membership, role)
+                if membership == peer.membership && is_confirmed_by_hello =>
+            {
+                Some(role)
+            }
             // The peer has left and returned since this roster stopped growing.
             Standing::Active(membership, _) if membership < peer.membership => {
                 self.find_recipient_role(session.group_id, &Author { membership, ..peer })?
