@@ -203,8 +203,14 @@ fn excluded_member_reads_nothing_new_until_it_is_added_again() {
     founder.invite_user(&group.id, &member);
     group.accept_invitation(&member);
     member.send_message(&group.id, "again");
+    // The new invitation is no decision on the late message.
+    group.wait_for_texts(&founder, &["before", "after", "again"]);
+    let get_late_id =
+        || founder.get(&group.get_path("/late-messages"))["entries"][0]["entry_id"].clone();
+    wait_until("the late message is listed", || get_late_id().is_string());
+    let body = json!({"entry_ids": [get_late_id()]});
+    founder.post(&group.get_path("/late-messages/keep"), body);
     for node in [&founder, &member] {
-        // The readmitted author had shown its late message, and witnesses it.
         group.wait_for_texts(node, &["before", "after", "again", "beyond the cut-off"]);
     }
 }

@@ -244,11 +244,14 @@ impl Simulation<'_> {
         let (entry, model) = (&self.model.entries[index], &self.model.groups[&group]);
         let mut witnesses = members.to_vec();
         witnesses.retain(|&node| self.model.is_steady(group, node));
-        let sources = if witnesses.is_empty() {
-            members
-        } else {
-            &witnesses
+        let mut sources = match witnesses.is_empty() {
+            true => members.to_vec(),
+            false => witnesses.clone(),
         };
+        if self.awaits_admins_decision(index, group, members) {
+            sources.retain(|node| self.model.nodes[node].user != entry.author.user);
+        }
+        let sources = &sources;
         // Each member keeps what it shows of a late deletion until the user decides. A user
         // that is no member gets no entry, so it may never learn of that deletion.
         let is_undecidable = entry.deleter.is_some_and(|deleter| {

@@ -317,6 +317,26 @@ impl Simulation<'_> {
         Ok(())
     }
 
+    /// Whether the author of a message was excluded, and an admin has dismissed it or every admin
+    /// among `members` lists it. An author that was invited again shows it regardless.
+    pub(super) fn awaits_admins_decision(
+        &self,
+        index: EntryIndex,
+        group: GroupIndex,
+        members: &[NodeId],
+    ) -> bool {
+        let (model, entry) = (&self.model, &self.model.entries[index]);
+        let (group_model, author) = (&model.groups[&group], entry.author.user);
+        let mut admins = (members.iter()).filter(|&&node| model.is_admin(node, group));
+        group_model.has_change(author, ChangeKind::Exclusion)
+            && ((group_model.dismissals).contains_key(&(author, entry.admission))
+                || admins.all(|node| {
+                    model.nodes[node].view.groups[&group]
+                        .late_messages
+                        .contains(&index)
+                }))
+    }
+
     /// Checks that the settled `witnesses` show a message that was kept or that a retired device
     /// holds, and that one which a revoked device or an excluded user holds is shown or listed for a decision.
     pub(super) fn check_review(

@@ -12,6 +12,7 @@ use shardfeed_core::log::{EntryKind, PayloadHeader};
 use shardfeed_core::{GroupId, Hash, Topic, UserId};
 use shardfeed_store::{LogKey, LogKind, LogRow};
 
+use super::is_barred_witness;
 use crate::app::membership::MAX_CUT_OFFS;
 use crate::app::settings::LateSource;
 use crate::{App, Error, Reason, Result};
@@ -152,8 +153,10 @@ impl App {
             Topic::Group(group_id),
             self.load_membership_history(group_id)?,
         );
-        let logs = self.store.list_logs_of_kind(&topic, LogKind::Group)?;
-        for log in logs.iter().filter(|log| has_hidden_entries(log)) {
+        let mut logs = self.store.list_logs_of_kind(&topic, LogKind::Group)?;
+        // A user that was excluded and invited again shows its own messages before the decision.
+        logs.retain(|log| has_hidden_entries(log) || log.author == self.get_user_id());
+        for log in &logs {
             let (author, roster) = (self.get_log_author(log)?, &history.roster);
             // A user that has left and returned decides on its own messages.
             let is_authors_decision = !roster.is_excluded(&author.membership)
@@ -169,7 +172,7 @@ impl App {
         Ok(())
     }
 
-    /// Adds to `messages` up to `limit` messages of `log` that this device has not accepted.
+    /// Adds to `messages` up to `limit` messages of `log` that this device has not accepted for the members.
     fn push_late_messages(
         &mut self,
         group_id: GroupId,
@@ -177,7 +180,17 @@ impl App {
         limit: usize,
         messages: &mut Vec<LateMessage>,
     ) -> Result<()> {
-        let sequences = self.find_accepted_sequence(group_id, log)? + 1..=log.head.sequence;
+        let (own, history) = (
+            self.get_stored_group(group_id)?.membership,
+            self.load_membership_history(group_id)?,
+        );
+        let decided_sequence = match is_barred_witness(&history.roster, &own, &author.membership) {
+            true => self
+                .find_agreed_sequence(group_id, log)?
+                .min(log.head.sequence),
+            false => self.find_accepted_sequence(group_id, log)?,
+        };
+        let sequences = decided_sequence + 1..=log.head.sequence;
         let start_count = messages.len();
         Ok(self.store.visit_entries(log.key, sequences, |entry| {
             if !entry.is_erased
