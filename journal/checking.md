@@ -408,7 +408,18 @@ The last fix has a cost: a member whom the revoked device had added unseen is `u
 | An operation is void if every other member knew of the revocation. | Also true of a group without other members, long before any revocation. Somebody must have known. |
 | A message has arrived when it is committed. | An excerpt arrives earlier. |
 
-Not covered: direct conversations, dismissing late messages, late messages of a user who both left and was excluded, and a revoked device that lies about its state instead of lacking the news.
+Later changes to the checks:
+
+| Check | Now | Reason |
+|---|---|---|
+| A late deletion by a user who is no member | Each member shows the message or stores it erased | Before, nothing was checked. Agreement would need a thief's deletion to apply, or an erased text to return. |
+| A retired device is live again | Only on a node that lists every retirer as revoked and has no revocation of it. Each list must show a revocation after healing. | That node holds no valid removal, so no rule could keep the device removed. |
+| The user enters the phrase again | Only on request, on a restarted device that is the group's only member device | The check without it required a stored key, with which a revoked copy reads later secrets. |
+| A message written after an exclusion | Also checked if the user is invited again, or a mirror had yet to join | The product no longer gives it effect there. |
+| That author's own devices show it | Allowed only while it is dismissed or every admin lists it | An author keeps showing what it wrote. |
+| A retired device is revoked | Also with any revoked device, if its linker is unknown after two recoveries | The model lacked this [rule](bugs/concurrent_recoveries_change_a_linker.md); seed 52001148. |
+
+Not covered: merged direct conversations, late messages of a user who both left and was excluded, and a revoked device that lies about its state instead of lacking the news.
 
 ## Open failures
 

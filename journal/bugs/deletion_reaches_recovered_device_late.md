@@ -23,7 +23,10 @@
 so the repairs at 91 s belong to an update from about 31 s, before healing. Until that timeout, the control channel does not reconcile those members, which probably leaves node 13 on another epoch's data channel.
 Neither the epochs nor the reason for the missing acknowledgement were checked.
 
+The three ports report the delta format `Unsupported` and an update count of 0, which suggests the control channel. A service sends no updates, so by the code one of the nodes
+that altered messages caused an update there, which nobody acknowledges. At 82b4dc8c the seed's script converges in 59.2 s, so the delay remains.
+
 **Fix to try.** First log each node's epoch, and why the local ports of nodes 2 and 3 do not acknowledge. If the inference holds, repair a port of an idle link after a few round trips
 without an acknowledgement, because a timeout of 60 s alone uses up the bound of P4.
 
-**Test.** None in the suite. `RUST_LOG=debug shardfeed-lab simulate --seed 41003099` replays it. The minimizer was stopped after about 90 s, before it had written a shorter script than the seed's 231 lines.
+**Test.** None in the suite. At cd641b12, `RUST_LOG=debug shardfeed-lab simulate --seed 41003099` replays it. The minimizer was stopped after about 90 s, before it had written a shorter script than the seed's 231 lines.
