@@ -3,9 +3,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use shardfeed_core::{Hash, Instant, PeerKey, Secret, Selection, Subscription, Topic, UserId};
+use shardfeed_core::{Hash, Instant, LogId, PeerKey, Secret, Selection, Subscription, Topic, UserId};
 use shardfeed_sync::router::{
-    ChannelId, ChannelSpec, CloseReason, DeltaFormat, Demand, Router, RouterConfig, RouterEvent,
+    ChannelId, ChannelSpec, CloseReason, BatchFormat, FillOutcome, Router, RouterConfig, RouterEvent,
     StateId, UpdateKind,
 };
 use shardfeed_sync::{LinkId, Locality, MAX_MESSAGE_BYTES, PeerInfo, Role};
@@ -21,6 +21,7 @@ const DELIVER: u8 = 0;
 const RECONNECT: u8 = 4;
 const ADVANCE_CLOCK: u8 = 8;
 const PUBLISH: u8 = 12;
+const HEADS: [(LogId, u64); 1] = [(LogId([0; 32]), 1)];
 const TICK_DURATION: Duration = Duration::from_millis(250);
 /// In the flags, bit `index` makes that node a relay, and this bit gives the hub subscriptions.
 const HUB_SUBSCRIBES: u8 = 16;
@@ -68,7 +69,7 @@ impl RouterNode {
                 Instant::ZERO,
                 *channel,
                 StateId::default(),
-                DeltaFormat::Packed,
+                BatchFormat::Packed,
             );
         }
         Self {
@@ -120,7 +121,8 @@ impl RouterNode {
             _ => {
                 if let [private, public] = self.channels[..] {
                     self.router
-                        .publish_update(self.now, private, UpdateKind::Live, b"entry");
+                        .publish_update(self.now, private, UpdateKind::Live, b"entry", &HEADS);
+ self.router.request_gap(self.now, private, &HEADS);
                     self.router.multicast(self.now, public, None, b"entry");
                 }
                 for channel in &self.channels {
@@ -159,11 +161,17 @@ impl RouterNode {
             }
             RouterEvent::Update { channel, update } if update.kind != UpdateKind::Preview => {
                 router.acknowledge_update(now, channel, !update.batch.is_empty());
-                router.report_chunks(now, channel, update.chunks);
             }
-            RouterEvent::Offer { channel, .. } => router.set_demand(now, channel, Demand::Ready),
-            RouterEvent::DeltaRequested { channel, query } => {
-                router.send_delta(now, channel, query, Some(&[b"delta".into()]), &[])
+            RouterEvent::Offer { channel, .. } | RouterEvent::FetchEnded { channel, .. } => {
+                router.request_fetch(now, channel, 1, &HEADS)
+            }
+            RouterEvent::SummaryRequested { channel, .. } => {
+                router.send_summary(now, channel, StateId::default(), b"summary")
+            }
+            RouterEvent::FillRequested { channel, request } => {
+                router.send_fill_chunk(now, channel, request.id, b"held", &HEADS);
+                router.send_fill_chunk(now, channel, request.id, b"missing", &[]);
+                router.end_fill(now, channel, request.id, FillOutcome::Complete)
             }
             RouterEvent::PublicInterest {
                 subscription,

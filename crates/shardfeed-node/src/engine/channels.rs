@@ -391,6 +391,9 @@ impl Engine {
         }
         (self.channels.unsynced_topics).extend(topic.is_public().then_some(topic));
         self.read_fingerprint(channel);
+        if matches!(topic, Topic::Group(group_id) if self.app.is_personal_group(group_id)) {
+            self.subscribers.prioritize_group(channel);
+        }
         if !topic.is_public() && self.replicator.is_refused(None, &topic) {
             self.router.set_partial(channel, true);
         }

@@ -108,8 +108,8 @@ impl Engine {
                 topic,
                 byte_count,
             } => match self.channels.subscribed.get(&topic).copied() {
-                Some(channel) => self.run_subscribers(|_, context| {
-                    context.request_claim(channel, session.into(), byte_count, None)
+                Some(channel) => self.run_subscribers(|subscribers, context| {
+                    subscribers.request_fetch_lease(context, channel, session, byte_count)
                 }),
                 None => self
                     .replicator
@@ -121,8 +121,10 @@ impl Engine {
                 }
             }
             ReplicatorEvent::FetchLeaseReleased { session, topic } => {
-                if let Some(channel) = self.channels.subscribed.get(&topic) {
-                    self.router.release_claim(now, *channel, session.into());
+                if let Some(&channel) = self.channels.subscribed.get(&topic) {
+                    self.run_subscribers(|subscribers, context| {
+                        subscribers.release_fetch_lease(context, channel, session)
+                    });
                 }
             }
             ReplicatorEvent::TopicSynced { topic, session } => {
@@ -131,6 +133,9 @@ impl Engine {
                 let channel = (self.channels.subscribed.get(&topic).copied())
                     .filter(|channel| is_remote || !self.subscribers.is_fetching(*channel));
                 self.set_urgent(channel, false);
+                if let Some(channel) = channel.filter(|_| !topic.is_public()) {
+                    self.subscribers.handle_synced(channel);
+                }
                 self.cancel_deferred_join(topic);
                 self.channels.unsynced_topics.remove(&topic);
                 let result = self.run_isolated(|engine| engine.app.handle_topic_synced(topic));
@@ -241,14 +246,23 @@ impl Engine {
             }
             RouterEvent::InStep { channel } => {
                 self.retry_receipt_renewal(channel);
-                self.subscribers.handle_in_step(channel)
+                self.run_subscribers(|subscribers, context| {
+                    subscribers.handle_in_step(context, channel)
+                })
             }
             RouterEvent::Offer {
                 channel,
                 byte_count,
             } => self.subscribers.handle_offer(channel, byte_count),
-            RouterEvent::DeltaRequested { channel, query } => {
-                self.subscribers.handle_delta_request(channel, query)
+            RouterEvent::FetchEnded {
+                channel,
+                remaining_bytes,
+            } => self.subscribers.handle_fetch_end(channel, remaining_bytes),
+            RouterEvent::SummaryRequested { channel, is_retry } => {
+                self.subscribers.handle_summary_request(channel, is_retry)
+            }
+            RouterEvent::FillRequested { channel, request } => {
+                self.subscribers.handle_fill_request(channel, request)
             }
             RouterEvent::ParentChanged => self
                 .run_subscribers(|subscribers, context| subscribers.handle_parent_change(context)),

@@ -1,11 +1,28 @@
 //! Connects the subscribers to the router's events and to the receipts.
 
-use shardfeed_core::Subscription;
+use serde::Serialize;
+use shardfeed_core::{GroupId, Subscription, Topic};
 use shardfeed_sync::router::{ChannelId, ClaimEvent};
 use shardfeed_sync::subscriber::{Context, ReceiptCause, Subscribers};
 
-use super::Engine;
 use super::channels::Content;
+use super::{Engine, Output};
+use crate::Event;
+
+/// The progress of a device that lacks entries which its peers hold. The sizes are estimates, and grow
+/// while peers announce further backlogs.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, utoipa::ToSchema)]
+pub struct CatchUp {
+    /// The bytes that have been fetched.
+    pub fetched_bytes: u64,
+    /// The bytes that are still missing.
+    pub remaining_bytes: u64,
+    /// The seconds that the rest takes at the mean rate so far; null until that has been measured.
+    pub remaining_s: Option<u64>,
+    /// The groups that are known to lack messages.
+    #[schema(value_type = Vec<String>)]
+    pub incomplete_group_ids: Vec<GroupId>,
+}
 
 impl Engine {
     pub(super) fn run_subscribers<T>(
@@ -15,6 +32,7 @@ impl Engine {
         let now = self.app.now;
         let mut context = Context {
             now,
+            wall_clock_ms: self.app.wall_clock_ms,
             user_id: self.app.get_user_id(),
             router: &mut self.router,
             replicator: &mut self.replicator,
@@ -27,7 +45,38 @@ impl Engine {
                 ReceiptCause::Received => self.receipts.request_sync_proof(now, channel),
             }
         }
+        if self.subscribers.take_progress_change(now) {
+            self.outputs.push_back(Output::Event(Event::Peers));
+        }
         result
+    }
+
+    /// Returns the progress of the current catch-up, unless there is none or it is under 64 KiB.
+    pub fn get_catch_up(&self) -> Option<CatchUp> {
+        let progress = self.subscribers.get_progress(self.app.now)?;
+        let find_group_id = |channel| match self.channels.get_content(channel)? {
+            Content::Topic(Subscription {
+                topic: Topic::Group(group_id),
+                ..
+            }) => Some(*group_id),
+            _ => None,
+        };
+        Some(CatchUp {
+            fetched_bytes: progress.fetched_bytes as u64,
+            remaining_bytes: progress.remaining_bytes as u64,
+            remaining_s: (progress.remaining_duration).map(|duration| duration.as_secs() + 1),
+            incomplete_group_ids: (progress.channels.into_iter().filter_map(find_group_id))
+                .collect(),
+        })
+    }
+
+    /// Fetches the backlog of `group_id` before those of other topics, until this is called for another group.
+    pub fn set_viewed_group(&mut self, group_id: GroupId) {
+        if let Some(&channel) = self.channels.subscribed.get(&Topic::Group(group_id)) {
+            self.run_subscribers(|subscribers, context| {
+                subscribers.set_viewed_group(context, channel)
+            });
+        }
     }
 
     /// Returns `None` if `channel` carries no topic.

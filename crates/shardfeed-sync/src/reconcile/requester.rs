@@ -97,6 +97,23 @@ impl Requester {
         }))
     }
 
+    /// Returns a summary that no other follows: a vector, which fails if the heads differ in many logs,
+    /// or with `is_retry` a list.
+    pub fn into_single_summary(mut self, is_retry: bool) -> Summary {
+        if !is_retry && self.may_send_vector {
+            let vector = encode_vector(&self.keys, usize::MAX);
+            if vector.len() <= MAX_LIST_BYTES {
+                return self.wrap_body(SummaryBody::Vector(vector));
+            }
+        }
+        let keys = std::mem::take(&mut self.keys);
+        let list = self.wrap_body(SummaryBody::List(keys));
+        match list.compute_encoded_length() <= MAX_LIST_BYTES {
+            true => list,
+            false => self.wrap_body(SummaryBody::List(Vec::new())),
+        }
+    }
+
     /// Grows the prefix fourfold up to the expected length, and by half beyond it.
     fn choose_symbol_count(&self) -> usize {
         let sent = self.sent_symbol_count;

@@ -1,7 +1,7 @@
 //! Fragments of large sealed batches. Each hop receives an update whole before it forwards it, so the
 //! times of slow hops would add up.
 //!
-//! A forwarder sees each fragment as an update or as a part of a delta. A subscriber leaves one update
+//! A forwarder sees each fragment as a chunk with the batch's labels. A subscriber leaves one update
 //! unacknowledged while it reassembles a batch, because its digest does not include the fragments yet.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,7 +12,7 @@ use shardfeed_core::Instant;
 use shardfeed_core::codec::{decode_value, encode_value};
 
 use super::keys::ChannelKey;
-use super::{ChannelId, ChunkId, Router};
+use super::{ChannelId, Router};
 
 const FRAGMENT_BYTES: usize = 8 * 1024;
 /// A sealed batch of at most this size is sent whole.
@@ -24,10 +24,12 @@ const RETENTION_TIMEOUT: Duration = Duration::from_secs(300);
 /// The memory for the fragments of all channels. Further ones are dropped, and their batches need a repair.
 const MAX_HELD_BYTES: usize = 32 << 20;
 
+/// The start of a sealed batch.
+type BatchId = [u8; 4];
+
 #[derive(Serialize, Deserialize)]
 pub(super) struct Fragment {
-    /// The id of the sealed batch.
-    batch_id: ChunkId,
+    batch_id: BatchId,
     index: u8,
     count: u8,
     bytes: Vec<u8>,
@@ -46,7 +48,8 @@ pub(super) fn split_batch(key: &ChannelKey, sealed: Vec<u8>) -> Vec<Vec<u8>> {
     if sealed.len() <= MAX_WHOLE_BYTES {
         return vec![sealed];
     }
-    let (batch_id, slices) = (ChunkId::from_sealed(&sealed), sealed.chunks(FRAGMENT_BYTES));
+    let batch_id = sealed.first_chunk().copied().unwrap_or_default();
+    let slices = sealed.chunks(FRAGMENT_BYTES);
     let count = slices.len() as u8;
     let fragments = (0..).zip(slices).map(|(index, bytes)| Fragment {
         batch_id,
@@ -59,12 +62,12 @@ pub(super) fn split_batch(key: &ChannelKey, sealed: Vec<u8>) -> Vec<Vec<u8>> {
         .collect()
 }
 
-type BatchKey = (ChannelId, ChunkId);
+type BatchKey = (ChannelId, BatchId);
 
 #[derive(Default)]
 struct PartialBatch {
-    /// The chunk id and the bytes of each fragment, by index.
-    fragments: BTreeMap<u8, (ChunkId, Vec<u8>)>,
+    /// The bytes of each fragment, by index.
+    fragments: BTreeMap<u8, Vec<u8>>,
     has_unacknowledged_update: bool,
     deadline: Instant,
 }
@@ -73,8 +76,8 @@ struct PartialBatch {
 pub(super) struct Reassembly {
     /// The updates to acknowledge at once.
     pub(super) acknowledged_count: u16,
-    /// The sealed batch and the chunk ids of its fragments, if it is complete. It counts as one more update.
-    pub(super) batch: Option<(Vec<u8>, Vec<ChunkId>)>,
+    /// The sealed batch, if it is complete. It counts as one more update.
+    pub(super) batch: Option<Vec<u8>>,
 }
 
 #[derive(Default)]
@@ -93,7 +96,6 @@ impl Reassembler {
         &mut self,
         now: Instant,
         channel: ChannelId,
-        chunk_id: ChunkId,
         fragment: Fragment,
     ) -> Reassembly {
         let key = (channel, fragment.batch_id);
@@ -101,13 +103,12 @@ impl Reassembler {
         let mut batch = self.remove_batch(key).unwrap_or_default();
         batch
             .fragments
-            .extend(has_room.then_some((fragment.index, (chunk_id, fragment.bytes))));
+            .extend(has_room.then_some((fragment.index, fragment.bytes)));
         let mut acknowledged_count = u16::from(batch.has_unacknowledged_update);
         if batch.fragments.len() == usize::from(fragment.count) {
-            let (chunk_ids, slices): (Vec<_>, Vec<_>) = batch.fragments.into_values().unzip();
             return Reassembly {
                 acknowledged_count,
-                batch: Some((slices.concat(), chunk_ids)),
+                batch: Some(Vec::from_iter(batch.fragments.into_values()).concat()),
             };
         }
         batch.has_unacknowledged_update = has_room && fragment.index + 1 < fragment.count;
@@ -122,7 +123,7 @@ impl Reassembler {
     }
 
     pub(super) fn remove_channel(&mut self, channel: ChannelId) {
-        let later = self.batches.range((channel, ChunkId::from_sealed(&[]))..);
+        let later = self.batches.range((channel, BatchId::default())..);
         for key in Vec::from_iter(
             later
                 .map(|(key, _)| *key)

@@ -5,9 +5,11 @@ use std::collections::{BTreeMap, VecDeque};
 use shardfeed_core::{Instant, SeededRng};
 
 use super::channel::{
-    Channel, ChildMessage, Declaration, Host, LinkActivity, Pairing, ParentMessage, PortId, Update,
+    Channel, ChildMessage, Declaration, FillMessage, Host, LinkActivity, Pairing, ParentMessage,
+    PortId, Update,
 };
 use super::circuit::Circuits;
+use super::fill_budget::FillBudget;
 use super::fragments::{Fragment, Reassembler};
 use super::keys::ChannelKey;
 use super::meter::ForwardingMeter;
@@ -16,7 +18,7 @@ use super::outbox::{Class, Outbox};
 use super::progress::ProgressMeter;
 use super::uplink::Uplink;
 use super::wire::{Alias, Frame};
-use super::{ChannelId, ChunkId, DeltaQuery, RepairConfig, Router, RouterEvent, UpdateKind};
+use super::{ChannelId, FillRequest, RepairConfig, Router, RouterEvent, UpdateKind};
 use crate::{LinkId, LinkKind, Priority};
 
 /// A pinned relay acts for many devices, so it may be the target of this many times more repairs.
@@ -28,6 +30,7 @@ pub(super) struct ChannelHost<'a> {
     now: Instant,
     config: RepairConfig,
     is_relay: bool,
+    is_public: bool,
     is_public_store: bool,
     is_congested: bool,
     rng: &'a mut SeededRng,
@@ -41,7 +44,7 @@ pub(super) struct ChannelHost<'a> {
     reassembler: &'a mut Reassembler,
     /// The fragments that the local subscription acknowledges after the operation.
     acknowledged_count: u16,
-    held_bytes: usize,
+    fill_budget: &'a mut FillBudget,
     pairings: Vec<Pairing>,
     deadline: Option<Instant>,
 }
@@ -58,7 +61,13 @@ impl Router {
     }
 
     pub(super) fn evaluate_channels(&mut self) {
-        while let Some(id) = self.channels.poll_due_channel(self.now) {
+        let max_bytes = self.config.repair.max_held_bytes;
+        while let Some(id) = (self
+            .channels
+            .fill_budget
+            .poll_admitted_channel(self.now, max_bytes))
+        .or_else(|| self.channels.poll_due_channel(self.now))
+        {
             self.apply_local_report(id);
             self.run_channel(id, |channel, host| channel.evaluate(host));
             self.queue_report(id);
@@ -70,9 +79,9 @@ impl Router {
         id: ChannelId,
         operation: impl FnOnce(&mut Channel, &mut ChannelHost<'_>),
     ) {
-        let (config, held_bytes) = (self.get_repair_config(), self.channels.count_held_bytes());
+        let config = self.get_repair_config();
         let is_congested = self.is_congested();
-        let Some(entry) = self.channels.get_mut(id) else {
+        let Some((entry, fill_budget)) = self.channels.get_with_budget(id) else {
             return;
         };
         let _span = tracing::debug_span!("channel", id = id.0).entered();
@@ -82,6 +91,7 @@ impl Router {
             now: self.now,
             config,
             is_relay: self.config.is_relay,
+            is_public: entry.name.as_subscription().is_some(),
             is_public_store: self.config.is_relay
                 && (entry.name.as_subscription()).is_some_and(|subscription| {
                     !self.refusals.is_refused_locally(&subscription.topic)
@@ -98,7 +108,7 @@ impl Router {
             events: &mut self.events,
             reassembler: &mut self.reassembler,
             acknowledged_count: 0,
-            held_bytes,
+            fill_budget,
             pairings: Vec::new(),
 
             deadline: None,
@@ -126,29 +136,25 @@ impl Router {
 }
 
 impl ChannelHost<'_> {
-    /// Returns the batch of `update` and its chunk ids, or `None` while it lacks further fragments. The
-    /// batch is empty if its seal is invalid.
-    fn open_update(&mut self, update: Update<'_>) -> Option<(Vec<u8>, Vec<ChunkId>)> {
-        let key = self.key?;
-        let opened = key.open_batch(update.sealed);
+    /// Returns the batch of `update`, or `None` while it lacks further fragments. The batch is empty if its
+    /// seal is invalid.
+    fn open_update(&mut self, update: Update<'_>) -> Option<Vec<u8>> {
+        let (key, sealed) = (self.key?, update.chunk.sealed);
+        let opened = key.open_batch(sealed);
         if opened.is_none()
             && update.kind == UpdateKind::Backlog
-            && let Some(fragment) = Fragment::open(key, update.sealed)
+            && let Some(fragment) = Fragment::open(key, sealed)
         {
-            let chunk_id = ChunkId::from_sealed(update.sealed);
-            let reassembly = self
-                .reassembler
-                .add_fragment(self.now, self.id, chunk_id, fragment);
+            let reassembly = self.reassembler.add_fragment(self.now, self.id, fragment);
             self.acknowledged_count += reassembly.acknowledged_count;
-            let Some((sealed, fragment_ids)) = reassembly.batch else {
+            let Some(sealed) = reassembly.batch else {
                 self.events.push_back(RouterEvent::UpdateFragment {
                     channel: self.id,
-                    byte_count: update.sealed.len(),
+                    byte_count: sealed.len(),
                 });
                 return None;
             };
-            let (batch, chunks) = key.open_batch(&sealed).unwrap_or_default();
-            return Some((batch, [chunks, fragment_ids].concat()));
+            return Some(key.open_batch(&sealed).unwrap_or_default());
         }
         Some(opened.unwrap_or_default())
     }
@@ -156,31 +162,41 @@ impl ChannelHost<'_> {
     fn create_event(&mut self, message: ParentMessage<'_>) -> Option<RouterEvent> {
         let channel = self.id;
         Some(match message {
-            ParentMessage::Update(update) => {
-                let (batch, chunks) = self.open_update(update)?;
+            ParentMessage::Update(update) | ParentMessage::FillUpdate(update) => {
                 let update = super::ReceivedUpdate {
                     link: None,
                     kind: update.kind,
-                    batch,
-                    chunks,
+                    batch: self.open_update(update)?,
                 };
                 RouterEvent::Update { channel, update }
             }
-            // A subscriber exports a delta at once.
-            ParentMessage::DeltaCancel(_) => return None,
             ParentMessage::InStep(_) => RouterEvent::InStep { channel },
             ParentMessage::Offer(byte_count) => RouterEvent::Offer {
                 channel,
                 byte_count: byte_count as usize,
             },
-            ParentMessage::DeltaRequest(request) => RouterEvent::DeltaRequested {
+            ParentMessage::FetchEnd(byte_count) => RouterEvent::FetchEnded {
                 channel,
-                query: DeltaQuery {
-                    id: request.id,
-                    base: request.base,
-                    format: request.format,
+                remaining_bytes: byte_count as usize,
+            },
+            ParentMessage::SummaryRequest { is_retry } => {
+                RouterEvent::SummaryRequested { channel, is_retry }
+            }
+            ParentMessage::Fill(FillMessage::Request {
+                id,
+                format,
+                summary,
+                ..
+            }) => RouterEvent::FillRequested {
+                channel,
+                request: FillRequest {
+                    id,
+                    format,
+                    summary: self.key?.open_batch(summary).unwrap_or_default(),
                 },
             },
+            // A subscriber exports a fill at once, and requests none.
+            ParentMessage::Fill(_) => return None,
         })
     }
 }
@@ -202,6 +218,10 @@ impl Host for ChannelHost<'_> {
         self.is_relay
     }
 
+    fn is_public(&self) -> bool {
+        self.is_public
+    }
+
     fn is_public_store(&self) -> bool {
         self.is_public_store
     }
@@ -213,6 +233,13 @@ impl Host for ChannelHost<'_> {
     fn get_declaration(&self) -> Declaration {
         self.uplink
             .map_or(Declaration::None, |uplink| uplink.get_declaration(self.id))
+    }
+
+    fn has_backhaul_parent(&self) -> bool {
+        let parent = self
+            .uplink
+            .and_then(|uplink| self.neighbours.get(&uplink.link));
+        parent.is_some_and(|parent| parent.kind == LinkKind::Backhaul)
     }
 
     fn get_activity(&self, port: PortId) -> LinkActivity {
@@ -253,8 +280,28 @@ impl Host for ChannelHost<'_> {
         }
     }
 
-    fn has_delta_capacity(&self) -> bool {
-        self.held_bytes < self.config.max_held_bytes / 2
+    fn is_memory_short(&self) -> bool {
+        !self.fill_budget.has_capacity(self.config.max_held_bytes)
+    }
+
+    fn admit_fill(&mut self) -> bool {
+        (self.fill_budget).admit_fill(self.id, self.config.max_held_bytes)
+    }
+
+    fn get_admission_time(&self) -> Instant {
+        self.fill_budget.admitted_at
+    }
+
+    fn is_inbound_busy(&self) -> bool {
+        self.fill_budget.is_busy(self.now)
+    }
+
+    fn record_fill_chunk(&mut self) {
+        self.fill_budget.received_at = self.now;
+    }
+
+    fn record_fill_size(&mut self, byte_count: usize) {
+        self.fill_budget.record_fill_size(byte_count);
     }
 
     fn can_forward(&self) -> bool {

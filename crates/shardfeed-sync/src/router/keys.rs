@@ -1,4 +1,4 @@
-//! What a subscriber derives from a channel's key: tag, digests, proofs and sealed batches.
+//! What a subscriber derives from a channel's key: tag, digests, labels, proofs and sealed batches.
 
 use curve25519_dalek::constants::RISTRETTO_BASEPOINT_POINT;
 use curve25519_dalek::ristretto::{CompressedRistretto, RistrettoPoint};
@@ -7,9 +7,9 @@ use curve25519_dalek::traits::VartimeMultiscalarMul;
 use serde::{Deserialize, Serialize};
 use shardfeed_core::codec::{Reader, encode_value, write_bytes};
 use shardfeed_core::crypto::{compute_hash, open_deterministic, seal_deterministic};
-use shardfeed_core::{Hash, Secret, SeededRng, Subscription};
+use shardfeed_core::{Hash, LogId, Secret, SeededRng, Subscription};
 
-use super::channel::{ChunkId, Digest};
+use super::channel::{Digest, Label};
 use super::limits::MAX_UPDATE_BYTES;
 use super::wire::truncate_hash;
 use super::{ChannelSpec, StateId};
@@ -90,6 +90,15 @@ impl ChannelKey {
         truncate_hash(self.0.compute_mac("channel digest", &state.0))
     }
 
+    /// Concatenates the labels of `heads`, which are log ids with sequences.
+    pub(super) fn compute_labels(&self, heads: &[(LogId, u64)]) -> Vec<u8> {
+        let compute_label = |(log_id, sequence): &(LogId, u64)| -> Label {
+            let input = [&log_id.0[..], &sequence.to_le_bytes()].concat();
+            truncate_hash(self.0.compute_mac("channel label", &input))
+        };
+        heads.iter().flat_map(compute_label).collect()
+    }
+
     /// Computes the token that opens a direct circuit on the link named by `binding`.
     pub(super) fn compute_direct_token(&self, binding: &Hash) -> [u8; 16] {
         truncate_hash(self.0.compute_mac("channel direct token", &binding.0))
@@ -120,13 +129,10 @@ impl ChannelKey {
         self.0.derive_secret("channel circuit key", &[])
     }
 
-    /// Seals `batch` with the ids of the chunks that it completes. With `is_padded` it grows by at most 64 bytes or an eighth of its length.
-    pub(super) fn seal_batch(&self, batch: &[u8], chunks: &[ChunkId], is_padded: bool) -> Vec<u8> {
+    /// Seals `batch`. With `is_padded` it grows by at most 64 bytes or an eighth of its length.
+    pub(super) fn seal_batch(&self, batch: &[u8], is_padded: bool) -> Vec<u8> {
         let mut padded = Vec::new();
         write_bytes(&mut padded, batch);
-        if !chunks.is_empty() {
-            padded.extend(encode_value(chunks));
-        }
         if is_padded {
             let step = (padded.len().next_power_of_two() / 16).max(MIN_PADDING_STEP);
             padded.resize(padded.len().next_multiple_of(step), 0);
@@ -134,14 +140,10 @@ impl ChannelKey {
         seal_deterministic(&self.derive_batch_key(), &[], &padded)
     }
 
-    /// Returns the batch, and the ids of its own chunk and of those that it completes.
-    pub(super) fn open_batch(&self, sealed: &[u8]) -> Option<(Vec<u8>, Vec<ChunkId>)> {
+    pub(super) fn open_batch(&self, sealed: &[u8]) -> Option<Vec<u8>> {
         let padded = open_deterministic(&self.derive_batch_key(), &[], sealed).ok()?;
-        let mut reader = Reader::new(&padded);
-        let batch = reader.read_bytes("batch length", MAX_UPDATE_BYTES).ok()?;
-        let mut chunks: Vec<_> = postcard::from_bytes(reader.read_remaining()).unwrap_or_default();
-        chunks.push(ChunkId::from_sealed(sealed));
-        Some((batch.into(), chunks))
+        let batch = Reader::new(&padded).read_bytes("batch length", MAX_UPDATE_BYTES);
+        batch.ok().map(Vec::from)
     }
 
     pub(super) fn seal_fragment(&self, fragment: &[u8]) -> Vec<u8> {

@@ -1,15 +1,15 @@
 //! Limits on what neighbours can make a router hold or send.
 
-/// The largest batch in an update or in one part of a delta.
+/// The largest batch in a chunk.
 pub const MAX_UPDATE_BYTES: usize = 160 * 1024;
 
-/// The largest delta that a subscriber exports. A greater difference takes a circuit.
-pub const MAX_DELTA_BYTES: usize = 512 * 1024;
-/// The most deltas of one channel at a time. Ports with further bases take circuits.
-pub(super) const MAX_DELTAS_PER_CHANNEL: usize = 64;
+/// The largest fill that a subscriber exports. A greater difference takes a circuit.
+pub const MAX_FILL_BYTES: usize = 8 << 20;
+/// The most fills of one channel at a time. Ports with further bases wait.
+pub(super) const MAX_FILLS_PER_CHANNEL: usize = 64;
 
-/// The most chunks that a subscriber names at once.
-pub const MAX_HELD_CHUNKS: usize = 512;
+/// The most labels that are kept for a port. It is sent the chunks with further ones again.
+pub(super) const MAX_HELD_LABELS: usize = 32 * 1024;
 
 /// The greatest depth of the spanning tree.
 pub(super) const MAX_TREE_DEPTH: u8 = 64;

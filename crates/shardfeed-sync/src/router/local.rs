@@ -2,13 +2,13 @@
 
 use std::collections::VecDeque;
 
-use shardfeed_core::Instant;
+use shardfeed_core::{Instant, LogId};
 
-use super::channel::{ChildMessage, PortId, Report, Update};
+use super::channel::{ChildMessage, Chunk, FillMessage, PortId, Report, Update};
 use super::fragments::split_batch;
 use super::keys::{ChannelKey, NamedChannel};
 use super::limits::MAX_UPDATE_BYTES;
-use super::{ChannelId, ChunkId, DeltaFormat, DeltaQuery, Demand, Router, StateId, UpdateKind};
+use super::{BatchFormat, ChannelId, Demand, FillOutcome, Router, StateId, UpdateKind};
 use crate::{CircuitId, LinkId};
 
 pub(super) struct LocalSubscription {
@@ -75,19 +75,19 @@ impl Router {
         self.modify_local(now, channel, |local| {
             let report = local.report.get_or_insert_default();
             report.digest = local.key.compute_digest(state);
-            if report.format == DeltaFormat::Unsupported {
+            if report.format == BatchFormat::Unsupported {
                 report.base = report.digest;
             }
         });
     }
 
-    /// Sets the state in which the local copy was last in step, and the deltas that it can import.
+    /// Sets the state in which the local copy was last in step, and the batches that it can import.
     pub fn set_base(
         &mut self,
         now: Instant,
         channel: ChannelId,
         base: StateId,
-        format: DeltaFormat,
+        format: BatchFormat,
     ) {
         let Some(base) = self
             .channels
@@ -107,11 +107,34 @@ impl Router {
         self.modify_report(now, channel, |report| report.demand = demand);
     }
 
-    /// Names the chunks that the state includes beyond the base, so that they are not sent again.
-    pub fn report_chunks(&mut self, now: Instant, channel: ChannelId, chunks: Vec<ChunkId>) {
+    /// Asks for about `max_bytes` of an offered backlog, except the chunks whose runs all end in `held`.
+    /// That lists the log id and sequence of each entry beyond the base. With 0, only the answer comes.
+    pub fn request_fetch(
+        &mut self,
+        now: Instant,
+        channel: ChannelId,
+        max_bytes: u32,
+        held: &[(LogId, u64)],
+    ) {
         self.now = now;
         self.apply_local_report(channel);
-        self.send_local_message(channel, ChildMessage::Have(chunks));
+        if let Some(key) = self.channels.get_key(channel) {
+            let held_labels = &key.compute_labels(held);
+            let message = ChildMessage::Fetch {
+                max_bytes,
+                held_labels,
+            };
+            self.send_local_message(channel, message);
+        }
+    }
+
+    /// Asks for previews of the chunks with a run that ends in `missing`, best effort.
+    pub fn request_gap(&mut self, now: Instant, channel: ChannelId, missing: &[(LogId, u64)]) {
+        self.now = now;
+        if let Some(key) = self.channels.get_key(channel) {
+            let labels = key.compute_labels(missing);
+            self.send_local_message(channel, ChildMessage::FetchGap(&labels));
+        }
     }
 
     /// Postpones deliveries and repairs while a neighbour is responsible for fetching the channel.
@@ -146,12 +169,14 @@ impl Router {
     }
 
     /// Sends a batch of at most [`MAX_UPDATE_BYTES`] to the other subscribers of a private channel.
+    /// `heads` has the log id and last sequence of each run in it.
     pub fn publish_update(
         &mut self,
         now: Instant,
         channel: ChannelId,
         kind: UpdateKind,
         batch: &[u8],
+        heads: &[(LogId, u64)],
     ) {
         self.now = now;
         self.apply_local_report(channel);
@@ -161,16 +186,17 @@ impl Router {
             .filter(|_| batch.len() <= MAX_UPDATE_BYTES)
         {
             let updates = match kind {
-                UpdateKind::Backlog => split_batch(key, key.seal_batch(batch, &[], false)),
-                UpdateKind::Live | UpdateKind::Preview => vec![key.seal_batch(batch, &[], true)],
+                UpdateKind::Backlog => split_batch(key, key.seal_batch(batch, false)),
+                UpdateKind::Live | UpdateKind::Preview => vec![key.seal_batch(batch, true)],
             };
+            let labels = &key.compute_labels(heads);
             for sealed in &updates {
                 self.send_local_message(
                     channel,
                     ChildMessage::Update(Update {
                         kind,
                         hop_count: 0,
-                        sealed,
+                        chunk: Chunk { labels, sealed },
                     }),
                 );
                 if kind != UpdateKind::Preview {
@@ -224,34 +250,54 @@ impl Router {
         }
     }
 
-    /// Whether `query` asks for the changes since `state`.
-    pub fn is_delta_base(&self, channel: ChannelId, query: DeltaQuery, state: StateId) -> bool {
-        (self.channels.get_key(channel)).is_some_and(|key| key.compute_digest(state) == query.base)
-    }
-
-    /// Answers `query` with batches of at most [`MAX_UPDATE_BYTES`], or refuses it with `None`.
-    /// The batches include the contents of `chunks`.
-    pub fn send_delta(
+    /// Describes the heads of the state `base` in at most [`MAX_UPDATE_BYTES`]. Only subscribers can read it.
+    pub fn send_summary(
         &mut self,
         now: Instant,
         channel: ChannelId,
-        query: DeltaQuery,
-        batches: Option<&[Vec<u8>]>,
-        chunks: &[ChunkId],
+        base: StateId,
+        summary: &[u8],
     ) {
         self.now = now;
-        let id = query.id;
-        let mut remaining = batches.unwrap_or_default();
-        while let Some(batch) = remaining.split_off_first() {
-            if let Some(key) = self.channels.get_key(channel) {
-                let chunks = if remaining.is_empty() { chunks } else { &[] };
-                for sealed in &split_batch(key, key.seal_batch(batch, chunks, false)) {
-                    self.send_local_message(channel, ChildMessage::DeltaPart { id, sealed });
-                }
+        self.apply_local_report(channel);
+        if let Some(key) = self.channels.get_key(channel) {
+            let base = key.compute_digest(base);
+            let sealed = (summary.len() <= MAX_UPDATE_BYTES).then(|| key.seal_batch(summary, true));
+            let sealed = &sealed.unwrap_or_default();
+            self.send_local_message(channel, ChildMessage::Summary { base, sealed });
+        }
+    }
+
+    /// Adds a batch to the fill `id`. The other arguments are those of [`Self::publish_update`].
+    pub fn send_fill_chunk(
+        &mut self,
+        now: Instant,
+        channel: ChannelId,
+        id: u8,
+        batch: &[u8],
+        heads: &[(LogId, u64)],
+    ) {
+        self.now = now;
+        if batch.len() > MAX_UPDATE_BYTES {
+            return self.end_fill(now, channel, id, FillOutcome::Refused);
+        }
+        if let Some(key) = self.channels.get_key(channel) {
+            let labels = &key.compute_labels(heads);
+            for sealed in &split_batch(key, key.seal_batch(batch, false)) {
+                let chunk = Chunk { labels, sealed };
+                let message = ChildMessage::Fill(FillMessage::Chunk { id, chunk });
+                self.send_local_message(channel, message);
             }
         }
-        let is_complete = batches.is_some();
-        self.send_local_message(channel, ChildMessage::DeltaEnd { id, is_complete });
+    }
+
+    /// Ends the fill `id`.
+    pub fn end_fill(&mut self, now: Instant, channel: ChannelId, id: u8, outcome: FillOutcome) {
+        self.now = now;
+        self.send_local_message(
+            channel,
+            ChildMessage::Fill(FillMessage::End { id, outcome }),
+        );
     }
 
     /// Gives the channel the local subscription's report.

@@ -1,7 +1,7 @@
 //! Forwarding: the spanning tree, channels and circuits.
 //!
 //! Nodes form a spanning tree. Each one declares to its parent the channels that have subscribers
-//! in its subtree, and reports what they hold. Forwarders pass sealed updates and deltas to the
+//! in its subtree, and reports what they hold. Forwarders pass sealed chunks to the
 //! subscribers that lack them. Where digests still differ, they splice a circuit between two
 //! subscribers, which sync end to end.
 
@@ -10,6 +10,7 @@ mod circuit;
 mod config;
 mod congestion;
 mod credit;
+mod fill_budget;
 mod fragments;
 mod host;
 mod interest;
@@ -47,13 +48,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use shardfeed_core::{Instant, SeededRng, Subscription, Topic};
 
 use crate::{BytesByCause, LinkId, Locality, PeerInfo, Priority};
-pub use channel::{ChunkId, DeltaFormat, Demand, UpdateKind};
+pub use channel::{BatchFormat, Demand, FillOutcome, UpdateKind};
 use circuit::Circuits;
 pub use config::RepairConfig;
 pub use credit::{DemandClass, Direction};
 pub use keys::NamedChannel;
 pub use lan::{ClaimConfig, ClaimEvent, ClaimRequest, Claimant, MAX_SHARED_BYTES, SharedChanges};
-pub use limits::{MAX_DELTA_BYTES, MAX_HELD_CHUNKS, MAX_UPDATE_BYTES};
+pub use limits::{MAX_FILL_BYTES, MAX_UPDATE_BYTES};
 use meter::ForwardingMeter;
 pub use meter::OVERDRAFT_BYTES;
 use neighbour::Neighbour;
@@ -64,7 +65,7 @@ use table::ChannelTable;
 use topology::Topology;
 use tunnel::Tunnel;
 pub use types::{
-    ChannelId, ChannelSpec, CloseReason, DeltaQuery, ReceivedUpdate, RouterConfig, RouterError,
+    ChannelId, ChannelSpec, CloseReason, FillRequest, ReceivedUpdate, RouterConfig, RouterError,
     RouterEvent, RouterStatus, StateId,
 };
 use uplink::Uplinks;

@@ -8,6 +8,7 @@ use shardfeed_core::{Instant, Selection, Subscription, Topic};
 
 use super::ChannelId;
 use super::channel::{Channel, Pairing};
+use super::fill_budget::FillBudget;
 use super::keys::{ChannelKey, ChannelName};
 use super::local::LocalSubscription;
 use crate::LinkId;
@@ -33,6 +34,7 @@ pub(super) struct ChannelEntry {
     /// Whether `evaluation_at` is a turn among the large channels, and cannot be brought forward.
     has_turn: bool,
     held_bytes: usize,
+    open_fill_count: usize,
 }
 
 impl ChannelEntry {
@@ -56,7 +58,7 @@ pub(super) struct ChannelTable {
     next_turn_at: Instant,
     /// The channels that hold sealed data, by its size.
     holders: BTreeSet<(usize, ChannelId)>,
-    held_bytes: usize,
+    pub(super) fill_budget: FillBudget,
 }
 
 impl Index<ChannelId> for ChannelTable {
@@ -73,7 +75,7 @@ impl ChannelTable {
     }
 
     pub(super) fn count_held_bytes(&self) -> usize {
-        self.held_bytes
+        self.fill_budget.held_bytes
     }
 
     pub(super) fn get(&self, id: ChannelId) -> Option<&ChannelEntry> {
@@ -82,6 +84,13 @@ impl ChannelTable {
 
     pub(super) fn get_mut(&mut self, id: ChannelId) -> Option<&mut ChannelEntry> {
         self.entries.get_mut(&id).map(Box::as_mut)
+    }
+
+    pub(super) fn get_with_budget(
+        &mut self,
+        id: ChannelId,
+    ) -> Option<(&mut ChannelEntry, &mut FillBudget)> {
+        Some((self.entries.get_mut(&id)?, &mut self.fill_budget))
     }
 
     /// Returns the key of a local subscription.
@@ -128,6 +137,7 @@ impl ChannelTable {
                 evaluation_at: None,
                 has_turn: false,
                 held_bytes: 0,
+                open_fill_count: 0,
             })
         });
         (id, entry)
@@ -137,7 +147,8 @@ impl ChannelTable {
         if let Some(entry) = self.entries.remove(&id) {
             self.ids.remove(&entry.name);
             self.holders.remove(&(entry.held_bytes, id));
-            self.held_bytes -= entry.held_bytes;
+            self.fill_budget.held_bytes -= entry.held_bytes;
+            self.fill_budget.open_count -= entry.open_fill_count;
             if let Some(deadline) = entry.evaluation_at {
                 self.evaluations.remove(&(deadline, id));
             }
@@ -156,7 +167,7 @@ impl ChannelTable {
             *id
         }));
         for id in &ids {
-            if self[*id].held_bytes > 0 {
+            if self[*id].held_bytes + self[*id].open_fill_count > 0 {
                 self.request_evaluation(now, *id);
             }
         }
@@ -231,26 +242,29 @@ impl ChannelTable {
         }
     }
 
-    /// Recounts a channel's sealed data. Above `max_bytes` in all, the channels with the most lose theirs.
+    /// Recounts a channel's sealed data and open fills. Above `max_bytes` in all, the channels with the most lose theirs.
     pub(super) fn update_held_bytes(&mut self, now: Instant, id: ChannelId, max_bytes: usize) {
         let Some(entry) = self.entries.get_mut(&id) else {
             return;
         };
+        self.fill_budget.open_count -= entry.open_fill_count;
+        entry.open_fill_count = entry.state.count_open_fills();
+        self.fill_budget.open_count += entry.open_fill_count;
         let byte_count = entry.state.count_held_bytes();
         let previous = std::mem::replace(&mut entry.held_bytes, byte_count);
         if previous != byte_count {
             self.holders.remove(&(previous, id));
             self.holders
                 .extend((byte_count > 0).then_some((byte_count, id)));
-            self.held_bytes = self.held_bytes - previous + byte_count;
+            self.fill_budget.held_bytes = self.fill_budget.held_bytes - previous + byte_count;
         }
-        while self.held_bytes > max_bytes
+        while self.fill_budget.held_bytes > max_bytes
             && let Some((byte_count, id)) = self.holders.pop_last()
             && let Some(entry) = self.entries.get_mut(&id)
         {
             entry.state.evict_data();
             entry.held_bytes = 0;
-            self.held_bytes -= byte_count;
+            self.fill_budget.held_bytes -= byte_count;
             self.request_evaluation(now, id);
         }
     }

@@ -3,7 +3,7 @@
 use shardfeed_core::codec::DecodeError;
 use shardfeed_core::{Hash, PeerKey, Secret, Subscription};
 
-use super::{DeltaFormat, RepairConfig, UpdateKind};
+use super::{BatchFormat, RepairConfig, UpdateKind};
 use crate::{CircuitId, LinkId, PeerInfo, Role};
 
 /// What a router knows about its own node.
@@ -43,12 +43,14 @@ impl From<Hash> for StateId {
 }
 
 /// A request for the entries that a subscriber in an earlier state lacks.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct DeltaQuery {
-    pub(super) id: u8,
-    pub(super) base: super::channel::Digest,
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct FillRequest {
+    /// Names the fill in `send_fill_chunk` and `end_fill`.
+    pub id: u8,
     /// What the receivers can import.
-    pub format: DeltaFormat,
+    pub format: BatchFormat,
+    /// What that subscriber passed to `send_summary`; empty if the seal was invalid.
+    pub summary: Vec<u8>,
 }
 
 /// An opened update.
@@ -60,8 +62,6 @@ pub struct ReceivedUpdate {
     pub kind: UpdateKind,
     /// The plaintext; empty if the seal was invalid.
     pub batch: Vec<u8>,
-    /// The chunks that this node holds once it has stored the batch.
-    pub chunks: Vec<super::ChunkId>,
 }
 
 /// How a circuit ended.
@@ -133,19 +133,33 @@ pub enum RouterEvent {
         /// The local subscription.
         channel: ChannelId,
     },
-    /// A relay holds updates until this node demands them.
+    /// A relay holds a backlog until this node calls `request_fetch`.
     Offer {
         /// The local subscription.
         channel: ChannelId,
         /// About how large they are.
         byte_count: usize,
     },
-    /// The owner must answer with `send_delta`.
-    DeltaRequested {
+    /// A fetch has ended before the end of the backlog. The last fetch ends with [`Self::InStep`].
+    FetchEnded {
+        /// The local subscription.
+        channel: ChannelId,
+        /// About how large the rest is.
+        remaining_bytes: usize,
+    },
+    /// The owner must answer with `send_summary`.
+    SummaryRequested {
+        /// The local subscription.
+        channel: ChannelId,
+        /// Whether a source could not decode the last summary, so that this one must list every head.
+        is_retry: bool,
+    },
+    /// The owner must answer with `send_fill_chunk` and `end_fill`.
+    FillRequested {
         /// The local subscription.
         channel: ChannelId,
         /// The request.
-        query: DeltaQuery,
+        request: FillRequest,
     },
     /// The parent has changed. Updates that were published and not confirmed may have been lost.
     ParentChanged,
@@ -206,7 +220,7 @@ pub struct RouterStatus {
     pub channel_count: usize,
     /// The circuits that end at or pass through this node.
     pub circuit_count: usize,
-    /// The sealed updates and deltas that wait for delivery.
+    /// The sealed chunks that wait for delivery.
     pub held_bytes: usize,
     /// The circuit bytes that wait for a link.
     pub queued_bytes: usize,

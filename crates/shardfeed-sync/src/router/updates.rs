@@ -2,17 +2,37 @@
 
 use shardfeed_core::Instant;
 
-use super::channel::{ChildMessage, ParentMessage, PortId, PortKind, Update};
+use super::channel::{ChildMessage, Chunk, FillMessage, ParentMessage, PortId, PortKind, Update};
 use super::limits::{MAX_HOP_COUNT, MAX_UPDATE_BYTES};
+use super::neighbour::Neighbour;
 use super::resume::TableChange;
 use super::wire::{Alias, Frame};
-use super::{ChannelId, Router, RouterEvent, UpdateKind};
+use super::{ChannelId, FillOutcome, Router, RouterEvent, UpdateKind};
 use crate::{LinkId, Priority};
 
-/// The largest batch with its length, padding and tag.
-const MAX_SEALED_BYTES: usize = MAX_UPDATE_BYTES + MAX_UPDATE_BYTES / 4;
+/// The largest batch with its length, padding, tag and labels.
+const MAX_CHUNK_BYTES: usize = MAX_UPDATE_BYTES + MAX_UPDATE_BYTES / 4;
 /// What a smaller update counts against the sender's rate.
 const MIN_CHARGED_BYTES: usize = 64;
+
+/// Whether `neighbour` may send a message with `byte_count` bytes of chunks or labels; if so, counts them.
+fn admit_bytes(neighbour: &mut Neighbour, now: Instant, byte_count: usize) -> bool {
+    let is_admitted = byte_count <= MAX_CHUNK_BYTES
+        && (neighbour.is_trusted() || neighbour.update_tokens.has_tokens(now));
+    if is_admitted {
+        let charged_bytes = byte_count.max(MIN_CHARGED_BYTES) as u64;
+        neighbour.update_tokens.consume_tokens(now, charged_bytes);
+    }
+    is_admitted
+}
+
+fn is_oversized(message: &FillMessage<'_>) -> bool {
+    match message {
+        FillMessage::Request { summary, .. } => summary.len() > MAX_CHUNK_BYTES,
+        FillMessage::Chunk { chunk, .. } => chunk.count_bytes() > MAX_CHUNK_BYTES,
+        FillMessage::End { .. } | FillMessage::Cancel { .. } => false,
+    }
+}
 
 impl Router {
     pub(super) fn handle_child_message(
@@ -40,25 +60,38 @@ impl Router {
                 self.schedule_save(link, TableChange::Reports);
             }
             ChildMessage::Update(update) => {
-                let is_allowed = neighbour.is_trusted() || neighbour.update_tokens.has_tokens(now);
-                if is_allowed && update.sealed.len() <= MAX_SEALED_BYTES {
-                    let byte_count = update.sealed.len().max(MIN_CHARGED_BYTES);
-                    neighbour
-                        .update_tokens
-                        .consume_tokens(now, byte_count as u64);
-                } else {
+                if !admit_bytes(neighbour, now, update.chunk.count_bytes()) {
                     // It still counts, so that the child's reports stay comparable.
-                    update.sealed = &[];
+                    update.chunk = Chunk::default();
                 }
                 if self.channels[id].name.as_subscription().is_some() {
                     return self.handle_public_update(link, id, *update);
                 }
             }
-            ChildMessage::Have(_) => {}
-            ChildMessage::DeltaPart { sealed, .. } if sealed.len() > MAX_SEALED_BYTES => return,
-            ChildMessage::DeltaPart { .. } | ChildMessage::DeltaEnd { .. } => {
+            ChildMessage::Fetch {
+                held_labels: labels,
+                ..
+            }
+            | ChildMessage::FetchGap(labels) => {
+                if !labels.is_empty() && !admit_bytes(neighbour, now, labels.len()) {
+                    *labels = &[];
+                }
+            }
+            ChildMessage::Summary { sealed, .. } if sealed.len() > MAX_CHUNK_BYTES => return,
+            ChildMessage::Summary { .. } => {}
+            // A device waits for credit, and gets its backlog by `Fetch`.
+            ChildMessage::Fill(FillMessage::Request { id, .. }) if !neighbour.is_trusted() => {
+                let message = ParentMessage::Fill(FillMessage::End {
+                    id: *id,
+                    outcome: FillOutcome::Refused,
+                });
+                return (self.outbox).send_control(link, &Frame::Down { alias, message });
+            }
+            ChildMessage::Fill(message) if is_oversized(message) => return,
+            ChildMessage::Fill(FillMessage::Chunk { .. } | FillMessage::End { .. }) => {
                 neighbour.active_at = now
             }
+            ChildMessage::Fill(_) => {}
         }
         self.modify_channel(id, |channel, host| {
             channel.handle_child_message(port, message, host)
@@ -76,8 +109,15 @@ impl Router {
         };
         let is_public =
             (self.channels.get(id)).is_some_and(|entry| entry.name.as_subscription().is_some());
+        if let ParentMessage::Fill(FillMessage::Chunk { .. } | FillMessage::End { .. })
+        | ParentMessage::FillUpdate(_) = message
+        {
+            self.get_neighbour_mut(link).active_at = self.now;
+        }
         match message {
-            ParentMessage::Update(update) if update.sealed.len() > MAX_SEALED_BYTES => {}
+            ParentMessage::Update(update) | ParentMessage::FillUpdate(update)
+                if update.chunk.count_bytes() > MAX_CHUNK_BYTES => {}
+            ParentMessage::Fill(message) if is_oversized(&message) => {}
             ParentMessage::Update(update) if is_public => {
                 self.handle_public_update(link, id, update)
             }
@@ -109,7 +149,7 @@ impl Router {
             .get_key(channel)
             .filter(|_| batch.len() <= MAX_UPDATE_BYTES)
         {
-            let sealed = &key.seal_batch(batch, &[], false);
+            let sealed = &key.seal_batch(batch, false);
             for link in self.list_receivers(channel, source) {
                 self.send_public_update(link, channel, 0, sealed);
             }
@@ -129,14 +169,13 @@ impl Router {
     fn handle_public_update(&mut self, link: LinkId, channel: ChannelId, update: Update<'_>) {
         if let Some(key) = self.channels.get_key(channel) {
             let event = key
-                .open_batch(update.sealed)
-                .map(|(batch, chunks)| RouterEvent::Update {
+                .open_batch(update.chunk.sealed)
+                .map(|batch| RouterEvent::Update {
                     channel,
                     update: super::ReceivedUpdate {
                         link: Some(link),
                         kind: UpdateKind::Preview,
                         batch,
-                        chunks,
                     },
                 });
             self.events.extend(event);
@@ -146,12 +185,17 @@ impl Router {
         }
         for receiver in self.list_receivers(channel, Some(link)) {
             if update.hop_count < MAX_HOP_COUNT
-                && !update.sealed.is_empty()
+                && !update.chunk.sealed.is_empty()
                 && self
                     .meter
-                    .admit_multicast_bytes(self.now, update.sealed.len())
+                    .admit_multicast_bytes(self.now, update.chunk.sealed.len())
             {
-                self.send_public_update(receiver, channel, update.hop_count + 1, update.sealed);
+                self.send_public_update(
+                    receiver,
+                    channel,
+                    update.hop_count + 1,
+                    update.chunk.sealed,
+                );
             }
         }
     }
@@ -182,7 +226,10 @@ impl Router {
         let update = Update {
             kind: UpdateKind::Preview,
             hop_count,
-            sealed,
+            chunk: Chunk {
+                labels: &[],
+                sealed,
+            },
         };
         let frame = match self.channels[id].state.get_alias(PortId::Link(link)) {
             Some(alias) => Some(Frame::Down {

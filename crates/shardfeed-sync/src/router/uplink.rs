@@ -256,8 +256,7 @@ impl Router {
             return;
         };
         let sent_report = (uplink.declarations.get(&id)).map(|declaration| declaration.sent_report);
-        let has_chunks = (self.channels.get(id)).is_some_and(|entry| entry.state.has_held_chunks());
-        if sent_report != report.map(Some) || has_chunks {
+        if sent_report != report.map(Some) {
             uplink.modified.insert(id);
             let interval = self.config.repair.report_interval;
             uplink.schedule_flush(uplink.flushed_at.map_or(self.now, |time| time + interval));
@@ -283,26 +282,9 @@ impl Router {
             let (link, modified) = (uplink.link, std::mem::take(&mut uplink.modified));
             let undeclared: Vec<_> = modified
                 .into_iter()
-                .filter_map(|id| {
-                    let tag = self.flush_channel(link, id);
-                    self.flush_held_chunks(link, id);
-                    Some((id, tag?))
-                })
+                .filter_map(|id| Some((id, self.flush_channel(link, id)?)))
                 .collect();
             self.declare_private_channels(link, &undeclared);
-        }
-    }
-
-    fn flush_held_chunks(&mut self, link: LinkId, id: ChannelId) {
-        if let Some(uplink) = self.uplinks.get_mut(link)
-            && uplink.get_declaration(id) == channel::Declaration::Declared(link)
-            && let Some(alias) = uplink.get_alias(id)
-            && let Some(chunks) =
-                (self.channels.get_mut(id)).and_then(|entry| entry.state.take_held_chunks())
-        {
-            let message = ChildMessage::Have(chunks);
-            self.outbox
-                .send_control(link, &Frame::Up { alias, message });
         }
     }
 

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use shardfeed_core::codec::DecodeError;
 use shardfeed_core::{Hash, Selection, Subscription};
 
-use super::channel::{ChildMessage, Digest, ParentMessage, PartnerChoice, UpdateKind};
+use super::channel::{ChildMessage, Digest, FillMessage, ParentMessage, PartnerChoice, UpdateKind};
 use super::credit::{CreditSignal, Direction};
 use super::keys::{Possession, Tag};
 use super::lan::{ClaimSignal, LanRoute, Token};
@@ -152,7 +152,9 @@ impl<'a> Frame<'a> {
     /// Whether the receiver replies with `Received`. The answer itself may come from far away.
     pub(super) fn is_request(&self) -> bool {
         match self {
-            Self::Down { message, .. } => matches!(message, ParentMessage::DeltaRequest(_)),
+            Self::Down { message, .. } => {
+                matches!(message, ParentMessage::Fill(FillMessage::Request { .. }))
+            }
             Self::Open { request, .. } => {
                 matches!(request.destination, Destination::Subtree { .. })
             }
@@ -174,7 +176,11 @@ impl<'a> Frame<'a> {
                 UpdateKind::Live | UpdateKind::Preview => ByteCause::Pushes,
             },
             Self::Up {
-                message: ChildMessage::DeltaPart { .. },
+                message: ChildMessage::Fill(FillMessage::Chunk { .. }),
+                ..
+            }
+            | Self::Down {
+                message: ParentMessage::FillUpdate(_),
                 ..
             } => ByteCause::Deltas,
             Self::Open { .. } | Self::Circuit { .. } => ByteCause::Circuits,

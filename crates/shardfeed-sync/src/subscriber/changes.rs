@@ -1,14 +1,17 @@
-//! Exports what a replica has stored after a position: a delta, or the reply to a claim.
+//! Exports what a subscriber publishes, and the reply to a claim.
 
 use shardfeed_core::Subscription;
-use shardfeed_core::replica::{LogRequest, Replica, ReplicaError};
+use shardfeed_core::replica::{ExportedChunk, LogRequest, Replica, ReplicaError};
 
 use crate::router::MAX_UPDATE_BYTES;
 
 /// No entry is smaller, so changes with too many entries are refused before they are exported.
 const MIN_ENTRY_BYTES: u64 = 64;
 
-pub(super) type Batches = Vec<Vec<u8>>;
+/// The size of a backlog's chunks. One that has anything new for a subscriber is sent whole.
+pub(super) const CHUNK_BYTES: usize = 2 * 1024;
+/// Larger writes are left to fills and repairs.
+pub(super) const MAX_PUBLISHED_BYTES: usize = 512 * 1024;
 
 /// How to encode entries.
 #[derive(Clone, Copy)]
@@ -26,18 +29,18 @@ impl Encoding {
         replica: &mut dyn Replica,
         subscription: &Subscription,
         requests: Vec<LogRequest>,
-    ) -> Result<Option<Batches>, ReplicaError> {
+    ) -> Result<Option<Vec<ExportedChunk>>, ReplicaError> {
         let mut export = replica.start_export(subscription, requests, false)?;
         export.is_packed = self.is_packed && replica.has_read_key(&subscription.topic);
-        let (mut batches, mut byte_count) = (Vec::new(), 0);
-        while let Some(batch) = replica.export_batch(&mut export, self.batch_bytes)? {
-            byte_count += batch.len();
-            if byte_count > self.max_bytes || batch.len() > MAX_UPDATE_BYTES {
+        let (mut chunks, mut byte_count) = (Vec::new(), 0);
+        while let Some(chunk) = replica.export_chunk(&mut export, self.batch_bytes)? {
+            byte_count += chunk.batch.len();
+            if byte_count > self.max_bytes || chunk.batch.len() > MAX_UPDATE_BYTES {
                 return Ok(None);
             }
-            batches.push(batch);
+            chunks.push(chunk);
         }
-        Ok(Some(batches))
+        Ok(Some(chunks))
     }
 
     /// Like [`Self::export_logs`], for everything that arrived after `position`.
@@ -46,7 +49,7 @@ impl Encoding {
         replica: &mut dyn Replica,
         subscription: &Subscription,
         position: u64,
-    ) -> Result<Option<Batches>, ReplicaError> {
+    ) -> Result<Option<Vec<ExportedChunk>>, ReplicaError> {
         let changes = replica.list_changed_heads(subscription, position)?;
         // The sequences of a user's other heads are ranks, not lengths.
         let entry_counts =

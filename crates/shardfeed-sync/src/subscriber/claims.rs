@@ -6,7 +6,7 @@ use shardfeed_core::replica::{Origin, Replica, ReplicaError, get_fingerprint_wei
 use super::changes::Encoding;
 use super::{Context, Deferred, Subscribers, log_failure};
 use crate::router::{
-    ChannelId, ClaimEvent, ClaimRequest, Claimant, MAX_SHARED_BYTES, SharedChanges,
+    ChannelId, ClaimEvent, ClaimRequest, Claimant, DemandClass, MAX_SHARED_BYTES, SharedChanges,
 };
 use crate::session::SessionId;
 
@@ -27,7 +27,7 @@ impl From<SessionId> for Claimant {
 
 impl Context<'_> {
     /// Claims `channel`. The other phones get what arrives after `position`, or from now on without one.
-    pub fn request_claim(
+    pub(super) fn request_claim(
         &mut self,
         channel: ChannelId,
         claimant: Claimant,
@@ -45,6 +45,36 @@ impl Context<'_> {
 }
 
 impl Subscribers {
+    /// Claims `channel` for a pull of about `byte_count` bytes in `session`.
+    pub fn request_fetch_lease(
+        &mut self,
+        context: &mut Context<'_>,
+        channel: ChannelId,
+        session: SessionId,
+        byte_count: usize,
+    ) {
+        context.request_claim(channel, session.into(), byte_count, None);
+        if (self.groups.get(&channel)).is_some_and(|group| group.is_urgent()) {
+            context.router.set_claim_class(channel, DemandClass::Urgent);
+        }
+        if !self.is_fetching(channel) {
+            self.meter.set_backlog(context.now, channel, byte_count);
+        }
+    }
+
+    /// Ends what [`Self::request_fetch_lease`] began.
+    pub fn release_fetch_lease(
+        &mut self,
+        context: &mut Context<'_>,
+        channel: ChannelId,
+        session: SessionId,
+    ) {
+        (context.router).release_claim(context.now, channel, session.into());
+        if !self.is_fetching(channel) {
+            self.meter.set_backlog(context.now, channel, 0);
+        }
+    }
+
     /// Handles [`RouterEvent::Claim`](crate::router::RouterEvent::Claim).
     pub fn handle_claim_event(
         &mut self,
@@ -63,11 +93,7 @@ impl Subscribers {
                     Claimant::Link(link) => SessionId::Link(link),
                     Claimant::Circuit(circuit) => SessionId::Circuit(circuit),
                     Claimant::Offer => {
-                        let is_accepted = (self.groups.get_mut(&channel))
-                            .is_some_and(|group| group.accept_offer());
-                        return self
-                            .deferred
-                            .extend(is_accepted.then_some((channel, Deferred::ReportChunks)));
+                        return self.deferred.push((channel, Deferred::Grant));
                     }
                 };
                 context
@@ -78,7 +104,7 @@ impl Subscribers {
                 context.replicator.set_awaited(now, topic, is_awaited)
             }
             ClaimEvent::Requested { token, position } => {
-                let result = self.export_reply(context.store, channel, subscription, position);
+                let result = export_reply(context.store, subscription, position);
                 context.router.share_changes(
                     channel,
                     token,
@@ -88,76 +114,54 @@ impl Subscribers {
             ClaimEvent::Delivered(changes) => {
                 self.counters.shared_bytes_received +=
                     changes.batches.iter().map(Vec::len).sum::<usize>() as u64;
-                let was_behind = matches!(
-                    has_weight(context.store, subscription, changes.weight),
-                    Ok(false)
-                );
                 // The neighbour may only have forwarded them, so bad changes do not close the link.
-                let is_complete = import_reply(context, subscription, &changes)
-                    .inspect_err(|error| tracing::warn!(%error, "dropping claimed changes"));
-                if let Some(group) = self.groups.get_mut(&channel) {
-                    if was_behind {
-                        group.await_changes(changes);
-                    } else if !changes.batches.is_empty() {
-                        group.add_chunks(context, &changes.chunks);
-                    }
-                    self.deferred.push((channel, Deferred::ReportChunks));
+                let (stored_bytes, is_refused) = import_reply(context, subscription, &changes)
+                    .inspect_err(|error| tracing::warn!(%error, "dropping claimed changes"))
+                    .unwrap_or((0, true));
+                self.unattached
+                    .retry_batches(context, channel, subscription);
+                // Otherwise the replica has as much as the holder, or as much as its policy accepts.
+                let is_behind = !is_refused
+                    && (context.store.get_fingerprint(subscription))
+                        .is_ok_and(|own| get_fingerprint_weight(&own) < changes.weight);
+                context.router.finish_delivery(channel, !is_behind);
+                if !is_behind {
+                    (self.deferred).push((channel, Deferred::Delivery { stored_bytes }));
                 }
-                context
-                    .router
-                    .finish_delivery(channel, is_complete.unwrap_or(true));
             }
         }
     }
-
-    fn export_reply(
-        &self,
-        replica: &mut dyn Replica,
-        channel: ChannelId,
-        subscription: &Subscription,
-        position: u64,
-    ) -> Result<SharedChanges, ReplicaError> {
-        let checkpoints = self
-            .groups
-            .get(&channel)
-            .map(|group| group.get_checkpoints());
-        let fingerprint = replica.get_fingerprint(subscription)?;
-        Ok(SharedChanges {
-            weight: get_fingerprint_weight(&fingerprint),
-            base: self
-                .groups
-                .get(&channel)
-                .and_then(|group| group.get_shared_base(position, fingerprint.into())),
-            batches: REPLY_ENCODING
-                .export_changes(replica, subscription, position)?
-                .unwrap_or_default(),
-            chunks: checkpoints
-                .map_or_else(Vec::new, |checkpoints| checkpoints.list_chunks(position)),
-        })
-    }
 }
 
-/// Returns whether the replica now has as much as the holder, or as much as its policy accepts.
+fn export_reply(
+    replica: &mut dyn Replica,
+    subscription: &Subscription,
+    position: u64,
+) -> Result<SharedChanges, ReplicaError> {
+    let chunks = REPLY_ENCODING.export_changes(replica, subscription, position)?;
+    Ok(SharedChanges {
+        weight: get_fingerprint_weight(&replica.get_fingerprint(subscription)?),
+        batches: Vec::from_iter(chunks.into_iter().flatten().map(|chunk| chunk.batch)),
+    })
+}
+
+/// Returns about how many bytes were new, and whether the storage policy refused any.
 fn import_reply(
     context: &mut Context<'_>,
     subscription: &Subscription,
     changes: &SharedChanges,
-) -> Result<bool, ReplicaError> {
-    let mut is_refused = false;
+) -> Result<(usize, bool), ReplicaError> {
+    let (mut stored_bytes, mut is_refused) = (0, false);
     for batch in &changes.batches {
-        is_refused |= context
-            .replicator
-            .import_batch(context.store, subscription, batch, Origin::BACKLOG)?
-            .refused_count
-            > 0;
+        let outcome = (context.replicator).import_batch(
+            context.store,
+            subscription,
+            batch,
+            Origin::BACKLOG,
+        )?;
+        let record_count = outcome.stored_count + outcome.duplicate_count + outcome.unlinked_count;
+        stored_bytes += batch.len() * outcome.stored_count / record_count.max(1);
+        is_refused |= outcome.refused_count > 0;
     }
-    Ok(is_refused || has_weight(context.store, subscription, changes.weight)?)
-}
-
-fn has_weight(
-    replica: &mut dyn Replica,
-    subscription: &Subscription,
-    weight: u32,
-) -> Result<bool, ReplicaError> {
-    Ok(get_fingerprint_weight(&replica.get_fingerprint(subscription)?) >= weight)
+    Ok((stored_bytes, is_refused))
 }

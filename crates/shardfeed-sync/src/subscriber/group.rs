@@ -1,55 +1,63 @@
-//! The subscription to one group: its base, its demand and its claim.
+//! The subscription to one group: its base, and the claims and fetches of its backlog.
 
 use shardfeed_core::Subscription;
 use shardfeed_core::codec::{decode_value, encode_value};
-use shardfeed_core::replica::{ReplicaError, TopicChange, get_fingerprint_weight};
+use shardfeed_core::replica::{ReplicaError, TopicChange};
 
-use super::changes::Encoding;
-use super::{Checkpoints, Context, log_failure};
-use crate::TokenBucket;
-use crate::router::{
-    ChannelId, ChunkId, Claimant, DeltaFormat, DeltaQuery, Demand, MAX_DELTA_BYTES, SharedChanges,
-    StateId, UpdateKind,
-};
+use super::base::{Progress, Snapshot};
+use super::changes::{CHUNK_BYTES, Encoding, MAX_PUBLISHED_BYTES};
+use super::fill::{BaseSummary, list_held_sequences};
+use super::{Context, log_failure};
+use crate::router::{BatchFormat, ChannelId, Claimant, Demand, DemandClass, StateId, UpdateKind};
 use crate::session::UpdateProgress;
 
-/// The size of a backlog's batches. A link that fails often still completes some.
-const PART_BYTES: usize = 8 * 1024;
-const BACKLOG_ENCODING: Encoding = Encoding {
-    is_packed: false,
-    batch_bytes: PART_BYTES,
-    max_bytes: MAX_DELTA_BYTES,
-};
+/// The size of one fetch on credit. Each has its own claim, whose waiters get it before the next begins.
+const METERED_PART_BYTES: usize = 64 * 1024;
+/// The same without credit. The reply to its claim stays within [`MAX_SHARED_BYTES`](crate::router::MAX_SHARED_BYTES).
+const PART_BYTES: usize = 128 * 1024;
+/// The size of the chunks of this node's own backlog. Every subscriber needs all of them.
+const UPLOAD_CHUNK_BYTES: usize = 8 * 1024;
+/// The expected size of a history whose size no offer has told.
+const JOIN_BYTES: usize = 128 * 1024;
+/// If the newest entry of the base is older, the backlog's newest entry is fetched before the rest.
+const LONG_OUTAGE_MS: u64 = 12 * 3_600_000;
+/// The expected size of that entry with its announcement.
+const NEWEST_ENTRY_BYTES: usize = 512;
 
-/// How far this node is with a relay's offer.
+/// Whether this node or a neighbour on the LAN fetches the next part.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Fetch {
-    /// There is no offer.
-    Idle,
-    /// A neighbour on the LAN may fetch it.
-    Claiming,
-    /// Another device of the user may fetch the history of a group that they have joined.
-    ClaimingJoin,
-    Demanded,
+enum Claim {
+    Requested,
+    Granted,
+}
+
+/// The progress through a backlog.
+#[derive(Default)]
+struct Fetch {
+    /// The size of the rest, as the parent last told it.
+    remaining_bytes: usize,
+    claim: Option<Claim>,
+    /// The `max_bytes` of the request that the parent has yet to answer.
+    requested_bytes: Option<usize>,
+    /// The arrival position at the end of the last part.
+    part_position: Option<u64>,
+    /// Whether this is the history of a group that the user has joined. Another of their devices may fetch it.
+    is_join: bool,
+    /// Whether a live update waits for entries that only this fetch brings.
+    is_expedited: bool,
 }
 
 pub(super) struct GroupSubscriber {
     channel: ChannelId,
     subscription: Subscription,
-    checkpoints: Checkpoints,
-    fetch: Fetch,
-    /// What a LAN neighbour has shared, until this node has stored as much.
-    awaited_changes: Option<Box<SharedChanges>>,
-    /// That neighbour's base. It is reported instead of this node's, which is older.
-    adopted_base: Option<StateId>,
-    /// Whether a live update waits for the entries before it.
-    is_expedited: bool,
-    /// The bytes of backlog that have been stored since the base.
+    progress: Progress,
+    fetch: Option<Fetch>,
+    /// The bytes of backlog that have been received since the base.
     backlog_bytes: usize,
-    /// Whether the parent has changed during a backlog since then.
-    was_interrupted: bool,
     /// Whether the history must come through a circuit, whose session puts the newest logs of all groups first.
     needs_circuit: bool,
+    pub(super) is_prioritized: bool,
+    pub(super) is_viewed: bool,
 }
 
 impl GroupSubscriber {
@@ -63,74 +71,73 @@ impl GroupSubscriber {
             .store
             .load_topic_state(&subscription.topic)?
             .and_then(|state| decode_value(&state).ok());
+        let current = take_snapshot(context, subscription, state)?;
         let subscriber = Self {
             channel,
             subscription: subscription.clone(),
-            checkpoints: Checkpoints::resume(saved, state, context.store.get_cursor()),
-            fetch: Fetch::Idle,
-            awaited_changes: None,
-            adopted_base: None,
-            is_expedited: false,
+            progress: Progress::resume(saved, current, context.store.get_cursor()),
+            fetch: None,
             backlog_bytes: 0,
-            was_interrupted: false,
             needs_circuit: false,
+            is_prioritized: false,
+            is_viewed: false,
         };
         subscriber.report_base(context);
         Ok(subscriber)
     }
 
-    pub(super) fn get_checkpoints(&self) -> &Checkpoints {
-        &self.checkpoints
-    }
-
-    /// Returns the base if it has moved since `position`, and other subscribers have had that state.
-    /// Only the current `state` describes what a session has fetched, because that has no chunks.
-    pub(super) fn get_shared_base(&self, position: u64, state: StateId) -> Option<StateId> {
-        let is_pulled = self.checkpoints.list_chunks(position).is_empty();
-        let has_moved =
-            !self.was_interrupted && self.checkpoints.find_base_position() > Some(position);
-        self.adopted_base
-            .or(has_moved.then(|| self.checkpoints.get_base()))
-            .or(is_pulled.then_some(state))
+    pub(super) fn get_subscription(&self) -> &Subscription {
+        &self.subscription
     }
 
     pub(super) fn is_fetching(&self) -> bool {
-        self.fetch != Fetch::Idle
+        self.fetch.is_some()
     }
 
-    /// Saves the checkpoints with `is_retained`, and otherwise deletes them.
-    pub(super) fn save_checkpoints(&self, context: &mut Context<'_>, is_retained: bool) {
-        let state = is_retained.then(|| encode_value(&self.checkpoints));
+    /// Whether the group's backlog precedes that of other topics.
+    pub(super) fn is_urgent(&self) -> bool {
+        self.is_prioritized || self.is_viewed
+    }
+
+    /// Saves the progress with `is_retained`, and otherwise deletes it.
+    pub(super) fn save_progress(&self, context: &mut Context<'_>, is_retained: bool) {
+        let state = is_retained.then(|| encode_value(&self.progress));
         log_failure(
-            "save checkpoints",
+            "save a group's progress",
             context
                 .store
                 .save_topic_state(&self.subscription.topic, state.as_deref()),
         );
     }
 
-    /// Lets the channel that replaces this one publish the latest writes again.
-    pub(super) fn revoke_confirmations(&mut self, context: &Context<'_>) {
-        self.checkpoints.revoke_confirmations(context.now);
+    /// Lets the channel that replaces this one publish the latest writes again, and start from the current
+    /// state. A fill from the old base would repeat what this channel has delivered.
+    pub(super) fn prepare_replacement(&mut self, context: &Context<'_>) {
+        self.progress.revoke_confirmations(context.now);
+        if self.progress.base.state != StateId::default() {
+            self.progress.base = self.progress.current;
+        }
     }
 
     /// Returns whether `state` is new.
-    pub(super) fn add_state(&mut self, context: &Context<'_>, state: StateId) -> bool {
-        self.checkpoints
-            .add_state(state, context.store.get_cursor())
+    pub(super) fn set_state(
+        &mut self,
+        context: &mut Context<'_>,
+        state: StateId,
+    ) -> Result<bool, ReplicaError> {
+        let is_new = state != self.progress.current.state;
+        if is_new {
+            self.progress.current = take_snapshot(context, &self.subscription, state)?;
+        }
+        Ok(is_new)
     }
 
     /// Returns whether `change` is the first write to one of its logs since the base.
     pub(super) fn add_writes(&mut self, change: &TopicChange) -> bool {
         (change.heads.iter())
-            .filter(|head| self.checkpoints.add_write(head))
+            .filter(|head| self.progress.add_write(head))
             .count()
             > 0
-    }
-
-    pub(super) fn add_chunks(&mut self, context: &Context<'_>, chunks: &[ChunkId]) {
-        self.checkpoints
-            .add_chunks(chunks, context.store.get_cursor().position);
     }
 
     pub(super) fn add_backlog_bytes(&mut self, byte_count: usize) {
@@ -138,211 +145,235 @@ impl GroupSubscriber {
     }
 
     pub(super) fn start_join(&mut self, context: &mut Context<'_>) {
-        self.checkpoints.set_base(StateId::default());
-        self.fetch = Fetch::ClaimingJoin;
+        self.end_fetch(context);
+        self.progress.base = Snapshot::default();
+        self.fetch = Some(Fetch {
+            remaining_bytes: JOIN_BYTES,
+            is_join: true,
+            ..Fetch::default()
+        });
         self.needs_circuit = context
             .replicator
             .is_fetching_recent_logs(context.now, context.store);
         (context.replicator).set_urgent(self.subscription.topic, !self.needs_circuit);
         self.report_base(context);
-        self.report_demand(context);
-        self.request_claim(context, MAX_DELTA_BYTES / 4);
+        (context.router).set_demand(context.now, self.channel, Demand::Deferred);
+        self.advance_fetch(context);
+    }
+
+    /// Ends a join whose history a circuit has brought. The parent confirms no port without fills.
+    pub(super) fn handle_synced(&mut self, context: &mut Context<'_>) {
+        if std::mem::take(&mut self.needs_circuit) {
+            self.progress.base = self.progress.current;
+            self.report_base(context);
+            self.end_fetch(context);
+        }
     }
 
     /// An offer comes from a relay, which has this node's writes. Publishing them again to its sibling
-    /// would repeat them to every subscriber whose delta includes them.
+    /// would repeat them to every subscriber whose fill includes them.
     pub(super) fn handle_offer(&mut self, context: &mut Context<'_>, byte_count: usize) {
-        self.checkpoints.confirm_writes(context.now);
-        self.claim_backlog(context, byte_count);
+        self.progress.confirm_writes(context.now);
+        self.fetch.get_or_insert_default().remaining_bytes = byte_count;
+        self.advance_fetch(context);
     }
 
-    fn claim_backlog(&mut self, context: &mut Context<'_>, byte_count: usize) {
-        if matches!(self.fetch, Fetch::Idle | Fetch::Claiming) {
-            self.fetch = Fetch::Claiming;
-            self.request_claim(context, byte_count);
+    /// Takes the answer to a request after which `remaining_bytes` are left.
+    pub(super) fn handle_fetch_end(&mut self, context: &mut Context<'_>, remaining_bytes: usize) {
+        let fetch = self.fetch.get_or_insert_default();
+        if fetch.requested_bytes.take().is_some_and(|count| count > 0) {
+            self.end_part(context);
+        }
+        self.handle_offer(context, remaining_bytes);
+    }
+
+    /// Takes the answer that no neighbour fetches the next part.
+    pub(super) fn handle_grant(&mut self, context: &mut Context<'_>) {
+        if let Some(fetch) = (self.fetch.as_mut()).filter(|fetch| fetch.claim.is_some()) {
+            fetch.claim = Some(Claim::Granted);
+            (context.router).set_demand(context.now, self.channel, Demand::OnOffer);
+            self.advance_fetch(context);
         }
     }
 
-    /// Fetches the backlog before that of other channels, because a preview did not attach.
-    pub(super) fn expedite_fetch(&mut self, context: &mut Context<'_>) {
-        self.is_expedited = true;
-        match self.fetch {
-            Fetch::Idle => self.claim_backlog(context, PART_BYTES),
-            _ => context.router.expedite_claim(self.channel),
-        }
-    }
-
-    fn request_claim(&self, context: &mut Context<'_>, byte_count: usize) {
-        context.request_claim(
-            self.channel,
-            Claimant::Offer,
-            byte_count,
-            self.checkpoints.find_base_position(),
-        );
-        if self.is_expedited {
-            context.router.expedite_claim(self.channel);
-        }
-    }
-
-    /// Takes the answer that no neighbour fetches the offer, and returns whether it was awaited.
-    pub(super) fn accept_offer(&mut self) -> bool {
-        let is_claiming = matches!(self.fetch, Fetch::Claiming | Fetch::ClaimingJoin);
-        if is_claiming {
-            self.fetch = Fetch::Demanded;
-        }
-        is_claiming
-    }
-
-    pub(super) fn await_changes(&mut self, changes: SharedChanges) {
-        self.awaited_changes = Some(Box::new(SharedChanges {
-            batches: Vec::new(),
-            ..changes
-        }));
-    }
-
-    /// Takes the base and the chunks of a neighbour's changes if they are stored, and returns whether it did.
-    pub(super) fn adopt_changes(
-        &mut self,
-        context: &mut Context<'_>,
-    ) -> Result<bool, ReplicaError> {
-        if self.awaited_changes.is_none() {
-            return Ok(false);
-        }
-        let weight = get_fingerprint_weight(&context.store.get_fingerprint(&self.subscription)?);
-        let Some(changes) = self
-            .awaited_changes
-            .take_if(|changes| changes.weight <= weight)
-        else {
-            return Ok(false);
+    /// Takes a neighbour's reply, of which `stored_bytes` were new, and asks the parent what remains.
+    pub(super) fn handle_delivery(&mut self, context: &mut Context<'_>, stored_bytes: usize) {
+        let Some(fetch) = &self.fetch else {
+            return;
         };
-        self.add_chunks(context, &changes.chunks);
-        self.adopted_base = changes.base.or(self.adopted_base);
-        self.report_base(context);
-        Ok(true)
+        // A holder that delivers little keeps the claim's count of rounds running.
+        let is_part = stored_bytes > 0 && stored_bytes >= self.plan_part(context, fetch).1 / 2;
+        let can_request = fetch.requested_bytes.is_none();
+        if is_part && fetch.claim == Some(Claim::Requested) && !fetch.is_join {
+            self.end_part(context);
+        }
+        if can_request {
+            self.request_fetch(context, 0);
+        }
     }
 
-    /// Tells the parent what this node has, and whether to send the rest.
-    pub(super) fn report_chunks(&self, context: &mut Context<'_>) {
-        self.report_demand(context);
-        context.router.report_chunks(
-            context.now,
-            self.channel,
-            self.checkpoints.list_unconfirmed_chunks(),
-        );
+    /// Fetches the backlog before that of other channels, because a preview does not attach.
+    pub(super) fn expedite_fetch(&mut self, context: &mut Context<'_>) {
+        if let Some(fetch) = &mut self.fetch {
+            fetch.is_expedited = true;
+            self.update_claim_class(context);
+        }
+    }
+
+    fn update_claim_class(&self, context: &mut Context<'_>) {
+        if let Some(fetch) = &self.fetch {
+            let (class, _) = self.plan_part(context, fetch);
+            context.router.set_claim_class(self.channel, class);
+        }
+    }
+
+    fn needs_newest_entry(&self, context: &Context<'_>) -> bool {
+        let Snapshot { activity_ms, .. } = self.progress.base;
+        activity_ms > 0 && context.wall_clock_ms.saturating_sub(activity_ms) > LONG_OUTAGE_MS
+    }
+
+    /// Returns the class and the size of the next part.
+    fn plan_part(&self, context: &Context<'_>, fetch: &Fetch) -> (DemandClass, usize) {
+        let is_metered = context.router.is_metered();
+        let byte_count = fetch.remaining_bytes.min(match is_metered {
+            true => METERED_PART_BYTES,
+            false => PART_BYTES,
+        });
+        if fetch.is_join || self.is_urgent() {
+            (DemandClass::Urgent, byte_count)
+        } else if is_metered && fetch.part_position.is_none() && self.needs_newest_entry(context) {
+            let is_whole = byte_count <= CHUNK_BYTES;
+            let byte_count = if is_whole {
+                byte_count
+            } else {
+                NEWEST_ENTRY_BYTES
+            };
+            (DemandClass::Newest, byte_count)
+        } else if fetch.is_expedited && byte_count == fetch.remaining_bytes {
+            (DemandClass::Newest, byte_count)
+        } else {
+            (DemandClass::Backlog, byte_count)
+        }
+    }
+
+    /// Claims the next part, or requests it once the claim is granted. One request is open at a time.
+    fn advance_fetch(&mut self, context: &mut Context<'_>) {
+        let Some(fetch) = (self.fetch.as_ref()).filter(|fetch| fetch.requested_bytes.is_none())
+        else {
+            return;
+        };
+        let (class, byte_count) = self.plan_part(context, fetch);
+        match fetch.claim {
+            Some(Claim::Granted) if self.needs_circuit => {}
+            Some(Claim::Granted) => {
+                let max_bytes = match byte_count {
+                    _ if fetch.is_join => u32::MAX as usize,
+                    // The first chunk alone
+                    _ if byte_count == NEWEST_ENTRY_BYTES && byte_count < fetch.remaining_bytes => {
+                        1
+                    }
+                    // The backlog may have doubled since its offer.
+                    _ if byte_count == fetch.remaining_bytes => METERED_PART_BYTES.max(byte_count),
+                    _ => byte_count,
+                };
+                self.request_fetch(context, max_bytes);
+            }
+            None | Some(Claim::Requested) => {
+                let position = fetch.part_position.unwrap_or(self.progress.base.position);
+                context.request_claim(self.channel, Claimant::Offer, byte_count, Some(position));
+                context.router.set_claim_class(self.channel, class);
+                self.fetch.get_or_insert_default().claim = Some(Claim::Requested);
+            }
+        }
+    }
+
+    fn request_fetch(&mut self, context: &mut Context<'_>, max_bytes: usize) {
+        let position = self.progress.base.position;
+        let held = list_held_sequences(context.store, &self.subscription, position);
+        let held = log_failure("list the entries beyond a base", held).unwrap_or_default();
+        self.fetch.get_or_insert_default().requested_bytes = Some(max_bytes);
+        (context.router).request_fetch(context.now, self.channel, max_bytes as u32, &held);
+    }
+
+    fn end_part(&mut self, context: &mut Context<'_>) {
+        let fetch = self.fetch.get_or_insert_default();
+        fetch.claim = None;
+        fetch.part_position = Some(context.store.get_cursor().position);
+        (context.router).release_claim(context.now, self.channel, Claimant::Offer);
     }
 
     /// Takes the parent's `InStep`, and returns whether it ended a backlog or a join.
     pub(super) fn confirm_state(&mut self, context: &mut Context<'_>) -> bool {
-        let is_joining = self.checkpoints.get_base() == StateId::default();
-        self.checkpoints.confirm_state(context.now);
+        let is_joining = self.progress.base.state == StateId::default();
+        self.progress.confirm_state(context.now);
         let topic = self.subscription.topic;
         (context.replicator).record_update(context.now, topic, UpdateProgress::Ended);
-        (self.awaited_changes, self.adopted_base) = (None, None);
-        (self.needs_circuit, self.was_interrupted) = (false, false);
+        self.needs_circuit = false;
         self.report_base(context);
         self.end_fetch(context);
         std::mem::take(&mut self.backlog_bytes) > 0 || is_joining
     }
 
-    /// A claim stays, because the neighbours that wait for it are losing their relay too.
-    pub(super) fn handle_parent_change(&mut self, context: &mut Context<'_>) {
-        if std::mem::take(&mut self.backlog_bytes) >= PART_BYTES / 2
-            && std::mem::replace(&mut self.was_interrupted, true)
-        {
-            // Each delta from the base may repeat the stored part; a circuit resumes after it.
-            self.checkpoints.set_base(self.checkpoints.get_state());
-            self.adopted_base = None;
-            self.report_base(context);
-        }
-    }
-
     pub(super) fn end_fetch(&mut self, context: &mut Context<'_>) {
-        self.is_expedited = false;
         (context.replicator).set_urgent(self.subscription.topic, false);
-        if std::mem::replace(&mut self.fetch, Fetch::Idle) != Fetch::Idle {
-            context
-                .router
-                .release_claim(context.now, self.channel, Claimant::Offer);
-            self.report_demand(context);
+        if self.fetch.take().is_some() {
+            (context.router).release_claim(context.now, self.channel, Claimant::Offer);
+            (context.router).set_demand(context.now, self.channel, Demand::OnOffer);
         }
-    }
-
-    fn report_demand(&self, context: &mut Context<'_>) {
-        let demand = match self.fetch {
-            Fetch::Idle | Fetch::Claiming => Demand::OnOffer,
-            Fetch::ClaimingJoin => Demand::Deferred,
-            Fetch::Demanded => Demand::Ready,
-        };
-        context.router.set_demand(context.now, self.channel, demand);
     }
 
     fn report_base(&self, context: &mut Context<'_>) {
         let format = match context.store.has_read_key(&self.subscription.topic) {
-            _ if self.needs_circuit => DeltaFormat::Unsupported,
-            true => DeltaFormat::Packed,
-            false => DeltaFormat::Compact,
+            _ if self.needs_circuit => BatchFormat::Unsupported,
+            true => BatchFormat::Packed,
+            false => BatchFormat::Compact,
         };
-        context.router.set_base(
-            context.now,
-            self.channel,
-            self.adopted_base.unwrap_or(self.checkpoints.get_base()),
-            format,
+        (context.router).set_base(context.now, self.channel, self.progress.base.state, format);
+    }
+
+    pub(super) fn send_summary(&self, context: &mut Context<'_>, is_retry: bool) {
+        let (base, needs_newest_entry) = (self.progress.base, self.needs_newest_entry(context));
+        let result = BaseSummary::read(
+            context.store,
+            &self.subscription,
+            base.position,
+            needs_newest_entry,
+            is_retry,
         );
+        if let Some(summary) = log_failure("describe a base", result) {
+            (context.router).send_summary(context.now, self.channel, base.state, &summary.encode());
+        }
     }
 
     /// Publishes the writes that no `InStep` has confirmed, and returns whether there are any.
     pub(super) fn republish_writes(&self, context: &mut Context<'_>) -> bool {
-        let requests = self.checkpoints.list_writes();
+        const ENCODING: Encoding = Encoding {
+            is_packed: false,
+            batch_bytes: UPLOAD_CHUNK_BYTES,
+            max_bytes: MAX_PUBLISHED_BYTES,
+        };
+        let requests = self.progress.list_writes();
         if requests.is_empty() {
             return false;
         }
-        let result = BACKLOG_ENCODING.export_logs(context.store, &self.subscription, requests);
-        for batch in log_failure("publish a backlog", result)
-            .flatten()
-            .into_iter()
-            .flatten()
-        {
-            context
-                .router
-                .publish_update(context.now, self.channel, UpdateKind::Backlog, &batch);
+        let result = ENCODING.export_logs(context.store, &self.subscription, requests);
+        let chunks = log_failure("publish a backlog", result).flatten();
+        for chunk in chunks.into_iter().flatten() {
+            let (now, kind) = (context.now, UpdateKind::Backlog);
+            (context.router).publish_update(now, self.channel, kind, &chunk.batch, &chunk.heads);
         }
         true
     }
+}
 
-    /// Refuses `query` if its base is unknown, its delta is too large, or `byte_tokens` are exhausted.
-    pub(super) fn send_delta(
-        &self,
-        context: &mut Context<'_>,
-        query: DeltaQuery,
-        byte_tokens: &mut TokenBucket,
-    ) {
-        let is_base = |state| context.router.is_delta_base(self.channel, query, state);
-        let position = self
-            .checkpoints
-            .find_position(is_base)
-            .filter(|_| byte_tokens.has_tokens(context.now));
-        let Some(position) = position else {
-            return context
-                .router
-                .send_delta(context.now, self.channel, query, None, &[]);
-        };
-        let encoding = Encoding {
-            is_packed: query.format == DeltaFormat::Packed,
-            ..BACKLOG_ENCODING
-        };
-        let result = encoding.export_changes(context.store, &self.subscription, position);
-        let batches = log_failure("export a delta", result).flatten();
-        let byte_count = (batches.as_ref()).map_or(MAX_DELTA_BYTES, |batches| {
-            batches.iter().map(Vec::len).sum()
-        });
-        byte_tokens.consume_tokens(context.now, byte_count.max(PART_BYTES) as u64);
-        let chunks = self.checkpoints.list_chunks(position);
-        context.router.send_delta(
-            context.now,
-            self.channel,
-            query,
-            batches.as_deref(),
-            &chunks,
-        );
-    }
+fn take_snapshot(
+    context: &mut Context<'_>,
+    subscription: &Subscription,
+    state: StateId,
+) -> Result<Snapshot, ReplicaError> {
+    Ok(Snapshot {
+        state,
+        position: context.store.get_cursor().position,
+        activity_ms: context.store.get_latest_activity(&subscription.topic)?,
+    })
 }

@@ -1,25 +1,32 @@
 //! This node as a subscriber: it decides what to fetch, and publishes, imports and exports updates.
 //!
 //! Every backlog that would cross a relay is first claimed on the LAN. A group also has a *base*, the
-//! state in which it was last in step with its channel, and *checkpoints* from which it exports deltas.
+//! state in which it was last in step with its channel. Any holder exports a *fill* from a summary of it.
 
+mod base;
 mod changes;
-mod checkpoints;
 mod claims;
+mod fill;
 mod group;
+mod meter;
+mod unattached;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shardfeed_core::replica::{LogRequest, Origin, Replica, ReplicaError, TopicChange};
+use shardfeed_core::replica::{
+    ExportedChunk, LogRequest, Origin, Replica, ReplicaError, TopicChange,
+};
 use shardfeed_core::{Instant, Subscription, Topic, UserId};
 
-use self::changes::Encoding;
-use self::checkpoints::Checkpoints;
+use self::changes::{Encoding, MAX_PUBLISHED_BYTES};
 use self::group::GroupSubscriber;
+use self::meter::CatchUpMeter;
+pub use self::meter::CatchUpProgress;
+use self::unattached::UnattachedBatches;
 use crate::router::{
-    ChannelId, DeltaQuery, MAX_DELTA_BYTES, ReceivedUpdate, Router, StateId, UpdateKind,
+    ChannelId, DemandClass, FillOutcome, FillRequest, ReceivedUpdate, Router, StateId, UpdateKind,
 };
 use crate::session::{Replicator, UpdateProgress};
 use crate::{CircuitId, LinkId, TokenBucket};
@@ -29,11 +36,11 @@ const MAX_LIVE_LOG_COUNT: usize = 64;
 /// A larger change of a private topic is sent as a backlog.
 const MAX_LIVE_BYTES: usize = 32 * 1024;
 /// After a backlog update of this size, more are likely to follow, so pulls of its topic wait.
-const MIN_LOCKING_BYTES: usize = 4 * 1024;
-/// A forwarder needs no key to request deltas, so their rate is limited.
-const DELTA_BYTES_PER_SECOND: u64 = 32 * 1024;
-const DELTA_BURST_BYTES: u64 = 64 << 20;
-/// How soon checkpoints are saved if the group is out of step, and if it is not.
+const MIN_LOCKING_BYTES: usize = changes::CHUNK_BYTES * 3 / 4;
+/// A forwarder can replay a summary, so the rate of fills is limited.
+const FILL_BYTES_PER_SECOND: u64 = 32 * 1024;
+const FILL_BURST_BYTES: u64 = 64 << 20;
+/// How soon a group's progress is saved if it is out of step, and if it is not.
 const PROMPT_SAVE_DELAY: Duration = Duration::from_secs(5);
 const IDLE_SAVE_DELAY: Duration = Duration::from_secs(600);
 
@@ -41,6 +48,8 @@ const IDLE_SAVE_DELAY: Duration = Duration::from_secs(600);
 pub struct Context<'a> {
     /// The current time.
     pub now: Instant,
+    /// The wall clock in Unix milliseconds. It only orders fetches.
+    pub wall_clock_ms: u64,
     /// The node's user.
     pub user_id: UserId,
     /// The node's router.
@@ -58,9 +67,9 @@ pub struct SubscriberCounters {
     pub multicast_bytes_received: u64,
     /// Bytes of batches that the holders of LAN claims shared with this node.
     pub shared_bytes_received: u64,
-    /// Bytes of the batches in backlog updates and deltas.
+    /// Bytes of the batches in backlog updates.
     pub delta_bytes_received: u64,
-    /// Records in updates and deltas that were already stored.
+    /// Records in updates that were already stored.
     pub duplicate_update_record_count: u64,
 }
 
@@ -78,13 +87,23 @@ enum Deferred {
     Acknowledge {
         is_stored: bool,
     },
-    /// It must not overtake the `Confirm` of an earlier fetch.
-    Claim {
+    /// The events of a fetch must not overtake each other, or the imports before them.
+    Offer {
         byte_count: usize,
     },
+    Grant,
+    Delivery {
+        stored_bytes: usize,
+    },
+    FetchEnd {
+        remaining_bytes: usize,
+    },
     Confirm,
-    Export(DeltaQuery),
-    ReportChunks,
+    Synced,
+    Summary {
+        is_retry: bool,
+    },
+    Fill(FillRequest),
     Save,
 }
 
@@ -98,7 +117,11 @@ pub struct Subscribers {
     receipt_requests: Vec<(ChannelId, ReceiptCause)>,
     unsaved: BTreeSet<ChannelId>,
     save_at: Option<Instant>,
-    delta_tokens: TokenBucket,
+    unattached: UnattachedBatches,
+    meter: CatchUpMeter,
+    /// The group that the user has opened last.
+    viewed_channel: Option<ChannelId>,
+    fill_tokens: TokenBucket,
     counters: SubscriberCounters,
 }
 
@@ -110,7 +133,10 @@ impl Default for Subscribers {
             receipt_requests: Vec::new(),
             unsaved: BTreeSet::new(),
             save_at: None,
-            delta_tokens: TokenBucket::new(DELTA_BYTES_PER_SECOND, DELTA_BURST_BYTES),
+            unattached: UnattachedBatches::default(),
+            meter: CatchUpMeter::default(),
+            viewed_channel: None,
+            fill_tokens: TokenBucket::new(FILL_BYTES_PER_SECOND, FILL_BURST_BYTES),
             counters: SubscriberCounters::default(),
         }
     }
@@ -129,9 +155,41 @@ impl Subscribers {
             .is_some_and(GroupSubscriber::is_fetching)
     }
 
-    /// Returns when [`Self::save_checkpoints`] is due.
+    /// Returns when [`Self::save_checkpoints`] or [`Self::take_progress_change`] is due.
     pub fn poll_timeout(&self) -> Option<Instant> {
         self.save_at
+            .into_iter()
+            .chain(self.meter.poll_timeout())
+            .min()
+    }
+
+    /// Returns the progress of the current catch-up, unless there is none or it is small.
+    pub fn get_progress(&self, now: Instant) -> Option<CatchUpProgress> {
+        self.meter.get_progress(now)
+    }
+
+    /// Returns whether [`Self::get_progress`] has changed, at most once a second and at its end.
+    pub fn take_progress_change(&mut self, now: Instant) -> bool {
+        self.meter.take_change(now)
+    }
+
+    /// Makes the group of `channel` fetch its backlogs before other topics, as a direct chat does.
+    pub fn prioritize_group(&mut self, channel: ChannelId) {
+        if let Some(group) = self.groups.get_mut(&channel) {
+            group.is_prioritized = true;
+        }
+    }
+
+    /// Does the same for the group that the user has opened, until they open another.
+    pub fn set_viewed_group(&mut self, context: &mut Context<'_>, channel: ChannelId) {
+        let previous = self.viewed_channel.replace(channel);
+        if let Some(group) = previous.and_then(|previous| self.groups.get_mut(&previous)) {
+            group.is_viewed = false;
+        }
+        if let Some(group) = self.groups.get_mut(&channel) {
+            group.is_viewed = true;
+            context.router.set_claim_class(channel, DemandClass::Urgent);
+        }
     }
 
     /// Returns a channel for which only a forwarder has vouched.
@@ -150,12 +208,12 @@ impl Subscribers {
         context.router.set_state(context.now, channel, state);
         match (subscription.topic, self.groups.get_mut(&channel)) {
             (_, Some(group)) => {
-                if !group.add_state(context, state) {
+                if !group.set_state(context, state)? {
                     return Ok(());
                 }
-                if group.adopt_changes(context)? {
-                    self.deferred.push((channel, Deferred::ReportChunks));
-                }
+                self.unattached
+                    .retry_batches(context, channel, subscription);
+                self.request_gaps(context, channel);
             }
             (Topic::Group(_), None) => {
                 let group = GroupSubscriber::open(context, channel, subscription, state)?;
@@ -170,17 +228,19 @@ impl Subscribers {
         Ok(())
     }
 
-    /// Saves the checkpoints of a channel that is being replaced, or deletes them with the subscription.
+    /// Saves the progress of a channel that is being replaced, or deletes it with the subscription.
     pub fn remove_channel(
         &mut self,
         context: &mut Context<'_>,
         channel: ChannelId,
         is_replaced: bool,
     ) {
+        self.meter.set_backlog(context.now, channel, 0);
         if let Some(mut group) = self.groups.remove(&channel) {
+            self.unattached.remove_channel(channel);
             group.end_fetch(context);
-            group.revoke_confirmations(context);
-            group.save_checkpoints(context, is_replaced);
+            group.prepare_replacement(context);
+            group.save_progress(context, is_replaced);
         }
     }
 
@@ -192,7 +252,7 @@ impl Subscribers {
         }
     }
 
-    /// Saves the checkpoints that have changed if that is due, or at once with `is_forced`.
+    /// Saves the progress of the groups that have changed if that is due, or at once with `is_forced`.
     pub fn save_checkpoints(&mut self, context: &mut Context<'_>, is_forced: bool) {
         if self
             .save_at
@@ -202,7 +262,7 @@ impl Subscribers {
             for channel in std::mem::take(&mut self.unsaved) {
                 self.groups
                     .get(&channel)
-                    .inspect(|group| group.save_checkpoints(context, true));
+                    .inspect(|group| group.save_progress(context, true));
             }
         }
     }
@@ -247,23 +307,26 @@ impl Subscribers {
             max_bytes: if is_public {
                 MAX_LIVE_BYTES
             } else {
-                MAX_DELTA_BYTES
+                MAX_PUBLISHED_BYTES
             },
         };
         let requests = change.heads.iter().map(LogRequest::from).collect();
-        let batches = encoding
+        let chunks = encoding
             .export_logs(context.store, subscription, requests)?
             .unwrap_or_default();
-        let is_live = !is_audit && batches.iter().map(Vec::len).sum::<usize>() <= MAX_LIVE_BYTES;
+        let byte_count: usize = chunks.iter().map(|chunk| chunk.batch.len()).sum();
+        let is_live = !is_audit && byte_count <= MAX_LIVE_BYTES;
         let kind = if is_live {
             UpdateKind::Live
         } else {
             UpdateKind::Backlog
         };
-        for batch in batches {
+        for ExportedChunk { batch, heads } in chunks {
             match is_public {
                 true => context.router.multicast(now, channel, source, &batch),
-                false => context.router.publish_update(now, channel, kind, &batch),
+                false => context
+                    .router
+                    .publish_update(now, channel, kind, &batch, &heads),
             }
         }
         Ok(())
@@ -288,12 +351,7 @@ impl Subscribers {
         subscription: &Subscription,
         update: &ReceivedUpdate,
     ) {
-        let ReceivedUpdate {
-            link,
-            kind,
-            batch,
-            chunks,
-        } = update;
+        let ReceivedUpdate { link, kind, batch } = update;
         let (origin, counter) = match kind {
             UpdateKind::Backlog => (Origin::BACKLOG, &mut self.counters.delta_bytes_received),
             _ => (
@@ -318,52 +376,81 @@ impl Subscribers {
         let Some(group) = self.groups.get_mut(&channel) else {
             return;
         };
-        if is_stored {
-            group.add_chunks(context, chunks);
-        }
-        match kind {
-            UpdateKind::Backlog => {
-                group.add_backlog_bytes(batch.len());
-                let repeated_bytes = outcome.estimate_repeated_bytes(batch.len());
-                context.router.count_repeated_bytes(repeated_bytes);
-                if batch.len() >= MIN_LOCKING_BYTES {
-                    let progress = match outcome.stored_count {
-                        0 => UpdateProgress::Ended,
-                        _ => UpdateProgress::Stored(batch.len() - repeated_bytes),
-                    };
-                    (context.replicator).record_update(context.now, subscription.topic, progress);
-                }
+        if outcome.unlinked_count > 0 {
+            let unattached = &mut self.unattached;
+            let is_log_known =
+                unattached.insert_batch(context, channel, subscription, batch, origin);
+            if *kind == UpdateKind::Preview && !is_log_known {
+                group.expedite_fetch(context);
             }
-            UpdateKind::Preview if !is_stored => group.expedite_fetch(context),
-            UpdateKind::Preview | UpdateKind::Live => {}
+        }
+        if *kind == UpdateKind::Backlog {
+            group.add_backlog_bytes(batch.len());
+            let repeated_bytes = outcome.estimate_repeated_bytes(batch.len());
+            context.router.count_repeated_bytes(repeated_bytes);
+            if batch.len() >= MIN_LOCKING_BYTES {
+                let progress = match outcome.stored_count {
+                    0 => UpdateProgress::Ended,
+                    _ => UpdateProgress::Stored(batch.len() - repeated_bytes),
+                };
+                (context.replicator).record_update(context.now, subscription.topic, progress);
+            }
+        } else {
+            if outcome.stored_count > 0 {
+                self.unattached
+                    .retry_batches(context, channel, subscription);
+            }
+            self.request_gaps(context, channel);
+        }
+    }
+
+    fn request_gaps(&mut self, context: &mut Context<'_>, channel: ChannelId) {
+        if self.is_fetching(channel) {
+            self.unattached.request_gaps(context, channel);
         }
     }
 
     /// Handles [`RouterEvent::Offer`](crate::router::RouterEvent::Offer).
     pub fn handle_offer(&mut self, channel: ChannelId, byte_count: usize) {
         self.deferred
-            .push((channel, Deferred::Claim { byte_count }));
+            .push((channel, Deferred::Offer { byte_count }));
+    }
+
+    /// Handles [`RouterEvent::FetchEnded`](crate::router::RouterEvent::FetchEnded).
+    pub fn handle_fetch_end(&mut self, channel: ChannelId, remaining_bytes: usize) {
+        self.deferred
+            .push((channel, Deferred::FetchEnd { remaining_bytes }));
     }
 
     /// Handles [`RouterEvent::InStep`](crate::router::RouterEvent::InStep).
-    pub fn handle_in_step(&mut self, channel: ChannelId) {
+    pub fn handle_in_step(&mut self, context: &mut Context<'_>, channel: ChannelId) {
+        if let Some(group) = self.groups.get(&channel) {
+            self.unattached
+                .retry_batches(context, channel, group.get_subscription());
+            self.unattached.remove_expired(context.now, channel);
+        }
         self.deferred.push((channel, Deferred::Confirm));
     }
 
-    /// Handles [`RouterEvent::DeltaRequested`](crate::router::RouterEvent::DeltaRequested).
-    pub fn handle_delta_request(&mut self, channel: ChannelId, query: DeltaQuery) {
-        self.deferred.push((channel, Deferred::Export(query)));
+    /// Handles the end of a session with a subscriber beyond the LAN.
+    pub fn handle_synced(&mut self, channel: ChannelId) {
+        self.deferred.push((channel, Deferred::Synced));
     }
 
-    /// Starts afresh with the channels, which may have lost what was in flight.
+    /// Handles [`RouterEvent::SummaryRequested`](crate::router::RouterEvent::SummaryRequested).
+    pub fn handle_summary_request(&mut self, channel: ChannelId, is_retry: bool) {
+        self.deferred
+            .push((channel, Deferred::Summary { is_retry }));
+    }
+
+    /// Handles [`RouterEvent::FillRequested`](crate::router::RouterEvent::FillRequested).
+    pub fn handle_fill_request(&mut self, channel: ChannelId, request: FillRequest) {
+        self.deferred.push((channel, Deferred::Fill(request)));
+    }
+
+    /// Publishes the unconfirmed writes again, because the former parent may have lost them.
     pub fn handle_parent_change(&mut self, context: &mut Context<'_>) {
-        for (channel, group) in &mut self.groups {
-            group.handle_parent_change(context);
-            self.deferred.extend(
-                group
-                    .is_fetching()
-                    .then_some((*channel, Deferred::ReportChunks)),
-            );
+        for (channel, group) in &self.groups {
             if group.republish_writes(context) {
                 self.receipt_requests.push((*channel, ReceiptCause::Sent));
             }
@@ -378,21 +465,38 @@ impl Subscribers {
                 (Deferred::Acknowledge { is_stored }, _) => {
                     context.router.acknowledge_update(now, channel, is_stored)
                 }
-                (Deferred::Export(query), None) => {
-                    context.router.send_delta(now, channel, query, None, &[])
+                (Deferred::Fill(request), None) => {
+                    (context.router).end_fill(now, channel, request.id, FillOutcome::Refused)
                 }
                 (_, None) => {}
 
-                (Deferred::ReportChunks, Some(group)) => group.report_chunks(context),
-                (Deferred::Claim { byte_count }, Some(group)) => {
-                    group.handle_offer(context, byte_count)
+                (Deferred::Offer { byte_count }, Some(group)) => {
+                    group.handle_offer(context, byte_count);
+                    self.meter.set_backlog(now, channel, byte_count);
+                    self.request_gaps(context, channel);
                 }
-                (Deferred::Save, Some(group)) => group.save_checkpoints(context, true),
-                (Deferred::Export(query), Some(group)) => {
-                    group.send_delta(context, query, &mut self.delta_tokens);
+                (Deferred::Grant, Some(group)) => group.handle_grant(context),
+                (Deferred::Delivery { stored_bytes }, Some(group)) => {
+                    group.handle_delivery(context, stored_bytes)
+                }
+                (Deferred::FetchEnd { remaining_bytes }, Some(group)) => {
+                    group.handle_fetch_end(context, remaining_bytes);
+                    self.meter.set_backlog(now, channel, remaining_bytes);
+                }
+                (Deferred::Synced, Some(group)) => group.handle_synced(context),
+                (Deferred::Save, Some(group)) => group.save_progress(context, true),
+                (Deferred::Summary { is_retry }, Some(group)) => {
+                    group.send_summary(context, is_retry)
+                }
+                (Deferred::Fill(request), Some(group)) => {
+                    let (subscription, tokens) = (group.get_subscription(), &mut self.fill_tokens);
+                    fill::send_fill(context, channel, subscription, &request, tokens);
                     self.receipt_requests.push((channel, ReceiptCause::Sent));
                 }
                 (Deferred::Confirm, Some(group)) => {
+                    if group.is_fetching() {
+                        self.meter.set_backlog(now, channel, 0);
+                    }
                     if group.confirm_state(context) {
                         self.receipt_requests
                             .push((channel, ReceiptCause::Received));

@@ -49,6 +49,12 @@ impl StoredGroup {
 }
 
 impl App {
+    /// Whether `group_id` is a direct conversation of this user, or the group of their own devices.
+    pub(crate) fn is_personal_group(&self, group_id: GroupId) -> bool {
+        self.is_own_devices_group(group_id)
+            || (self.get_stored_group(group_id)).is_ok_and(|record| record.get_partner().is_some())
+    }
+
     /// Returns the direct conversation with `user_id`, if there is one. It accepts an invitation to
     /// it, and invites the user again if that user left.
     pub(in crate::app) fn resume_direct_group(

@@ -28,13 +28,18 @@ pub(super) fn read_text(entry: &Entry) -> String {
     entry.parse_content()["text"].as_str().unwrap().to_owned()
 }
 
+/// Logs what `RUST_LOG` selects.
+pub(super) fn start_logging() {
+    _ = tracing_subscriber::fmt()
+        .with_env_filter(tracing_subscriber::EnvFilter::from_default_env())
+        .with_test_writer()
+        .without_time()
+        .try_init();
+}
+
 impl Fixture {
     pub(super) fn new(seed: u64) -> Self {
-        _ = tracing_subscriber::fmt()
-            .with_env_filter(tracing_subscriber::EnvFilter::from_default_env())
-            .with_test_writer()
-            .without_time()
-            .try_init();
+        start_logging();
         let mut network = Network::new(seed);
         assert_eq!(
             [

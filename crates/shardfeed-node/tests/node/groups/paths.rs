@@ -37,6 +37,7 @@ pub(super) fn create_group(
     members: &[NodeIndex],
     mirrors: &[NodeIndex],
 ) -> Fixture {
+    super::fixture::start_logging();
     let mirror_ids = mirrors.iter().map(|node| get_user_id(&mut network, *node));
     let group = NewGroup {
         name: "Paths".into(),

@@ -1,5 +1,7 @@
 //! Backlogs that a slow path carries within the delivery timeout only if they cross it once.
 
+mod long_backlogs;
+
 use std::time::Duration;
 
 use rand::SeedableRng;

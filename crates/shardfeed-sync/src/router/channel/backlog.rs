@@ -1,4 +1,4 @@
-//! A large backlog that passes as updates. Circuits and deltas would carry the same entries over the same
+//! A large backlog that passes as updates. Circuits and fills would carry the same entries over the same
 //! links, so they wait for it. A small channel also retains it for ports that arrive late, as its members
 //! do after a change of key: without its start, they could store none of the rest.
 
@@ -29,7 +29,7 @@ pub(super) struct BacklogHold {
 
 impl BacklogHold {
     pub(super) fn record_update(&mut self, now: Instant, update: &Update<'_>) {
-        if update.kind == UpdateKind::Backlog && update.sealed.len() >= TURN_BYTES / 2 {
+        if update.kind == UpdateKind::Backlog && update.chunk.sealed.len() >= TURN_BYTES / 2 {
             let started_at = (self.times.map(|(started_at, _)| started_at))
                 .filter(|started_at| now < *started_at + HOLD_INTERVAL);
             self.times = Some((started_at.unwrap_or(now), now));
@@ -56,7 +56,7 @@ impl Channel {
         self.ports.len() <= MAX_SMALL_PORT_COUNT && !host.is_congested()
     }
 
-    /// Returns until when repairs and deltas wait for a backlog, if they do.
+    /// Returns until when repairs and fills wait for a backlog, if they do.
     pub(super) fn get_hold_deadline(&self, host: &impl Host) -> Option<Instant> {
         (self.backlog_hold.get_deadline(host.get_time()))
             .filter(|_| self.may_wait_for_backlog(host))
@@ -65,7 +65,7 @@ impl Channel {
     /// Returns until when delivered updates stay in the log, if they do.
     pub(super) fn get_retention_deadline(&self, host: &impl Host) -> Option<Instant> {
         (self.backlog_hold.get_retention_deadline(host.get_time()))
-            .filter(|_| self.may_wait_for_backlog(host) && host.has_delta_capacity())
+            .filter(|_| self.may_wait_for_backlog(host) && !host.is_memory_short())
     }
 
     /// Returns whether a receipt circuit from `origin` must wait for a backlog, and records that for the next

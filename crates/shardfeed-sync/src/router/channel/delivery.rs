@@ -1,15 +1,19 @@
-//! Sending updates and deltas to the ports.
+//! Sending updates and fills to the ports.
 
-use super::delta::Progress;
-use super::message::{ChunkId, DeltaFormat, Demand, ParentMessage, Update, UpdateKind};
+use super::fetch::add_labels;
+use super::log::HeldChunk;
+use super::message::{BatchFormat, Demand, ParentMessage, Update, UpdateKind};
 use super::port::{Delivery, Port, PortId, PortKind};
 use super::{Channel, Host};
-use crate::router::limits::{MAX_HELD_CHUNKS, MAX_HOP_COUNT};
+use crate::router::limits::MAX_HOP_COUNT;
 use crate::router::outbox::Class;
 use crate::{LinkId, Priority};
 
 /// One turn of a link ends after this many bytes of one channel.
 pub(super) const TURN_BYTES: usize = 8 * 1024;
+/// A fill that is still arriving is offered once a port lacks this much of it. A smaller offer would
+/// understate its size.
+const MIN_PARTIAL_OFFER_BYTES: usize = 64 * 1024;
 /// A port with at least this weight gets its backlog before others, because many wait for it.
 const MIN_SHARED_WEIGHT: u8 = 4;
 
@@ -26,7 +30,7 @@ pub(super) fn admit_update(
 }
 
 fn select_class(port: &Port) -> Class {
-    if port.is_urgent() || port.is_awaited {
+    if port.is_urgent() {
         Class::Urgent
     } else if port.report.weight >= MIN_SHARED_WEIGHT {
         Class::Shared
@@ -35,11 +39,38 @@ fn select_class(port: &Port) -> Class {
     }
 }
 
-fn needs_offer(port: &Port, host: &impl Host) -> bool {
+/// Whether `port` gets a backlog only by `Fetch`.
+fn is_on_offer(port: &Port, host: &impl Host) -> bool {
     host.is_relay()
-        && !port.is_awaited
+        && port.id != PortId::Local
         && port.report.demand == Demand::OnOffer
-        && port.report.format != DeltaFormat::Unsupported
+        && port.report.format != BatchFormat::Unsupported
+}
+
+fn needs_offer(port: &Port, host: &impl Host) -> bool {
+    is_on_offer(port, host) && port.fetch_bytes.unwrap_or(0) == 0
+}
+
+fn needs_chunk(port: &Port, chunk: &HeldChunk) -> bool {
+    chunk.source != Some(port.id) && !port.held_labels.covers_chunk(chunk)
+}
+
+/// Sends `update` to `port`, with its labels only if the port forwards.
+pub(super) fn send_update(
+    port: &Port,
+    priority: Priority,
+    mut update: Update<'_>,
+    is_fill: bool,
+    host: &mut impl Host,
+) {
+    if !port.is_forwarder() {
+        update.chunk.labels = &[];
+    }
+    let message = match is_fill {
+        true => ParentMessage::FillUpdate(update),
+        false => ParentMessage::Update(update),
+    };
+    host.send_to_port(port.id, port.alias, priority, message);
 }
 
 /// A subscriber drops an offer that has overtaken an `InStep`, and its report need not show that.
@@ -47,7 +78,7 @@ fn is_offer_expired(port: &Port, host: &mut impl Host) -> bool {
     let since = if host.is_congested() {
         host.get_time()
     } else {
-        port.lagged_at
+        port.offered_at
     };
     host.has_passed(since + host.get_config().max_stall_extension)
 }
@@ -58,18 +89,19 @@ impl Channel {
         &mut self,
         source: Option<PortId>,
         update: Update<'_>,
+        is_fill: bool,
         host: &mut impl Host,
     ) {
-        if update.hop_count >= MAX_HOP_COUNT || update.sealed.is_empty() {
+        if update.hop_count >= MAX_HOP_COUNT || update.chunk.sealed.is_empty() {
             return;
         }
         let (previous, hop_count) = (self.log.get_version(), update.hop_count + 1);
         if update.kind != UpdateKind::Preview {
             // Its author has changed relays, or this relay its parent.
-            if host.is_relay() && self.log.contains_update(update.sealed) {
+            if host.is_relay() && self.log.contains_update(update.chunk.sealed) {
                 return;
             }
-            self.log.push_update(source, hop_count, update.sealed);
+            (self.log).push_update(HeldChunk::new(source, hop_count, is_fill, update.chunk));
             if let Some(index) = source.and_then(|source| self.find_port(source)) {
                 self.parent.clear_confirmation();
                 if let Some(version) = self.ports[index]
@@ -82,6 +114,7 @@ impl Channel {
             }
         }
         if update.kind == UpdateKind::Backlog {
+            self.backlog_at = host.get_time();
             return;
         }
         self.advance_audit(host);
@@ -98,7 +131,7 @@ impl Channel {
                     .id
                     .as_link()
                     .is_some_and(|link| !host.has_live_capacity(link))
-                || !admit_update(source, Some(port.id), update.sealed, host)
+                || !admit_update(source, Some(port.id), update.chunk.sealed, host)
             {
                 continue;
             }
@@ -110,8 +143,13 @@ impl Channel {
             } else {
                 UpdateKind::Preview
             };
-            let message = ParentMessage::Update(Update { kind, ..update });
-            host.send_to_port(port.id, port.alias, Priority::Interactive, message);
+            send_update(
+                port,
+                Priority::Interactive,
+                Update { kind, ..update },
+                false,
+                host,
+            );
             if is_in_order {
                 port.version = Some(previous + 1);
                 port.count_update(host.get_time());
@@ -122,10 +160,9 @@ impl Channel {
 
     /// Offers or queues what each port lacks, and confirms the ports that lack nothing.
     pub(super) fn start_deliveries(&mut self, host: &mut impl Host) {
-        let (now, newest) = (host.get_time(), self.log.get_version());
+        let newest = self.log.get_version();
         let is_retaining = self.get_retention_deadline(host).is_some();
         self.withdraw_outdated_offers();
-        self.select_awaited_port();
         for index in 0..self.ports.len() {
             let port = &self.ports[index];
             // `InStep` must overtake neither the backlog nor an offer.
@@ -133,6 +170,17 @@ impl Channel {
                 true => Priority::Interactive,
                 false => Priority::CatchUp,
             };
+            if let Some(byte_count) = self.parent.fetch.offered_bytes.filter(|_| !host.is_relay())
+                && match port.kind {
+                    PortKind::Shared => port.fetch_bytes.is_some(),
+                    _ => port.version == Some(newest),
+                }
+            {
+                if port.delivery != Delivery::Offered {
+                    self.send_offer(index, byte_count as usize, priority, host);
+                }
+                continue;
+            }
             if port.version == Some(newest) {
                 let is_confirmed =
                     port.delivery == Delivery::Idle && port.report.base == port.report.digest;
@@ -144,7 +192,7 @@ impl Channel {
             }
             let is_urgent = select_class(port) == Class::Urgent;
             let is_waiting = match (port.delivery, port.report.demand) {
-                // Its session would bring the subscribers behind it one batch at a time, each as a new delta.
+                // Its session would bring the subscribers behind it one batch at a time, each as a new fill.
                 _ if port.kind == PortKind::Shared && !(is_retaining && port.is_forwarder()) => {
                     true
                 }
@@ -163,32 +211,49 @@ impl Channel {
             if is_waiting {
                 continue;
             }
-            self.ports[index].lagged_at = now;
-            let port = &self.ports[index];
-            match (self.count_pending_bytes(port), port.id) {
-                (None, _) => {}
-                (Some(0), _) | (_, PortId::Local) => {
-                    while self.send_backlog(index, priority, host) {}
-                }
-                (Some(byte_count), _)
-                    if byte_count <= host.get_config().max_unoffered_bytes
-                        && needs_offer(port, host) =>
-                {
-                    while self.send_backlog(index, Priority::CatchUp, host) {}
-                }
-                _ if needs_offer(port, host) && !self.parent.is_settled() => {}
-                (Some(byte_count), _) if needs_offer(port, host) => {
-                    let offer = ParentMessage::Offer(byte_count as u32);
-                    host.send_to_port(port.id, port.alias, Priority::Interactive, offer);
-                    self.ports[index].delivery = Delivery::Offered;
-                    host.schedule_evaluation(now + host.get_config().max_stall_extension);
-                }
-                (_, PortId::Link(link)) => {
+            let Some((byte_count, is_final)) = self.count_pending_bytes(port) else {
+                continue;
+            };
+            match port.id {
+                PortId::Link(link) if byte_count > 0 && !needs_offer(port, host) => {
                     host.request_turn(link, select_class(port));
                     self.ports[index].delivery = Delivery::Queued { is_urgent };
                 }
+                _ if byte_count == 0 || port.id == PortId::Local => {
+                    while self.send_backlog(index, priority, host) {}
+                }
+                _ if !is_final && byte_count < MIN_PARTIAL_OFFER_BYTES => {}
+                _ if byte_count <= host.get_config().max_unoffered_bytes
+                    && !self.parent.is_filling() =>
+                {
+                    while self.send_backlog(index, Priority::CatchUp, host) {}
+                }
+                _ if !self.parent.is_settled() => {}
+                _ => {
+                    self.send_offer(index, byte_count, priority, host);
+                    host.schedule_evaluation(
+                        host.get_time() + host.get_config().max_stall_extension,
+                    );
+                }
             }
         }
+    }
+
+    /// Tells a port what waits for it, which ends its `Fetch`. `priority` is that of the chunks before.
+    fn send_offer(
+        &mut self,
+        index: usize,
+        byte_count: usize,
+        priority: Priority,
+        host: &mut impl Host,
+    ) {
+        let (port, byte_count) = (&mut self.ports[index], byte_count as u32);
+        let (priority, message) = match port.fetch_bytes.take() {
+            Some(_) => (priority, ParentMessage::FetchEnd(byte_count)),
+            None => (Priority::Interactive, ParentMessage::Offer(byte_count)),
+        };
+        host.send_to_port(port.id, port.alias, priority, message);
+        (port.delivery, port.offered_at) = (Delivery::Offered, host.get_time());
     }
 
     /// Whether `port` gets no further backlog until it acknowledges some, because it may be one of the
@@ -200,101 +265,42 @@ impl Channel {
             && self.stalls.are_frequent(host)
     }
 
-    /// Takes the chunks that a port has got from its LAN.
-    pub(super) fn handle_held_chunks(
-        &mut self,
-        index: usize,
-        mut chunks: Vec<ChunkId>,
-        host: &mut impl Host,
-    ) {
-        let now = host.get_time();
-        chunks.truncate(MAX_HELD_CHUNKS);
-        chunks.sort_unstable();
-        if !host.is_relay() {
-            self.synced_at = Some(now);
-            self.forward_held_chunks(self.ports[index].id, &chunks);
-        }
-        let port = &mut self.ports[index];
-        // A forwarder names the chunks of one subscriber at a time.
-        if !port.is_forwarder() || chunks.len() >= port.held_chunks.len() {
-            port.held_chunks = chunks.into();
-        }
-        let logged = self.log.iter_after(0).map(|(_, update)| &update.sealed);
-        let held = (logged.chain(self.deltas.iter_parts()))
-            .filter(|sealed| port.holds_chunk(ChunkId::from_sealed(sealed)));
-        port.held_bytes = match port.held_chunks.is_empty() {
-            true => 0,
-            false => held.map(|sealed| sealed.len() as u32).sum(),
-        };
-        if !matches!(port.delivery, Delivery::Queued { .. }) {
-            port.delivery = Delivery::Unconfirmed;
-        }
-        // Another relay has served its LAN with chunks that this one does not know.
-        let port = &self.ports[index];
-        if host.is_relay()
-            && port.is_reliable()
-            && port.is_acknowledged()
-            && port.version.is_some()
-            && port.delta_position.is_none()
-            && self.log.find_version(port.report.base).is_none()
-            && self.log.find_version(port.report.digest).is_none()
-            && port.report.base != port.first_base
-            && self.count_pending_bytes(port) > Some(TURN_BYTES)
-        {
-            let port = &mut self.ports[index];
-            (port.version, port.acknowledged_version, port.counted_at) = (None, None, now);
-            port.first_base = port.report.base;
-        }
-    }
-
-    /// Chooses the port that gets the log without an offer, so that it can repair another.
-    fn select_awaited_port(&mut self) {
-        let seed = u64::from_le_bytes(self.head.digest);
-        let is_candidate = |port: &Port| {
-            port.is_reliable() && port.version.is_some() && port.report.demand != Demand::Deferred
-        };
-        if self.is_head_awaited
-            && !self
-                .ports
-                .iter()
-                .any(|port| port.is_awaited && is_candidate(port))
-            && let Some(port) = (self.ports.iter_mut().filter(|port| is_candidate(port)))
-                .max_by_key(|port| (port.report.demand, port.shuffle(seed)))
-        {
-            port.is_awaited = true;
-        }
-    }
-
-    /// Phones pace their claims by the offered sizes, so offers are repeated once the log has doubled.
+    /// Phones pace their claims by the offered sizes, so offers are repeated once the held bytes have doubled.
     fn withdraw_outdated_offers(&mut self) {
-        let byte_count = self.log.count_bytes();
+        let byte_count = self.log.count_bytes() + self.fills.count_bytes();
         self.offered_bytes = self.offered_bytes.min(byte_count);
         if byte_count > (2 * self.offered_bytes).max(TURN_BYTES / 2) {
             self.offered_bytes = byte_count;
-            for port in (self.ports.iter_mut()).filter(|port| port.delivery == Delivery::Offered) {
-                port.delivery = Delivery::Unconfirmed;
-            }
+            self.withdraw_offers();
         }
     }
 
-    /// Returns how many bytes could be sent to `port` now, or `None` if it must wait for a delta.
-    fn count_pending_bytes(&self, port: &Port) -> Option<usize> {
-        let (version, parts) = match self.deltas.find_for_port(port) {
-            Some(delta) => {
-                let sent_count = port.delta_position.map_or(0, |(_, index)| index.into());
-                if delta.progress == Progress::Arriving && delta.parts.len() <= sent_count {
-                    return None;
-                }
-                (delta.version, &delta.parts[sent_count..])
+    pub(super) fn withdraw_offers(&mut self) {
+        for port in (self.ports.iter_mut()).filter(|port| port.delivery == Delivery::Offered) {
+            port.delivery = Delivery::Unconfirmed;
+        }
+    }
+
+    /// Returns how many bytes could be sent to `port` now, and whether that is all. `None` means that it
+    /// must wait for a fill.
+    fn count_pending_bytes(&self, port: &Port) -> Option<(usize, bool)> {
+        let (version, chunks, has_parent_fill) = match self.fills.find_for_port(port) {
+            Some(fill) => {
+                let sent_count = port.fill_position.map_or(0, |(_, index)| index as usize);
+                let version = Some(fill.version).filter(|_| fill.is_complete());
+                (version, &fill.chunks[sent_count..], fill.is_from_parent)
             }
-            None => (port.version?, &[][..]),
+            None => (port.version, &[][..], port.has_parent_fill),
         };
-        let parts = (parts.iter()).map(|part| (ChunkId::from_sealed(part), part.len()));
-        let updates = (self.log.iter_after(version))
-            .filter(|(_, update)| update.source != Some(port.id))
-            .map(|(_, update)| (update.id, update.sealed.len()));
-        let missing = (parts.chain(updates)).filter(|(id, _)| !port.holds_chunk(*id));
-        Some(missing.map(|(_, byte_count)| byte_count).sum())
+        if version.is_none() && chunks.is_empty() {
+            return None;
+        }
+        let updates = (version.into_iter())
+            .flat_map(|version| self.log.iter_after(version).map(|(_, update)| update))
+            .filter(|update| !(update.is_fill && has_parent_fill));
+        let missing = (chunks.iter().chain(updates)).filter(|chunk| needs_chunk(port, chunk));
+        let byte_count = missing.map(HeldChunk::count_sealed_bytes).sum();
+        Some((byte_count, version.is_some()))
     }
 
     /// Uses a turn of `link`, which leads to a port or to the parent.
@@ -305,6 +311,7 @@ impl Channel {
         host: &mut impl Host,
     ) {
         self.send_backlog_to_parent(link, class, host);
+        self.send_requested_fills(link, class, host);
         let Some(index) = self.find_port(PortId::Link(link)) else {
             return;
         };
@@ -322,93 +329,118 @@ impl Channel {
 
     /// Sends one turn of what the port lacks, and returns whether more could follow at once.
     fn send_backlog(&mut self, index: usize, priority: Priority, host: &mut impl Host) -> bool {
+        let port = &self.ports[index];
+        let fetch_bytes = (port.fetch_bytes).filter(|count| *count > 0 && is_on_offer(port, host));
+        let max_bytes = fetch_bytes.map_or(TURN_BYTES, |count| TURN_BYTES.min(count as usize));
+        let (previous_version, sent_bytes) = (
+            port.version,
+            self.send_chunks(index, max_bytes, priority, host),
+        );
         let port = &mut self.ports[index];
-        let (previous_version, mut sent_bytes) = (port.version, 0);
-        let mut send_update = |port: &mut Port, source, hop_count, sealed: &[u8]| {
-            if !port.holds_chunk(ChunkId::from_sealed(sealed))
-                && admit_update(source, Some(port.id), sealed, host)
-            {
-                let update = Update {
-                    kind: UpdateKind::Backlog,
-                    hop_count,
-                    sealed,
-                };
-                host.send_to_port(port.id, port.alias, priority, ParentMessage::Update(update));
-                port.count_update(host.get_time());
-                port.has_backlog_in_flight = true;
-                sent_bytes += sealed.len();
-            }
-            sent_bytes < TURN_BYTES
-        };
-        if let Some(delta) = self.deltas.find_for_port(port) {
-            let first = port.delta_position.map_or(0, |(_, part_index)| part_index);
-            for (part_index, part) in (first..).zip(&delta.parts[first.into()..]) {
-                port.delta_position = Some((delta.request.id, part_index + 1));
-                let is_last = usize::from(part_index) + 1 == delta.parts.len();
-                if !send_update(port, Some(delta.source), 0, part) && !is_last {
-                    return true;
-                }
-            }
-            if delta.progress == Progress::Arriving {
-                port.delivery = Delivery::Unconfirmed;
-                return false;
-            }
-            (port.version, port.delta_position) = (Some(delta.version), None);
+        if let Some(fetch_bytes) = fetch_bytes {
+            port.fetch_bytes = Some(fetch_bytes.saturating_sub(sent_bytes as u32));
         }
-        let (floor, newest) = (self.log.get_floor(), self.log.get_version());
-        for (version, update) in (port.version.filter(|version| *version >= floor).into_iter())
-            .flat_map(|version| self.log.iter_after(version))
-        {
-            port.version = Some(version);
-            if !send_update(port, update.source, update.hop_count, &update.sealed)
-                && version < newest
-            {
+        if sent_bytes >= max_bytes && port.version != Some(self.log.get_version()) {
+            if fetch_bytes.is_none() || port.fetch_bytes > Some(0) {
                 return true;
             }
+            // The end of a fetch shares a message with its last chunks.
+            if let Some((byte_count, _)) = self.count_pending_bytes(&self.ports[index])
+                && byte_count > host.get_config().max_unoffered_bytes
+            {
+                self.send_offer(index, byte_count, priority, host);
+                return false;
+            }
         }
+        let port = &mut self.ports[index];
         // No report follows, so nothing else would compare its digest with the head's.
         if port.version != previous_version && port.is_acknowledged() {
             host.schedule_evaluation(host.get_time() + super::repair::ROUND_INTERVAL);
         }
         port.delivery = Delivery::Unconfirmed;
-        if port.version == Some(newest) {
+        if port.version == Some(self.log.get_version()) {
             self.confirm_port(index, priority, host);
         }
         false
     }
 
+    /// Sends the port its next chunks until they have `max_bytes`, and returns their size.
+    fn send_chunks(
+        &mut self,
+        index: usize,
+        max_bytes: usize,
+        priority: Priority,
+        host: &mut impl Host,
+    ) -> usize {
+        let mut sent_bytes = 0;
+        // Returns whether the port has passed `chunk`.
+        let mut send_chunk = |port: &mut Port, chunk: &HeldChunk| {
+            let is_needed = needs_chunk(port, chunk);
+            if is_needed && sent_bytes >= max_bytes {
+                return false;
+            }
+            let update = Update {
+                kind: UpdateKind::Backlog,
+                hop_count: chunk.hop_count,
+                chunk: chunk.as_chunk(),
+            };
+            if is_needed && admit_update(chunk.source, Some(port.id), update.chunk.sealed, host) {
+                send_update(port, priority, update, chunk.is_fill, host);
+                port.count_update(host.get_time());
+                port.has_backlog_in_flight = true;
+                sent_bytes += chunk.count_sealed_bytes();
+                self.backlog_at = host.get_time();
+            }
+            true
+        };
+        let port = &mut self.ports[index];
+        if let Some(fill) = self.fills.find_for_port(port) {
+            let mut position = port.fill_position.map_or(0, |(_, position)| position);
+            while (fill.chunks.get(position as usize)).is_some_and(|chunk| send_chunk(port, chunk))
+            {
+                position += 1;
+            }
+            port.fill_position = Some((fill.id, position));
+            if !fill.is_complete() || (position as usize) < fill.chunks.len() {
+                return sent_bytes;
+            }
+            (port.version, port.fill_position) = (Some(fill.version), None);
+            (port.is_base_ahead, port.has_parent_fill) = (
+                fill.is_base_ahead && fill.describer == Some(port.id),
+                fill.is_from_parent,
+            );
+            port.fill_count = port.fill_count.saturating_add(1);
+            // The parent's source may have stored updates that are still in this log.
+            if fill.is_from_parent {
+                let labels = fill.chunks.iter().flat_map(HeldChunk::get_labels);
+                add_labels(&mut port.held_labels, &mut self.held_label_count, labels);
+            }
+        }
+        let floor = self.log.get_floor();
+        for (version, update) in (port.version.filter(|version| *version >= floor).into_iter())
+            .flat_map(|version| self.log.iter_after(version))
+        {
+            if !(update.is_fill && port.has_parent_fill || send_chunk(port, update)) {
+                break;
+            }
+            port.version = Some(version);
+        }
+        sent_bytes
+    }
+
     /// Tells a port with the newest version that it is in step, unless this node is not.
     fn confirm_port(&mut self, index: usize, priority: Priority, host: &mut impl Host) {
         let port = &mut self.ports[index];
-        (port.held_chunks, port.held_bytes) = Default::default();
-        if self.parent.is_in_step(host.is_relay()) && port.report.format != DeltaFormat::Unsupported
+        if self.parent.is_in_step(host.is_relay()) && port.report.format != BatchFormat::Unsupported
         {
             let has_head = port.is_forwarder() && port.version == Some(self.head.version);
             let head = has_head.then_some((self.head.digest, port.update_count));
             host.send_to_port(port.id, port.alias, priority, ParentMessage::InStep(head));
-            (port.delivery, port.is_awaited) = (Delivery::Idle, false);
+            (port.delivery, port.fetch_bytes, port.has_parent_fill) = (Delivery::Idle, None, false);
             if port.is_acknowledged() {
                 port.report.base = port.report.digest;
             }
-        }
-    }
-
-    /// Passes the parent's offer on to the ports, whose demand decides this node's.
-    pub(super) fn forward_offer(&mut self, byte_count: u32, host: &mut impl Host) {
-        for port in self
-            .ports
-            .iter_mut()
-            .filter(|port| port.kind != PortKind::Shared)
-        {
-            host.send_to_port(
-                port.id,
-                port.alias,
-                Priority::Interactive,
-                ParentMessage::Offer(byte_count),
-            );
-            if port.delivery == Delivery::Idle {
-                port.delivery = Delivery::Unconfirmed;
-            }
+            self.clear_held_labels(index);
         }
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use shardfeed_core::Instant;
 
-use super::message::{DeltaFormat, Digest};
+use super::message::{BatchFormat, Digest};
 use super::port::{Port, PortId, PortKind, Standing};
 use super::repair::ROUND_INTERVAL;
 use super::{Channel, Head, Host};
@@ -18,22 +18,38 @@ impl Channel {
             self.infer_versions(host);
         }
         self.elect_head();
-        if let Some(index) = self.compare_with_head(host) {
-            // The port's new entries came without an update, so all others need a delta.
-            tracing::trace!(port = ?self.ports[index].id, port_count = self.ports.len(), "the head moved without an update");
-            self.log.push_gap();
-            self.parent.record_gap();
-            for port in &mut self.ports {
-                if let Standing::Repairing(repair) = &mut port.standing {
-                    repair.retry_partners();
-                }
+        if let Some(index) = self.compare_with_head(host)
+            && !self.start_publication(index, host)
+        {
+            self.move_head(index, host);
+        }
+        // While updates keep passing, no port can be compared with the head.
+        let is_ahead =
+            |port: &Port| port.is_base_ahead && port.is_reliable() && port.version.is_some();
+        if let Some(index) = self.ports.iter().position(is_ahead)
+            && !host.is_congested()
+            && !self.fills.has_publication()
+            && self.start_publication(index, host)
+        {
+            self.ports[index].standing = Standing::Ahead(host.get_time());
+        }
+    }
+
+    /// Makes the port at `index` the head, although no update leads to its digest. All others need a fill.
+    pub(super) fn move_head(&mut self, index: usize, host: &mut impl Host) {
+        tracing::debug!(port = ?self.ports[index].id, port_count = self.ports.len(), "the head moved without an update");
+        self.log.push_gap();
+        self.parent.record_gap();
+        for port in &mut self.ports {
+            if let Standing::Repairing(repair) = &mut port.standing {
+                repair.retry_partners();
             }
-            self.set_head(index, self.log.get_version());
-            self.infer_versions(host);
-            // A port whose base is the new head has a version again, and has yet to be compared.
-            if self.ports.len() > 1 {
-                host.schedule_evaluation(host.get_time() + host.get_config().divergence_timeout);
-            }
+        }
+        self.set_head(index, self.log.get_version());
+        self.infer_versions(host);
+        // A port whose base is the new head has a version again, and has yet to be compared.
+        if self.ports.len() > 1 {
+            host.schedule_evaluation(host.get_time() + host.get_config().divergence_timeout);
         }
     }
 
@@ -55,7 +71,7 @@ impl Channel {
             let of_base = self.log.find_version(port.report.base);
             let known = of_digest.max(of_base);
             if port.version.take_if(|version| *version < floor).is_some() {
-                // The wait for a delta starts now.
+                // The wait for a fill starts now.
                 port.counted_at = now;
             }
             port.acknowledged_version = port
@@ -63,13 +79,13 @@ impl Channel {
                 .filter(|version| *version >= floor)
                 .max(known);
             if known > port.version {
-                (port.version, port.delta_position) = (known, None);
+                (port.version, port.fill_position) = (known, None);
             }
             // A joiner gets no retained backlog, because its session puts the newest entries first.
             if is_retaining
                 && (port.is_repairing() || port.kind == PortKind::Shared && port.is_forwarder())
                 && !port.is_urgent()
-                && port.report.format != DeltaFormat::Unsupported
+                && port.report.format != BatchFormat::Unsupported
             {
                 port.version.get_or_insert(floor);
             }
@@ -94,9 +110,6 @@ impl Channel {
                 port.acknowledged_version = port.version;
             }
             port.is_at_base = port.version == of_base;
-            if port.version.is_some() {
-                port.delta_failure_count = 0;
-            }
         }
     }
 
@@ -118,7 +131,8 @@ impl Channel {
     fn set_head(&mut self, index: usize, version: super::Version) {
         let port = &mut self.ports[index];
         (port.version, port.acknowledged_version) = (Some(version), Some(version));
-        (port.standing, port.delta_position) = (Standing::Following, None);
+        (port.standing, port.fill_position, port.is_base_ahead) =
+            (Standing::Following, None, false);
         let digest = port.report.digest;
         self.head = Head { digest, version };
         self.log.record_digest(digest, version);
@@ -166,7 +180,14 @@ impl Channel {
 
     /// Updates the ports' standings, and returns the index of a port that is to become the head.
     fn compare_with_head(&mut self, host: &mut impl Host) -> Option<usize> {
-        let (now, timeout) = (host.get_time(), host.get_config().divergence_timeout);
+        let (now, config) = (host.get_time(), *host.get_config());
+        // The updates that a port has got by another path may be queued for this node.
+        let timeout = match host.is_inbound_busy() {
+            true => config
+                .divergence_timeout
+                .max(config.max_stall_extension / 2),
+            false => config.divergence_timeout,
+        };
         let Head { digest, version } = self.head;
         let is_compared = |port: &Port| {
             port.kind != PortKind::Shared && port.version == Some(version) && port.is_acknowledged()
@@ -194,19 +215,21 @@ impl Channel {
                     _ => is_unanimous || holder_count > 1,
                 };
                 if is_in_step {
-                    port.standing = Standing::Following;
+                    (port.standing, port.is_base_ahead) = (Standing::Following, false);
                 }
                 continue;
             }
+            if !is_compared(port) {
+                continue;
+            }
+            if let Standing::Following = port.standing {
+                port.standing = match port.report.base == digest || port.is_base_ahead {
+                    true => Standing::Ahead(now),
+                    false => Standing::Diverged(now),
+                };
+                host.schedule_evaluation(now + timeout);
+            }
             match port.standing {
-                _ if !is_compared(port) => {}
-                Standing::Following => {
-                    port.standing = match port.report.base == digest {
-                        true => Standing::Ahead(now),
-                        false => Standing::Diverged(now),
-                    };
-                    host.schedule_evaluation(now + timeout);
-                }
                 Standing::Diverged(since) if host.has_passed(since + timeout) => {
                     port.start_repair(now, "its digest differs")
                 }
@@ -214,6 +237,7 @@ impl Channel {
                     if is_unanimous
                         || is_explained
                         || port.has_urgent_change()
+                        || port.is_base_ahead && !host.is_congested()
                         || host.has_passed(since + timeout) =>
                 {
                     successor = successor.or(is_newest.then_some(index));

@@ -3,31 +3,94 @@
 use std::collections::VecDeque;
 
 use super::PortId;
-use super::message::{ChunkId, Digest};
+use super::message::{Chunk, Digest, Label, parse_labels};
+use crate::router::limits::MAX_HELD_LABELS;
 
 /// Counts the changes of a channel at one node. It is never sent.
 pub(super) type Version = u64;
 
 /// Further digests are not recorded, which only costs repeated updates.
-const MAX_DIGEST_COUNT: usize = 2 * MAX_UPDATE_COUNT;
-/// A port that lags by more updates than this gets a delta instead.
-const MAX_UPDATE_COUNT: usize = 2048;
-/// The memory of an update beside its bytes.
-const UPDATE_OVERHEAD_BYTES: usize = 64;
+const MAX_DIGEST_COUNT: usize = 4096;
+/// A port that lags by more updates than this gets a fill instead.
+const MAX_UPDATE_COUNT: usize = 8192;
+/// The memory of a chunk beside its bytes, which also bounds the number of chunks.
+const CHUNK_OVERHEAD_BYTES: usize = 80;
 
-pub(super) struct HeldUpdate {
+pub(super) struct HeldChunk {
     /// `None` for the parent.
     pub(super) source: Option<PortId>,
     pub(super) hop_count: u8,
-    pub(super) id: ChunkId,
-    pub(super) sealed: Box<[u8]>,
+    /// Whether it was exported for a fill, here or at an ancestor.
+    pub(super) is_fill: bool,
+    labels: Box<[u8]>,
+    sealed: Box<[u8]>,
+}
+
+impl HeldChunk {
+    pub(super) fn new(source: Option<PortId>, hop_count: u8, is_fill: bool, chunk: Chunk) -> Self {
+        Self {
+            source,
+            hop_count,
+            is_fill,
+            labels: chunk.labels.into(),
+            sealed: chunk.sealed.into(),
+        }
+    }
+
+    pub(super) fn as_chunk(&self) -> Chunk<'_> {
+        Chunk {
+            labels: &self.labels,
+            sealed: &self.sealed,
+        }
+    }
+
+    pub(super) fn get_labels(&self) -> &[Label] {
+        parse_labels(&self.labels)
+    }
+
+    pub(super) fn count_sealed_bytes(&self) -> usize {
+        self.sealed.len()
+    }
+
+    pub(super) fn count_held_bytes(&self) -> usize {
+        self.as_chunk().count_bytes() + CHUNK_OVERHEAD_BYTES
+    }
+}
+
+/// A sorted set of labels, which takes 4 bytes for each.
+#[derive(Default)]
+pub(super) struct LabelSet(Box<[Label]>);
+
+impl LabelSet {
+    pub(super) fn as_slice(&self) -> &[Label] {
+        &self.0
+    }
+
+    pub(super) fn contains(&self, label: &Label) -> bool {
+        self.0.binary_search(label).is_ok()
+    }
+
+    /// Whether a subscriber with these labels holds everything in `chunk`.
+    pub(super) fn covers_chunk(&self, chunk: &HeldChunk) -> bool {
+        let labels = chunk.get_labels();
+        !labels.is_empty() && labels.iter().all(|label| self.contains(label))
+    }
+
+    pub(super) fn insert_labels<'a>(&mut self, labels: impl IntoIterator<Item = &'a Label>) {
+        let mut all_labels = std::mem::take(&mut self.0).into_vec();
+        all_labels.extend(labels);
+        all_labels.sort();
+        all_labels.dedup();
+        all_labels.truncate(MAX_HELD_LABELS);
+        self.0 = all_labels.into();
+    }
 }
 
 #[derive(Default)]
 pub(super) struct UpdateLog {
     /// The version before the first of `updates`.
     start: Version,
-    updates: VecDeque<HeldUpdate>,
+    updates: VecDeque<HeldChunk>,
     /// The last version that no update leads to.
     gap: Version,
     byte_count: usize,
@@ -50,39 +113,32 @@ impl UpdateLog {
     }
 
     pub(super) fn contains_update(&self, sealed: &[u8]) -> bool {
-        let id = ChunkId::from_sealed(sealed);
-        (self.updates.iter()).any(|update| update.id == id && *update.sealed == *sealed)
+        (self.updates.iter()).any(|update| *update.sealed == *sealed)
     }
 
     /// Whether a port has sent `update` again after `version`.
-    pub(super) fn has_later_copy(&self, version: Version, update: &HeldUpdate) -> bool {
-        self.iter_after(version).any(|(_, later)| {
-            later.id == update.id && later.source.is_some() && later.sealed == update.sealed
-        })
+    pub(super) fn has_later_copy(&self, version: Version, update: &HeldChunk) -> bool {
+        self.iter_after(version)
+            .any(|(_, later)| later.source.is_some() && later.sealed == update.sealed)
     }
 
     /// Iterates over the held updates after `version`, each with the version that it leads to.
     pub(super) fn iter_after(
         &self,
         version: Version,
-    ) -> impl Iterator<Item = (Version, &HeldUpdate)> {
+    ) -> impl Iterator<Item = (Version, &HeldChunk)> {
         let first = version.clamp(self.start, self.get_version());
         (first + 1..).zip(self.updates.range((first - self.start) as usize..))
     }
 
-    pub(super) fn push_update(&mut self, source: Option<PortId>, hop_count: u8, sealed: &[u8]) {
-        self.byte_count += sealed.len() + UPDATE_OVERHEAD_BYTES;
-        self.updates.push_back(HeldUpdate {
-            source,
-            hop_count,
-            id: ChunkId::from_sealed(sealed),
-            sealed: sealed.into(),
-        });
+    pub(super) fn push_update(&mut self, update: HeldChunk) {
+        self.byte_count += update.count_held_bytes();
+        self.updates.push_back(update);
     }
 
     /// Adds a version for a change that came without an update.
     pub(super) fn push_gap(&mut self) {
-        self.push_update(None, 0, &[]);
+        self.push_update(HeldChunk::new(None, 0, false, Chunk::default()));
         self.gap = self.get_version();
     }
 
@@ -92,7 +148,7 @@ impl UpdateLog {
             && let Some(update) = self.updates.pop_front()
         {
             self.start += 1;
-            self.byte_count -= update.sealed.len() + UPDATE_OVERHEAD_BYTES;
+            self.byte_count -= update.count_held_bytes();
         }
         let floor = self.get_floor();
         self.digests.retain(|(_, version)| *version >= floor);

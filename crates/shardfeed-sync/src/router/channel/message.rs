@@ -5,14 +5,12 @@ use serde::{Deserialize, Serialize};
 /// A truncated keyed hash of a subscriber's fingerprint.
 pub(in crate::router) type Digest = [u8; 8];
 
-/// Names a sealed batch. Sealing is deterministic, so it is the same at every forwarder.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct ChunkId([u8; 4]);
+/// A keyed hash of a log id and a sequence. A chunk has one for the end of each of its runs.
+pub(in crate::router) type Label = [u8; 4];
 
-impl ChunkId {
-    pub(in crate::router) fn from_sealed(sealed: &[u8]) -> Self {
-        Self(sealed.first_chunk().copied().unwrap_or_default())
-    }
+/// Returns the labels that `bytes` concatenates.
+pub(in crate::router) fn parse_labels(bytes: &[u8]) -> &[Label] {
+    bytes.as_chunks().0
 }
 
 /// How soon the subscribers behind a port need what they lack.
@@ -23,15 +21,15 @@ pub enum Demand {
     /// A neighbour on the LAN may be able to fetch it, so a backlog is offered before it is sent.
     #[default]
     OnOffer,
-    /// As soon as the link has capacity.
+    /// As soon as the link has capacity, without an offer.
     Ready,
     /// A user is waiting.
     Urgent,
 }
 
-/// The deltas that the subscribers behind a port can import.
+/// The batches that the subscribers behind a port can import.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum DeltaFormat {
+pub enum BatchFormat {
     /// None; only circuits repair the channel.
     #[default]
     Unsupported,
@@ -55,7 +53,7 @@ pub(in crate::router) struct Report {
     /// The base-2 logarithm of their number, at most [`Self::MAX_WEIGHT`].
     pub(in crate::router) weight: u8,
     pub(in crate::router) demand: Demand,
-    pub(in crate::router) format: DeltaFormat,
+    pub(in crate::router) format: BatchFormat,
 }
 
 impl Report {
@@ -91,9 +89,9 @@ impl From<EncodedReport> for Report {
                 _ => Demand::Urgent,
             },
             format: match flags >> 6 {
-                1 => DeltaFormat::Compact,
-                2 => DeltaFormat::Packed,
-                _ => DeltaFormat::Unsupported,
+                1 => BatchFormat::Compact,
+                2 => BatchFormat::Packed,
+                _ => BatchFormat::Unsupported,
             },
         }
     }
@@ -122,39 +120,85 @@ pub enum UpdateKind {
 }
 
 /// A batch under the channel's key.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(in crate::router) struct Chunk<'a> {
+    /// Concatenated. A chunk without labels is never skipped.
+    pub(in crate::router) labels: &'a [u8],
+    pub(in crate::router) sealed: &'a [u8],
+}
+
+impl Chunk<'_> {
+    pub(in crate::router) fn count_bytes(&self) -> usize {
+        self.labels.len() + self.sealed.len()
+    }
+}
+
+/// A chunk for every subscriber beyond a link.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(in crate::router) struct Update<'a> {
     pub(in crate::router) kind: UpdateKind,
     pub(in crate::router) hop_count: u8,
-    pub(in crate::router) sealed: &'a [u8],
+    #[serde(borrow)]
+    pub(in crate::router) chunk: Chunk<'a>,
 }
 
-/// Asks for the entries that a subscriber at `base` lacks.
+/// How a source has answered a request for a fill.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(in crate::router) struct DeltaRequest {
-    pub(in crate::router) id: u8,
-    pub(in crate::router) base: Digest,
-    pub(in crate::router) format: DeltaFormat,
-    pub(in crate::router) is_urgent: bool,
+pub enum FillOutcome {
+    /// It has sent everything that it holds beyond the summary.
+    Complete,
+    /// The same, and the summary includes something that it lacks.
+    RequesterAhead,
+    /// It needs a longer summary.
+    Undecodable,
+    /// The fill is too large, or the source is over its rate limit.
+    Refused,
+}
+
+/// A message about a fill, in either direction. The requester chooses `id`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(in crate::router) enum FillMessage<'a> {
+    /// Asks for what a subscriber with the sealed `summary` lacks.
+    Request {
+        id: u8,
+        format: BatchFormat,
+        is_urgent: bool,
+        summary: &'a [u8],
+    },
+    Chunk {
+        id: u8,
+        #[serde(borrow)]
+        chunk: Chunk<'a>,
+    },
+    End {
+        id: u8,
+        outcome: FillOutcome,
+    },
+    /// The requester discards the rest.
+    Cancel {
+        id: u8,
+    },
 }
 
 /// A message from a child to its parent.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(in crate::router) enum ChildMessage<'a> {
     Report(Report),
     Update(#[serde(borrow)] Update<'a>),
-    DeltaPart {
-        id: u8,
+    /// Asks for about `max_bytes` of the backlog, and then for `InStep` or `FetchEnd`. A chunk is skipped
+    /// if all of its labels have been among `held_labels` since the last `InStep`.
+    Fetch {
+        max_bytes: u32,
+        held_labels: &'a [u8],
+    },
+    /// Asks for previews of the chunks that have one of these labels.
+    FetchGap(&'a [u8]),
+    /// Describes the heads of the state `base`. An empty `sealed` is a refusal.
+    Summary {
+        base: Digest,
         sealed: &'a [u8],
     },
-    /// Ends a delta. If it is not complete, the child does not know the base or has too much to send.
-    DeltaEnd {
-        id: u8,
-        is_complete: bool,
-    },
-    /// The chunks that the reported digest includes beyond the base. The parent answers with the
-    /// rest, with an offer of it, or with `InStep`.
-    Have(Vec<ChunkId>),
+    Fill(#[serde(borrow)] FillMessage<'a>),
 }
 
 /// A message from a parent to its child.
@@ -164,9 +208,15 @@ pub(in crate::router) enum ParentMessage<'a> {
     /// The child has been given everything. A child that forwards is also told the resulting digest,
     /// with the update count at which it holds.
     InStep(Option<(Digest, u16)>),
-    /// About this many bytes wait for the child's demand.
+    /// About this many bytes wait for a `Fetch`.
     Offer(u32),
-    DeltaRequest(DeltaRequest),
-    /// The parent discards the rest of the delta with this id.
-    DeltaCancel(u8),
+    /// The same, after the chunks that answer a `Fetch`.
+    FetchEnd(u32),
+    /// With `is_retry`, the summary must be one that every source can decode.
+    SummaryRequest {
+        is_retry: bool,
+    },
+    Fill(#[serde(borrow)] FillMessage<'a>),
+    /// A backlog update that comes from a fill, and so is new only to subscribers with an old base.
+    FillUpdate(#[serde(borrow)] Update<'a>),
 }

@@ -1,14 +1,16 @@
 //! One channel at one node: its ports, and what each of them has been given.
 //!
 //! Sealed *updates* from any port or from the parent form a short log, in which each port has a
-//! version. A port from before the log first gets a *delta*, which one subscriber exports for all
-//! ports with the same base. Neither is trusted: ports report their digests, and one that still
-//! differs from the channel's *head* is repaired over circuits.
+//! version. A port from before the log first gets a *fill*, which any subscriber can export from a sealed
+//! summary of that port's base, and which serves all ports with that base. Both consist of *chunks*, and a
+//! port is not sent those whose *labels* it names. Nothing of this is trusted: ports report their digests,
+//! and one that still differs from the channel's *head* is repaired over circuits.
 
 mod audit;
 mod backlog;
 mod delivery;
-mod delta;
+mod fetch;
+mod fill;
 mod head;
 mod log;
 mod message;
@@ -16,6 +18,7 @@ mod parent;
 mod port;
 mod repair;
 mod stalls;
+mod summary;
 
 use std::time::Duration;
 
@@ -23,10 +26,12 @@ use shardfeed_core::{Instant, SeededRng};
 
 use self::audit::Auditor;
 use self::backlog::BacklogHold;
-use self::delta::Deltas;
+use self::fill::Fills;
 use self::log::{UpdateLog, Version};
-pub(super) use self::message::{ChildMessage, Digest, ParentMessage, Report, Update};
-pub use self::message::{ChunkId, DeltaFormat, Demand, UpdateKind};
+pub use self::message::{BatchFormat, Demand, FillOutcome, UpdateKind};
+pub(super) use self::message::{
+    ChildMessage, Chunk, Digest, FillMessage, Label, ParentMessage, Report, Update,
+};
 use self::parent::Parent;
 use self::port::{Delivery, Port, Standing};
 pub(super) use self::port::{PortId, PortKind};
@@ -50,7 +55,7 @@ pub(super) enum Declaration {
 #[derive(Debug, Clone, Copy, Default)]
 pub(super) struct LinkActivity {
     pub(super) round_trip_time: Duration,
-    /// When it last carried part of a delta or a circuit's record.
+    /// When it last carried part of a fill or a circuit's record.
     pub(super) active_at: Instant,
     /// When it last made progress at a useful rate: as a source, and as the target of repairs.
     pub(super) uploaded_at: Instant,
@@ -71,14 +76,25 @@ pub(super) trait Host {
     fn get_config(&self) -> &RepairConfig;
     fn get_rng(&mut self) -> &mut SeededRng;
     fn is_relay(&self) -> bool;
+    fn is_public(&self) -> bool;
     /// Whether the channel is public, and this node is a relay that does not refuse its topic.
     fn is_public_store(&self) -> bool;
     /// Whether this node or its relay is congested.
     fn is_congested(&self) -> bool;
     fn get_declaration(&self) -> Declaration;
+    /// Whether this node is a relay, and its parent is one that it has pinned.
+    fn has_backhaul_parent(&self) -> bool;
     fn get_activity(&self, port: PortId) -> LinkActivity;
-    /// Whether memory allows another delta to be requested.
-    fn has_delta_capacity(&self) -> bool;
+    /// Whether memory would allow no further fill.
+    fn is_memory_short(&self) -> bool;
+    /// Whether memory allows a further fill. If not, the channel is evaluated again at its turn.
+    fn admit_fill(&mut self) -> bool;
+    /// Returns when a channel that waited for memory last got its turn.
+    fn get_admission_time(&self) -> Instant;
+    /// Whether many fills are arriving, so that each may wait for the others.
+    fn is_inbound_busy(&self) -> bool;
+    fn record_fill_chunk(&mut self);
+    fn record_fill_size(&mut self, byte_count: usize);
     /// Whether the forwarding limit allows traffic between two links.
     fn can_forward(&self) -> bool;
     /// Whether the forwarding limit allows `byte_count` more bytes; if so, counts them.
@@ -133,10 +149,12 @@ pub(super) struct Channel {
     /// The bytes in the log when the standing offers were made.
     offered_bytes: usize,
     head: Head,
-    /// Whether a port with an unknown base waits for another port to store the log.
-    is_head_awaited: bool,
+    /// When a backlog last arrived, or was last sent to a port.
+    backlog_at: Instant,
+    /// The sum over the ports.
+    held_label_count: usize,
     log: UpdateLog,
-    deltas: Deltas,
+    fills: Fills,
     parent: Parent,
     /// When a port last got entries from a circuit or its LAN, which explains a change of its digest.
     synced_at: Option<Instant>,
@@ -152,7 +170,14 @@ impl Channel {
 
     /// Returns the memory of the sealed data that waits for delivery.
     pub(super) fn count_held_bytes(&self) -> usize {
-        self.log.count_bytes() + self.deltas.count_bytes()
+        self.log.count_bytes()
+            + self.fills.count_bytes()
+            + self.held_label_count * size_of::<Label>()
+    }
+
+    /// Counts the fills whose chunks are about to take memory.
+    pub(super) fn count_open_fills(&self) -> usize {
+        self.fills.count_open_fills() + usize::from(self.parent.fill_deadline.is_some())
     }
 
     /// Iterates over the child links that have subscribers, with their aliases.
@@ -226,8 +251,9 @@ impl Channel {
     pub(super) fn remove_port(&mut self, id: PortId) {
         if let Some(index) = self.find_port(id) {
             self.abandon_partner(index);
+            self.clear_held_labels(index);
             self.ports.remove(index);
-            self.deltas.fail_source(id);
+            self.fills.remove_peer(Some(id));
             self.backlog_hold.has_left |= id == PortId::Local;
         }
         if self.ports.is_empty() {
@@ -255,18 +281,18 @@ impl Channel {
                     self.ports[index].counted_at = now;
                 }
                 self.backlog_hold.record_update(now, &update);
-                self.forward_update(Some(id), update, host);
+                self.forward_update(Some(id), update, false, host);
                 self.record_acknowledgement(index);
             }
-            ChildMessage::DeltaPart {
-                id: delta_id,
-                sealed,
-            } => self.deltas.add_part(now, id, delta_id, sealed),
-            ChildMessage::DeltaEnd {
-                id: delta_id,
-                is_complete,
-            } => self.deltas.end_delta(id, delta_id, is_complete),
-            ChildMessage::Have(chunks) => self.handle_held_chunks(index, chunks, host),
+            ChildMessage::Fetch {
+                max_bytes,
+                held_labels,
+            } => self.handle_fetch(index, max_bytes, held_labels, host),
+            ChildMessage::FetchGap(labels) => self.handle_gap_fetch(index, labels, host),
+            ChildMessage::Summary { base, sealed } => {
+                self.handle_summary(index, base, sealed, host)
+            }
+            ChildMessage::Fill(message) => self.handle_fill_message(Some(id), message, host),
         }
     }
 
@@ -290,6 +316,7 @@ impl Channel {
         }
         if previous.digest != report.digest {
             self.auditor.record_digest(port.id, report.digest);
+            port.fill_count = 0;
             let was_at_head = previous.digest == self.head.digest
                 && port.version == Some(self.head.version)
                 && port.acknowledged_version == port.version
@@ -297,6 +324,7 @@ impl Channel {
             match &mut port.standing {
                 // The partners that have been tried lack what the port has gained without an update.
                 Standing::Repairing(repair) if previous.update_count == report.update_count => {
+                    repair.stored_at = now;
                     repair.retry_partners()
                 }
                 Standing::Repairing(_) => {}
@@ -310,7 +338,7 @@ impl Channel {
             port.start_repair(now, "it lost an update");
             // Without updates, a loss means that earlier circuits were refused. Any ancestor may
             // have spliced them.
-            if report.format == DeltaFormat::Unsupported {
+            if report.format == BatchFormat::Unsupported {
                 has_declined = true;
                 self.parent.report_loss();
             }
@@ -339,9 +367,11 @@ impl Channel {
     /// Starts whatever the ports need, and drops the data that none of them needs any more.
     pub(super) fn evaluate(&mut self, host: &mut impl Host) {
         self.parent.review_wait(host);
+        self.release_idle_data(host);
         self.update_head(host);
         self.review_audit();
-        self.update_deltas(host);
+        self.update_summary_query(host);
+        self.update_fills(host);
         self.start_repairs(host);
         self.start_deliveries(host);
         self.update_parent(host);
@@ -351,10 +381,33 @@ impl Channel {
         }
     }
 
-    /// Drops all sealed data. The ports that needed it are repaired.
+    /// Drops all sealed data. The ports that needed it get another fill, or else a repair.
     pub(super) fn evict_data(&mut self) {
         self.log.drop_updates(Version::MAX);
-        self.deltas.fail_all();
+        self.fills.evict_chunks();
+        (0..self.ports.len()).for_each(|index| self.clear_held_labels(index));
+    }
+
+    /// Gives other channels the memory of a backlog that no port takes, although the uplink has capacity.
+    fn release_idle_data(&mut self, host: &mut impl Host) {
+        let timeout = host.get_config().max_stall_extension / 2;
+        if self.count_held_bytes() == 0 || !host.has_passed(self.backlog_at + timeout) {
+            return;
+        }
+        host.schedule_evaluation(host.get_time() + timeout);
+        if host.is_memory_short() && !host.is_congested() {
+            self.fills.remove_complete_fills();
+            self.log
+                .drop_updates(self.get_stored_version(host.get_declaration()));
+        }
+    }
+
+    /// Returns the newest version that both the parent and a port have.
+    fn get_stored_version(&self, declaration: Declaration) -> Version {
+        match declaration {
+            Declaration::None => self.head.version,
+            _ => self.head.version.min(self.parent.get_version()),
+        }
     }
 
     fn drop_delivered_updates(&mut self, declaration: Declaration) {
@@ -363,9 +416,8 @@ impl Channel {
             .iter()
             .filter(|port| port.kind != PortKind::Shared);
         let needed_version = (ports.filter_map(|port| port.version))
-            .chain(self.deltas.get_oldest_version())
-            .chain((declaration != Declaration::None).then(|| self.parent.get_version()))
-            .fold(self.head.version, Version::min);
+            .chain(self.fills.get_oldest_version())
+            .fold(self.get_stored_version(declaration), Version::min);
         self.log.drop_updates(needed_version);
     }
 }

@@ -3,12 +3,13 @@
 use shardfeed_core::Instant;
 
 use super::delivery::{TURN_BYTES, admit_update};
-use super::delta::Progress;
+use super::fetch::ParentFetch;
 use super::log::Version;
 use super::message::{
-    ChildMessage, ChunkId, Demand, Digest, ParentMessage, Report, Update, UpdateKind,
+    BatchFormat, ChildMessage, Demand, Digest, ParentMessage, Report, Update, UpdateKind,
 };
-use super::port::{PortId, PortKind};
+use super::port::{Port, PortId, PortKind};
+use super::summary::SummaryQuery;
 use super::{Channel, Declaration, Host};
 use crate::router::outbox::Class;
 use crate::{LinkId, Priority};
@@ -35,8 +36,14 @@ pub(super) struct Parent {
     counted_version: Version,
     /// The version after the last update from the parent.
     received_version: Version,
+    /// The version after the last of those that came from a fill.
+    fill_version: Version,
+    /// Until when memory is reserved for a fill that the parent has been sent a summary for.
+    pub(super) fill_deadline: Option<Instant>,
+    pub(super) summary_query: Option<SummaryQuery>,
+    pub(super) fetch: ParentFetch,
     supply: Supply,
-    has_answered: bool,
+    pub(super) has_answered: bool,
     /// When this node began to wait for that.
     requested_at: Option<Instant>,
     /// Until its parent's first `InStep`, a congested relay neither offers nor confirms anything. A LAN
@@ -46,10 +53,8 @@ pub(super) struct Parent {
     is_behind_gap: bool,
     /// Whether `report` has an update count that the parent cannot reach.
     is_report_provisional: bool,
-    /// The chunks to name once the report has the digest of their port.
-    held_chunks: Option<(PortId, Vec<ChunkId>)>,
     /// Its digest and update count are the last ones that matched each other.
-    report: Report,
+    pub(super) report: Report,
 }
 
 impl Parent {
@@ -75,7 +80,21 @@ impl Parent {
         !self.is_awaited
     }
 
+    /// Whether the parent is sending a fill, so that the size of the backlog is not known yet.
+    pub(super) fn is_filling(&self) -> bool {
+        self.supply == Supply::Pending
+            && self.fill_version > 0
+            && self.fill_version == self.received_version
+    }
+
+    /// Records that the parent has more, or has yet to say that it does not.
+    pub(super) fn expect_backlog(&mut self) {
+        self.supply = Supply::Pending;
+    }
+
     pub(super) fn review_wait(&mut self, host: &mut impl Host) {
+        self.fill_deadline
+            .take_if(|deadline| host.has_passed(*deadline));
         let requested_at = *self.requested_at.get_or_insert(host.get_time());
         self.is_awaited = !self.has_answered
             && host.is_congested()
@@ -129,21 +148,19 @@ impl Channel {
         };
         self.parent = Parent {
             version: self.parent.version,
+            fill_version: self.parent.fill_version,
+            fetch: ParentFetch::from_ports(&self.ports),
             report,
             ..Parent::default()
         };
-        for delta in self.deltas.iter_requested_by_parent() {
-            delta.parent_position = None;
-        }
+        self.fills.remove_peer(None);
     }
 
     /// Replaces the base, if this node is the only subscriber and has replaced its own.
     pub(in crate::router) fn set_local_base(&mut self, base: Digest) {
-        if let Some(index) = self
-            .find_port(PortId::Local)
-            .filter(|_| self.is_sole_receiver(PortId::Local))
-        {
-            (self.parent.report.base, self.ports[index].first_base) = (base, base);
+        let is_other = |port: &Port| port.id != PortId::Local && port.kind != PortKind::Shared;
+        if self.find_port(PortId::Local).is_some() && !self.ports.iter().any(is_other) {
+            self.parent.report.base = base;
         }
     }
 
@@ -152,39 +169,12 @@ impl Channel {
         self.ports.first().map(|_| self.parent.report)
     }
 
-    /// Whether the parent has a backlog that no port has stored, or has yet to say so.
-    pub(super) fn is_head_outdated(&self, declaration: Declaration) -> bool {
-        declaration != Declaration::None && !self.parent.has_answered
-            || self.parent.supply == Supply::Pending
-            || self.head.version < self.parent.received_version
-    }
-
-    fn is_sole_receiver(&self, id: PortId) -> bool {
-        (self.ports.iter()).all(|port| port.id == id || port.kind == PortKind::Shared)
-    }
-
-    /// Passes on what `source` has got from its LAN. The other ports get it as a delta from `source`.
-    pub(super) fn forward_held_chunks(&mut self, source: PortId, chunks: &[ChunkId]) {
-        let is_smaller = |(id, held): &(PortId, Vec<_>)| *id != source && chunks.len() < held.len();
-        if !self.parent.held_chunks.as_ref().is_some_and(is_smaller) {
-            self.parent.held_chunks = Some((source, chunks.to_vec()));
-        }
-    }
-
-    /// Returns the report of the port whose chunks can be named now.
-    fn find_holder_report(&self) -> Option<Report> {
-        let (source, _) = self.parent.held_chunks.as_ref()?;
-        self.get_report(*source)
-            .filter(|report| report.digest == self.parent.report.digest)
-    }
-
-    pub(in crate::router) fn has_held_chunks(&self) -> bool {
-        self.find_holder_report().is_some()
-    }
-
-    pub(in crate::router) fn take_held_chunks(&mut self) -> Option<Vec<ChunkId>> {
-        self.find_holder_report()?;
-        self.parent.held_chunks.take().map(|(_, chunks)| chunks)
+    /// Whether the parent, a pinned relay, has a fill that a port at `version` lacks, or may have one.
+    pub(super) fn is_outdated(&self, version: Version, host: &impl Host) -> bool {
+        host.has_backhaul_parent()
+            && (!self.parent.has_answered
+                || self.parent.supply == Supply::Pending
+                || version < self.parent.fill_version)
     }
 
     pub(in crate::router) fn handle_parent_message(
@@ -194,12 +184,18 @@ impl Channel {
     ) {
         let newest = self.log.get_version();
         match message {
-            ParentMessage::Update(update) => {
+            ParentMessage::Update(update) | ParentMessage::FillUpdate(update) => {
+                let is_fill = matches!(message, ParentMessage::FillUpdate(_));
                 if update.kind == UpdateKind::Backlog {
                     self.parent.supply = Supply::Pending;
+                    self.parent.fetch.offered_bytes = None;
                 }
                 self.backlog_hold.record_update(host.get_time(), &update);
-                self.forward_update(None, update, host);
+                self.forward_update(None, update, is_fill, host);
+                if is_fill {
+                    host.record_fill_chunk();
+                    self.parent.fill_version = self.log.get_version();
+                }
                 if update.kind != UpdateKind::Preview {
                     self.parent.received_version = self.log.get_version();
                     self.parent.count_update(self.log.get_version());
@@ -209,6 +205,10 @@ impl Channel {
                 self.repeat_confirmations();
                 self.parent.supply = Supply::Complete(newest);
                 self.parent.has_answered = true;
+                self.parent.fetch.finish_backlog();
+                if self.parent.fill_deadline.take().is_some() {
+                    host.record_fill_size(self.log.count_bytes());
+                }
                 self.parent.is_behind_gap &=
                     head.is_none_or(|(digest, _)| digest != self.head.digest);
                 let has_sent_all = !self.parent.is_behind_gap
@@ -221,12 +221,12 @@ impl Channel {
                     self.log.record_digest(digest, newest);
                 }
             }
-            ParentMessage::Offer(byte_count) => {
-                self.parent.supply = Supply::Pending;
-                self.forward_offer(byte_count, host);
+            ParentMessage::Offer(byte_count) => self.handle_offer(byte_count, false),
+            ParentMessage::FetchEnd(byte_count) => self.handle_offer(byte_count, true),
+            ParentMessage::SummaryRequest { is_retry } => {
+                self.parent.summary_query = Some(SummaryQuery::new(is_retry))
             }
-            ParentMessage::DeltaCancel(id) => self.handle_delta_cancel(id, host),
-            ParentMessage::DeltaRequest(request) => self.handle_delta_request(request, 0, host),
+            ParentMessage::Fill(message) => self.handle_fill_message(None, message, host),
         }
     }
 
@@ -244,7 +244,7 @@ impl Channel {
         let is_in_order = update.kind == UpdateKind::Live
             && (self.log.iter_after(self.parent.version))
                 .all(|(version, held)| version > previous || held.source.is_none());
-        if host.has_live_capacity(link) && admit_update(source, None, update.sealed, host) {
+        if host.has_live_capacity(link) && admit_update(source, None, update.chunk.sealed, host) {
             let kind = if is_in_order {
                 UpdateKind::Live
             } else {
@@ -270,7 +270,7 @@ impl Channel {
         parent.version = unsent.map_or(newest, |(version, _)| version - 1);
         let mut unsent_bytes = 0;
         let has_large_backlog = self.log.iter_after(parent.version).any(|(_, update)| {
-            unsent_bytes += update.source.map_or(0, |_| update.sealed.len());
+            unsent_bytes += update.source.map_or(0, |_| update.count_sealed_bytes());
             unsent_bytes > TURN_BYTES
         });
         if (parent.counted_version..=parent.version).contains(&self.head.version) {
@@ -281,11 +281,8 @@ impl Channel {
             }
             parent.is_report_provisional = false;
         } else if has_large_backlog && !std::mem::replace(&mut parent.is_report_provisional, true) {
-            // The digest may include the unsent updates, and the parent would request them as a delta.
+            // The digest may include the unsent updates, and the parent would request them as a fill.
             parent.report.update_count ^= Report::PROVISIONAL_COUNT_BIT;
-        }
-        if let Some(holder) = self.find_holder_report() {
-            self.parent.report.base = holder.base;
         }
         let (parent, Some(first)) = (&mut self.parent, self.ports.first()) else {
             return;
@@ -313,30 +310,18 @@ impl Channel {
             Demand::OnOffer if host.is_relay() => Demand::Ready,
             demand => demand,
         };
-        if report.format == super::DeltaFormat::Unsupported {
+        if report.format == BatchFormat::Unsupported {
             report.base = report.digest;
         }
         if let Declaration::Declared(link) = host.get_declaration() {
             if parent.version < newest {
                 host.request_turn(link, Class::Shared);
             }
-            for delta in self.deltas.iter_requested_by_parent() {
-                let has_part = delta
-                    .parent_position
-                    .is_some_and(|(_, index)| index < delta.parts.len());
-                if has_part || delta.progress == Progress::Complete {
-                    let class = if delta.request.is_urgent {
-                        Class::Urgent
-                    } else {
-                        Class::Backlog
-                    };
-                    host.request_turn(link, class);
-                }
-            }
+            self.send_parent_fetch(host);
         }
     }
 
-    /// Sends one turn of updates or of a requested delta, if `link` leads to the parent.
+    /// Sends one turn of updates, if `link` leads to the parent.
     pub(super) fn send_backlog_to_parent(
         &mut self,
         link: LinkId,
@@ -354,43 +339,15 @@ impl Channel {
             self.parent.version = version;
             // After a change of parents, an author sends its writes again. Only that copy follows the ones that were lost.
             let is_repeated = !host.is_relay() && self.log.has_later_copy(version, held);
-            if !is_repeated && admit_update(held.source, None, &held.sealed, host) {
+            if !is_repeated && admit_update(held.source, None, held.as_chunk().sealed, host) {
                 let update = Update {
                     kind: UpdateKind::Backlog,
                     hop_count: held.hop_count,
-                    sealed: &held.sealed,
+                    chunk: held.as_chunk(),
                 };
                 host.send_to_parent(priority, ChildMessage::Update(update));
                 self.parent.count_update(version);
-                sent_bytes += held.sealed.len();
-            }
-        }
-        for delta in self.deltas.iter_requested_by_parent() {
-            while sent_bytes < TURN_BYTES
-                && delta.request.is_urgent == (class == Class::Urgent)
-                && let Some((id, index)) = delta.parent_position
-                && let Some(sealed) = delta.parts.get(index)
-            {
-                if !admit_update(Some(delta.source), None, sealed, host) {
-                    delta.progress = Progress::Failed;
-                    break;
-                }
-                host.send_to_parent(priority, ChildMessage::DeltaPart { id, sealed });
-                delta.parent_position = Some((id, index + 1));
-                sent_bytes += sealed.len();
-            }
-            let is_sent = |(_, index): &mut (u8, usize)| *index == delta.parts.len();
-            if delta.progress == Progress::Complete
-                && delta.request.is_urgent == (class == Class::Urgent)
-                && let Some((id, _)) = delta.parent_position.take_if(is_sent)
-            {
-                host.send_to_parent(
-                    priority,
-                    ChildMessage::DeltaEnd {
-                        id,
-                        is_complete: true,
-                    },
-                );
+                sent_bytes += held.count_sealed_bytes();
             }
         }
         self.update_parent(host);

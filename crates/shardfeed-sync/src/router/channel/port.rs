@@ -2,8 +2,8 @@
 
 use shardfeed_core::Instant;
 
-use super::log::Version;
-use super::message::{ChunkId, DeltaFormat, Demand, Digest, Report};
+use super::log::{LabelSet, Version};
+use super::message::{BatchFormat, Demand, Report};
 use super::repair::Repair;
 use crate::LinkId;
 use crate::router::wire::Alias;
@@ -43,7 +43,7 @@ pub(super) enum Delivery {
     Idle,
     /// They wait for the link's turn.
     Queued { is_urgent: bool },
-    /// They wait for the port's demand.
+    /// They wait for the port's `Fetch`.
     Offered,
     /// Everything that was held has been sent, or the offer has lapsed.
     Unconfirmed,
@@ -51,7 +51,7 @@ pub(super) enum Delivery {
 
 /// How a port's digest compares with the channel's head.
 pub(super) enum Standing {
-    /// It is equal, or updates and deltas are expected to make it so.
+    /// It is equal, or updates and fills are expected to make it so.
     Following,
     /// It has differed at the same version since this time.
     Diverged(Instant),
@@ -65,11 +65,7 @@ pub(super) struct Port {
     pub(super) alias: Alias,
     pub(super) kind: PortKind,
     pub(super) report: Report,
-    /// The base of the first report or of the last repair. The port can export a delta from there.
-    pub(super) first_base: Digest,
-    /// The last base from which the port could not export a delta.
-    pub(super) refused_base: Option<Digest>,
-    /// The port has been given every update up to this version. Without one it needs a delta.
+    /// The port has been given every update up to this version. Without one it needs a fill.
     pub(super) version: Option<Version>,
     /// The version that its digest included when it had last counted every update.
     pub(super) acknowledged_version: Option<Version>,
@@ -81,21 +77,25 @@ pub(super) struct Port {
     pub(super) counted_at: Instant,
     /// Whether a backlog is unacknowledged, which a live update could overtake.
     pub(super) has_backlog_in_flight: bool,
-    /// Whether the port's version is that of its base, so that a delta would repeat nothing.
+    /// Whether the port's version is that of its base, so that a fill would repeat nothing.
     pub(super) is_at_base: bool,
-    /// Whether another port waits for this one to store the log.
-    pub(super) is_awaited: bool,
+    /// Whether its base includes something that the source of its fill lacked.
+    pub(super) is_base_ahead: bool,
+    /// The fills that it has been given since its digest last changed.
+    pub(super) fill_count: u8,
+    /// Whether its fill came from the parent, and so replaces the chunks of fills that are in the log.
+    pub(super) has_parent_fill: bool,
+    /// Whether it has let a request for a summary or a fill time out.
+    pub(super) has_stalled: bool,
     /// Whether its link has left a request unanswered.
     pub(super) is_silent: bool,
     pub(super) delivery: Delivery,
-    /// The id of the delta that the port is receiving, and the index of its next part.
-    pub(super) delta_position: Option<(u8, u16)>,
-    /// How many deltas for the port have failed since it last had a version.
-    pub(super) delta_failure_count: u8,
-    /// The chunks that the port says it holds, sorted.
-    pub(super) held_chunks: Box<[ChunkId]>,
-    /// The size of those that were here when it said so.
-    pub(super) held_bytes: u32,
+    /// The id of the fill that the port is receiving, and the index of its next chunk.
+    pub(super) fill_position: Option<(u8, u32)>,
+    /// The bytes that remain of an unanswered `Fetch`.
+    pub(super) fetch_bytes: Option<u32>,
+    /// What the port has said that it holds since it was last in step.
+    pub(super) held_labels: LabelSet,
     /// The circuits in which the port serves another one.
     pub(super) partner_count: u16,
     /// The open circuits of repairs between the port and this node.
@@ -105,8 +105,8 @@ pub(super) struct Port {
     /// Whether its last receipt circuit found no partner here.
     pub(super) lacks_receipt_partner: bool,
     pub(super) inserted_at: Instant,
-    /// When it was last found to lack a backlog. It has had the states of the channel since.
-    pub(super) lagged_at: Instant,
+    /// When it was last sent an offer.
+    pub(super) offered_at: Instant,
     pub(super) standing: Standing,
 }
 
@@ -123,8 +123,6 @@ impl Port {
             alias,
             kind,
             report,
-            first_base: report.base,
-            refused_base: None,
             version: None,
             acknowledged_version: None,
             update_count: 0,
@@ -132,23 +130,25 @@ impl Port {
             counted_at: now,
             has_backlog_in_flight: false,
             is_at_base: false,
-            is_awaited: false,
+            is_base_ahead: false,
+            fill_count: 0,
+            has_parent_fill: false,
+            has_stalled: false,
             is_silent: false,
             // A relay waits for an answer even if it is in step.
             delivery: match report.demand {
                 Demand::Ready => Delivery::Unconfirmed,
                 _ => Delivery::Idle,
             },
-            delta_position: None,
-            delta_failure_count: 0,
-            held_chunks: Box::default(),
-            held_bytes: 0,
+            fill_position: None,
+            fetch_bytes: None,
+            held_labels: LabelSet::default(),
             partner_count: 0,
             local_circuit_count: 0,
             selected_pass: None,
             lacks_receipt_partner: false,
             inserted_at: now,
-            lagged_at: now,
+            offered_at: now,
             standing: Standing::Following,
         }
     }
@@ -170,7 +170,7 @@ impl Port {
 
     /// Whether its change is urgent, and no update can bring it to the other ports.
     pub(super) fn has_urgent_change(&self) -> bool {
-        self.is_urgent() && self.report.format == DeltaFormat::Unsupported
+        self.is_urgent() && self.report.format == BatchFormat::Unsupported
     }
 
     pub(super) fn is_repairing(&self) -> bool {
@@ -185,10 +185,6 @@ impl Port {
     /// Whether the port has subscribers of its own to serve.
     pub(super) fn is_forwarder(&self) -> bool {
         self.kind == PortKind::Backhaul || self.report.weight > 0
-    }
-
-    pub(super) fn holds_chunk(&self, id: ChunkId) -> bool {
-        self.held_chunks.binary_search(&id).is_ok()
     }
 
     pub(super) fn count_update(&mut self, now: Instant) {

@@ -1,4 +1,4 @@
-//! Repairs: circuits for the ports that updates and deltas do not bring into step.
+//! Repairs: circuits for the ports that updates and fills do not bring into step.
 //!
 //! A forwarder cannot tell which end of a circuit failed. A repair therefore runs in rounds, each
 //! with four times as many partners as the last, and never waits for a partner for longer than a
@@ -10,7 +10,7 @@ use rand::RngExt;
 use shardfeed_core::Instant;
 
 use super::log::Version;
-use super::message::Demand;
+use super::message::{BatchFormat, Demand, Digest};
 use super::port::{Delivery, Port, PortId, PortKind, Standing};
 use super::{Channel, Declaration, Host};
 use crate::LinkId;
@@ -82,10 +82,14 @@ pub(super) struct Repair {
     pub(super) version: Option<Version>,
     /// Whether the port had no version, so that any digest with one ends the repair.
     pub(super) is_for_history: bool,
+    /// The base of the port when the repair began.
+    base: Digest,
     /// The number of rounds that have ended.
     round: u8,
     /// When the current round started, or the last one ended.
     changed_at: Instant,
+    /// When the digest of the port last changed.
+    pub(super) stored_at: Instant,
     /// The circuits of the current round that are still open.
     circuit_count: u32,
     /// The partner in the current round, if it has only one.
@@ -133,12 +137,14 @@ impl Port {
         if !self.is_repairing() {
             // The lab counts the events that have the field `repair_cause`.
             tracing::debug!(port = ?self.id, kind = ?self.kind, report = ?self.report, version = self.version, repair_cause = cause, "repairing a port");
-            (self.delta_position, self.first_base) = (None, self.report.base);
+            self.fill_position = None;
             self.standing = Standing::Repairing(Box::new(Repair {
                 version: None,
                 is_for_history: self.version.is_none(),
+                base: self.report.base,
                 round: 0,
                 changed_at: now,
+                stored_at: now,
                 circuit_count: 0,
                 partner: None,
                 next_partner: Some(Position::default()),
@@ -148,10 +154,6 @@ impl Port {
                 seed: 0,
             }));
         }
-    }
-
-    pub(super) fn is_in_first_round(&self) -> bool {
-        matches!(&self.standing, Standing::Repairing(repair) if repair.round == 0)
     }
 
     pub(super) fn has_open_round(&self) -> bool {
@@ -189,7 +191,11 @@ impl Channel {
                 continue;
             }
             // A forwarder acknowledges once one of its own subscribers has been served.
-            let timeout = config.answer_timeout * (1 + u32::from(port.is_forwarder()));
+            let timeout = match port.report.format {
+                // It waits for no backlog, and may ignore an update that a member has injected.
+                BatchFormat::Unsupported => config.max_stall_extension / 2,
+                _ => config.answer_timeout,
+            } * (1 + u32::from(port.is_forwarder()));
             let compute_deadline = |host: &_| match port.kind {
                 // A relay whose link is busy may be serving a mass return.
                 PortKind::Backhaul => {
@@ -253,7 +259,8 @@ impl Channel {
             {
                 (
                     activity.active_at + config.max_stall_extension,
-                    config.retry_interval,
+                    repair.stored_at.max(repair.changed_at) - repair.changed_at
+                        + config.retry_interval,
                 )
             }
             ports if ports.len() <= MAX_SMALL_PORT_COUNT => {
@@ -434,6 +441,10 @@ impl Channel {
                     (0, untried.count().max(1))
                 }
             };
+            // The sessions of a service differ by partner, so a long one must not keep the others waiting.
+            let is_service = !host.is_public()
+                && (self.ports.iter()).all(|port| port.report.format == BatchFormat::Unsupported);
+            let count = count + usize::from(is_service && round == 1 && self.ports.len() > 2);
             let count =
                 (count.min(host.get_config().max_round_circuits as usize)).min(candidates.len());
             let rotated = candidates.iter().cycle().skip(first);
@@ -569,8 +580,8 @@ impl Channel {
                 if repair.round == 1
                     && repair.is_for_history
                     && is_finished
-                    && port.report.format != super::DeltaFormat::Unsupported
-                    && port.report.digest != port.first_base
+                    && port.report.format != BatchFormat::Unsupported
+                    && port.report.digest != repair.base
                 {
                     port.standing = Standing::Following;
                 }

@@ -1,6 +1,6 @@
 //! Detects a channel with members that stall.
 //!
-//! The timeouts of deltas and repairs suit a rare failure. Where many ports fail they add up, and start
+//! The timeouts of fills and repairs suit a rare failure. Where many ports fail they add up, and start
 //! again at each move of the head. A relay then stops waiting for one port on behalf of another.
 
 use shardfeed_core::Instant;
@@ -10,7 +10,7 @@ use super::Host;
 /// Stalls are frequent after this many, each within `retry_interval` of the last.
 const MIN_FREQUENT_COUNT: u8 = 3;
 
-/// The recent deltas and rounds of a channel that stalled.
+/// The recent fills and rounds of a channel that stalled.
 #[derive(Default)]
 pub(super) struct Stalls {
     count: u8,

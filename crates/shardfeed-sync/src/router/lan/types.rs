@@ -71,7 +71,7 @@ pub enum Claimant {
     Link(LinkId),
     /// The session on a circuit. It is refused if it would wait long, because it occupies a repair.
     Circuit(CircuitId),
-    /// A forwarder's offer of a delta.
+    /// A forwarder's offer of a backlog.
     Offer,
 }
 
@@ -93,12 +93,8 @@ pub struct ClaimRequest {
 pub struct SharedChanges {
     /// The weight of the holder's copy.
     pub weight: u32,
-    /// The state in which the holder was last in step with the channel, or that its session reached.
-    pub base: Option<crate::router::StateId>,
     /// Empty if they exceed [`MAX_SHARED_BYTES`](super::MAX_SHARED_BYTES).
     pub batches: Vec<Vec<u8>>,
-    /// The chunks that the holder has stored since then.
-    pub chunks: Vec<crate::router::ChunkId>,
 }
 
 /// What a [`RouterEvent::Claim`](crate::router::RouterEvent::Claim) asks of the router's owner.

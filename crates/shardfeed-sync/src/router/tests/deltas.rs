@@ -1,4 +1,6 @@
-//! Catching up through updates and deltas.
+//! Catching up through updates and fills.
+
+mod fetches;
 
 use std::time::Duration;
 
@@ -8,7 +10,6 @@ use shardfeed_core::SeededRng;
 use super::network::{Network, NodeIndex};
 use super::node::Behaviour;
 use super::seconds;
-use crate::router::Demand;
 
 /// Returns two relays in a row, and a member behind the first that has been online throughout and
 /// has gained `entry_count` entries since the state `[0]`.
@@ -23,11 +24,11 @@ fn create_valley(seed: u64, entry_count: u32) -> (Network, NodeIndex, NodeIndex)
     (network, relay, remote_member)
 }
 
-fn count_deltas(network: &Network) -> usize {
+fn count_fills(network: &Network) -> usize {
     network
         .nodes
         .iter()
-        .map(|node| node.exported_delta_count)
+        .map(|node| node.exported_fill_count)
         .sum()
 }
 
@@ -55,7 +56,7 @@ fn one_upload_serves_every_port_with_the_same_base() {
         network.run_for(seconds(2));
         assert!(network.is_converged(0), "seed {seed}");
         assert_eq!(
-            (count_deltas(&network), network.count_circuits()),
+            (count_fills(&network), network.count_circuits()),
             (1, 0),
             "seed {seed}"
         );
@@ -111,24 +112,23 @@ fn a_backlog_behind_a_phone_reaches_a_relay_that_the_phone_finds_later() {
 }
 
 #[test]
-fn an_unknown_base_costs_one_circuit_for_all_ports_that_have_it() {
+fn a_base_that_no_source_has_had_costs_one_fill_and_no_circuit() {
     for seed in 0..6 {
         let (mut network, relay, _) = create_valley(seed, 0);
         let source = network.add_member(&[relay], &[0, 1, 2]);
         network.run_for(seconds(10));
-        network
-            .nodes
-            .iter_mut()
-            .filter(|node| !node.channels.is_empty())
-            .for_each(|node| node.clear_history(0));
-        let circuit_count = network.count_circuits();
+        let (fill_count, circuit_count) = (count_fills(&network), network.count_circuits());
         (0..50).for_each(|_| _ = network.add_member(&[relay], &[0, 1]));
         network.run_for(seconds(2));
         assert!(
             network.is_converged(0) && network.count_entries(source) == 3,
             "seed {seed}"
         );
-        assert_eq!(network.count_circuits() - circuit_count, 1, "seed {seed}");
+        assert_eq!(
+            (count_fills(&network), network.count_circuits()),
+            (fill_count + 1, circuit_count),
+            "seed {seed}"
+        );
     }
 }
 
@@ -138,7 +138,6 @@ fn a_port_waits_for_no_timer_when_the_only_source_at_its_relay_leaves() {
         let (mut network, relay, remote_member) = create_valley(seed, 10);
         let source = network.add_member(&[relay], &[0]);
         network.run_for(seconds(10));
-        network.nodes[source].clear_history(0);
         let member = network.add_member(&[relay], &[0]);
         network.run_for(seconds(delay_ms) / 1000);
         network.close_link(network.list_links(source)[0]);
@@ -152,7 +151,7 @@ fn a_port_waits_for_no_timer_when_the_only_source_at_its_relay_leaves() {
 }
 
 #[test]
-fn entries_that_came_without_an_update_spread_as_deltas() {
+fn entries_that_came_without_an_update_spread_as_fills() {
     let (mut network, relay, _) = create_valley(1, 0);
     let members: Vec<_> = (0..50)
         .map(|_| network.add_member(&[relay], &[0]))
@@ -211,7 +210,7 @@ fn a_forwarder_holds_an_update_while_a_connected_subscriber_lacks_it() {
 }
 
 #[test]
-fn a_source_that_refuses_a_base_is_replaced_by_one_that_knows_it() {
+fn a_source_that_refuses_is_replaced() {
     for seed in 0..10 {
         let mut network = Network::new(seed);
         let relay = network.add_relay(&[]);
@@ -222,7 +221,7 @@ fn a_source_that_refuses_a_base_is_replaced_by_one_that_knows_it() {
         }
         network.run_for(seconds(5));
         for source in &sources[1..] {
-            network.nodes[*source].clear_history(0);
+            network.nodes[*source].behaviour = Behaviour::Refusing;
         }
         (0..20).for_each(|_| _ = network.add_member(&[relay], &[0]));
         network.run_for(seconds(2));
@@ -232,7 +231,7 @@ fn a_source_that_refuses_a_base_is_replaced_by_one_that_knows_it() {
 }
 
 #[test]
-fn a_forwarder_tries_its_other_sources_before_it_refuses_a_base() {
+fn a_forwarder_tries_its_other_sources_before_it_refuses() {
     for seed in 0..20 {
         let (mut network, relay, remote_member) = create_valley(seed, 0);
         let others = [(); 2].map(|()| network.add_member(&[0], &[0]));
@@ -242,7 +241,7 @@ fn a_forwarder_tries_its_other_sources_before_it_refuses_a_base() {
             network.run_for(seconds(5));
         }
         for other in others {
-            network.nodes[other].clear_history(0);
+            network.nodes[other].behaviour = Behaviour::Refusing;
         }
         network.add_member(&[relay], &[0, 1]);
         network.run_for(seconds(2));
@@ -329,7 +328,7 @@ fn two_honest_members_meet_whatever_the_others_do() {
 }
 
 #[test]
-fn a_phone_fetches_for_a_ready_neighbour_whose_session_covers_the_channel() {
+fn a_phone_fetches_for_a_neighbour_whose_session_covers_the_channel() {
     let (mut network, relay, _) = create_valley(1, 2000);
     let parent = network.add_member(&[relay], &[0]);
     network.nodes[parent].dropped_offer_count = usize::MAX;
@@ -340,14 +339,13 @@ fn a_phone_fetches_for_a_ready_neighbour_whose_session_covers_the_channel() {
     network.run_for(seconds(5));
     assert_eq!(network.count_entries(parent), 1);
     let node = &mut network.nodes[holder];
-    node.router
-        .set_demand(network.now, node.channels[&0], Demand::Ready);
+    node.request_fetch(network.now, node.channels[&0], u32::MAX);
     network.run_for(seconds(1));
     assert_eq!(network.count_entries(parent), 2001);
 }
 
 #[test]
-fn ports_that_leave_at_once_do_not_queue_deltas_at_the_source() {
+fn ports_that_leave_at_once_do_not_queue_fills_at_the_source() {
     let (mut network, relay, _) = create_valley(0, 100);
     network.backlog_delay = seconds(3);
     for _ in 0..10 {
@@ -356,5 +354,5 @@ fn ports_that_leave_at_once_do_not_queue_deltas_at_the_source() {
         network.close_link(network.list_links(member)[0]);
     }
     network.run_for(seconds(1));
-    assert_eq!(count_deltas(&network), 1);
+    assert_eq!(count_fills(&network), 1);
 }

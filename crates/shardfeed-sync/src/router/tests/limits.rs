@@ -164,6 +164,7 @@ fn an_oversized_update_is_not_sent() {
             node.channels[&0],
             crate::router::UpdateKind::Live,
             &message,
+            &[],
         );
         network.run_for(seconds(5));
         network.sent_bytes[&link] > byte_count

@@ -10,7 +10,7 @@ use super::network::Network;
 use super::node::{Behaviour, create_spec};
 use super::seconds;
 use crate::LinkId;
-use crate::router::channel::{ChildMessage, Update};
+use crate::router::channel::{ChildMessage, Chunk, Update};
 use crate::router::circuit::Purpose;
 use crate::router::circuit::endpoint::{MAX_RECORD_BYTES, WINDOW_BYTES};
 use crate::router::keys::{ChannelKey, ChannelName, Possession, Tag};
@@ -28,7 +28,7 @@ struct Fixture {
 impl Fixture {
     fn new() -> Self {
         let mut network = Network::new(1);
-        network.format = crate::router::DeltaFormat::Unsupported;
+        network.format = crate::router::BatchFormat::Unsupported;
         let relay = network.add_relay(&[]);
         let [honest_link, link] = [(); 2].map(|()| {
             let member = network.add_member(&[], &[]);
@@ -202,7 +202,10 @@ fn an_update_flood_is_cut_to_the_burst_limit() {
                 message: ChildMessage::Update(Update {
                     kind: UpdateKind::Backlog,
                     hop_count: 0,
-                    sealed: &index.to_le_bytes().repeat(2_500),
+                    chunk: Chunk {
+                        labels: &[],
+                        sealed: &index.to_le_bytes().repeat(2_500),
+                    },
                 }),
             })
             .unwrap();

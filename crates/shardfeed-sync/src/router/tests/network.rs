@@ -9,7 +9,7 @@ use shardfeed_core::crypto::compute_hash;
 use shardfeed_core::{Hash, Instant};
 
 use super::node::{GroupIndex, Node};
-use crate::router::DeltaFormat;
+use crate::router::BatchFormat;
 use crate::router::topology::TopologyFrame;
 use crate::router::wire::Frame;
 use crate::{LinkId, LinkKind, Locality, PeerInfo, Priority, Role};
@@ -43,7 +43,7 @@ pub(super) struct Network {
     /// Nodes whose new links are [`Locality::Remote`].
     pub(super) remote_nodes: BTreeSet<NodeIndex>,
     /// What the channels of new nodes import.
-    pub(super) format: DeltaFormat,
+    pub(super) format: BatchFormat,
     pub(super) sent_bytes: BTreeMap<LinkId, usize>,
     saved_states: BTreeMap<[NodeIndex; 2], Vec<u8>>,
     in_flight: BTreeMap<(Instant, u64), (LinkId, NodeIndex, Vec<u8>)>,
@@ -56,7 +56,7 @@ impl Network {
     pub(super) fn new(seed: u64) -> Self {
         Self {
             seed,
-            format: DeltaFormat::Packed,
+            format: BatchFormat::Packed,
             ..Self::default()
         }
     }

@@ -5,18 +5,21 @@ use std::collections::{BTreeMap, BTreeSet};
 use rand::SeedableRng;
 use shardfeed_core::codec::{decode_value, encode_value};
 use shardfeed_core::crypto::compute_hash;
-use shardfeed_core::{Instant, PeerKey, Secret, SeededRng, Topic, UserId};
+use shardfeed_core::{Instant, LogId, PeerKey, Secret, SeededRng, Topic, UserId};
 
 use crate::CircuitId;
 use crate::router::{
-    ChannelId, ChannelSpec, ClaimEvent, Claimant, CloseReason, DeltaFormat, DeltaQuery, Demand,
-    Router, RouterConfig, RouterEvent, SharedChanges, StateId, UpdateKind,
+    BatchFormat, ChannelId, ChannelSpec, ClaimEvent, Claimant, CloseReason, FillOutcome,
+    FillRequest, Router, RouterConfig, RouterEvent, SharedChanges, StateId, UpdateKind,
 };
 
 pub(super) type GroupIndex = u32;
 
 /// Indexes from this one on name public topics.
 pub(super) const FIRST_PUBLIC_INDEX: GroupIndex = 1 << 24;
+
+/// Such a chunk has about 1 kB.
+pub(super) const ENTRIES_PER_CHUNK: usize = 500;
 
 pub(super) fn create_spec(group: GroupIndex) -> ChannelSpec {
     let id = compute_hash("test group", &[&group.to_le_bytes()]).0;
@@ -26,7 +29,7 @@ pub(super) fn create_spec(group: GroupIndex) -> ChannelSpec {
     }
 }
 
-/// How a node behaves in a circuit and with updates and deltas.
+/// How a node behaves in a circuit and with updates and fills.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Behaviour {
     Honest,
@@ -36,13 +39,22 @@ pub(super) enum Behaviour {
     Declining,
     /// Sends empty sets and then reports a new, meaningless digest.
     Lying,
+    /// Exports one entry for each fill, under the labels of all that the fill should have.
+    Mislabelling,
+    /// Exports only the first half of each fill, and calls it complete.
+    Truncating,
+    /// Describes a base that includes every entry below 10,000.
+    Overstating,
+    /// Refuses every fill.
+    Refusing,
 }
 
-/// The entries of one group, and the states that they have had.
+/// The entries of one group.
 #[derive(Default)]
 struct Replica {
     entries: BTreeSet<u32>,
-    history: Vec<BTreeSet<u32>>,
+    /// The entries at the last confirmation.
+    base: BTreeSet<u32>,
     /// What was published here since the last confirmation.
     unconfirmed: Vec<u32>,
 }
@@ -51,14 +63,24 @@ fn compute_state(entries: &BTreeSet<u32>) -> StateId {
     compute_hash("test replica", &[&encode_value(entries)]).into()
 }
 
+/// Each entry is a log of its own.
+fn list_heads<'a>(entries: impl IntoIterator<Item = &'a u32>) -> Vec<(LogId, u64)> {
+    let create_head = |entry: &u32| (LogId([0; 32]), u64::from(*entry));
+    entries.into_iter().map(create_head).collect()
+}
+
 pub(super) struct Node {
     /// What its channels import, if it is set before they are subscribed.
-    pub(super) format: DeltaFormat,
-    pub(super) exported_delta_count: usize,
+    pub(super) format: BatchFormat,
+    pub(super) exported_fill_count: usize,
+    /// The size of each of its fetches.
+    pub(super) fetch_bytes: u32,
+    /// Whether sources can decode only its second summary.
+    pub(super) has_short_summary: bool,
     pub(super) offer_count: usize,
     /// How many offers it ignores at first.
     pub(super) dropped_offer_count: usize,
-    /// The entries that updates and deltas have delivered, duplicates included.
+    /// The entries that updates and fills have delivered, duplicates included.
     pub(super) received_entry_count: usize,
     pub(super) config: RouterConfig,
     pub(super) router: Router,
@@ -83,8 +105,10 @@ impl Node {
             config,
             router: Router::new(config, SeededRng::seed_from_u64(seed)),
             behaviour: Behaviour::Honest,
-            format: DeltaFormat::Packed,
-            exported_delta_count: 0,
+            format: BatchFormat::Packed,
+            exported_fill_count: 0,
+            fetch_bytes: u32::MAX,
+            has_short_summary: false,
             offer_count: 0,
             dropped_offer_count: 0,
             received_entry_count: 0,
@@ -95,6 +119,10 @@ impl Node {
             replicas: BTreeMap::new(),
             circuits: BTreeMap::new(),
         }
+    }
+
+    pub(super) fn limit_held_bytes(&mut self, max_held_bytes: usize) {
+        self.router.config.repair.max_held_bytes = max_held_bytes;
     }
 
     pub(super) fn get_entries(&self, group: GroupIndex) -> Option<&BTreeSet<u32>> {
@@ -128,8 +156,13 @@ impl Node {
             self.router.multicast(now, channel, None, &batch);
             return self.import_entries(now, channel, &batch);
         }
-        self.router
-            .publish_update(now, channel, UpdateKind::Live, &batch);
+        self.router.publish_update(
+            now,
+            channel,
+            UpdateKind::Live,
+            &batch,
+            &list_heads(&[entry]),
+        );
         self.import_entries(now, channel, &batch);
         self.replicas
             .entry(channel)
@@ -138,44 +171,70 @@ impl Node {
             .push(entry);
     }
 
-    /// Forgets the earlier states of `group`, like a node that was offline during them.
-    pub(super) fn clear_history(&mut self, group: GroupIndex) {
-        self.replicas
-            .entry(self.channels[&group])
-            .or_default()
-            .history
-            .clear();
+    /// Asks for `max_bytes` of the backlog of `channel`.
+    pub(super) fn request_fetch(&mut self, now: Instant, channel: ChannelId, max_bytes: u32) {
+        let replica = &self.replicas[&channel];
+        let held = list_heads(replica.entries.difference(&replica.base));
+        self.router.request_fetch(now, channel, max_bytes, &held);
+    }
+
+    /// Asks for the chunk of group 0 with `entry`.
+    pub(super) fn request_gap(&mut self, now: Instant, entry: u32) {
+        (self.router).request_gap(now, self.channels[&0], &list_heads(&[entry]));
     }
 
     fn confirm_state(&mut self, now: Instant, channel: ChannelId) {
         let replica = self.replicas.entry(channel).or_default();
         replica.unconfirmed.clear();
+        replica.base = replica.entries.clone();
         let mut public_channels = self.channels.range(FIRST_PUBLIC_INDEX..);
-        // A public topic has no deltas.
+        // A public topic has no fills.
         if public_channels.any(|(_, id)| *id == channel) {
             return;
         }
         self.router
             .set_base(now, channel, compute_state(&replica.entries), self.format);
-        self.router.set_demand(now, channel, Demand::OnOffer);
     }
 
-    fn export_delta(&mut self, now: Instant, channel: ChannelId, query: DeltaQuery) {
-        let (replica, empty) = (&self.replicas[&channel], BTreeSet::new());
-        let base = (replica.history.iter().chain([&empty])).find(|state| {
-            self.router
-                .is_delta_base(channel, query, compute_state(state))
+    fn send_summary(&mut self, now: Instant, channel: ChannelId, is_retry: bool) {
+        let base = &self.replicas[&channel].base;
+        let summary = match self.behaviour {
+            _ if self.has_short_summary && !is_retry => Vec::new(),
+            Behaviour::Overstating => encode_value(&Vec::from_iter(0..10_000_u32)),
+            _ => encode_value(base),
+        };
+        (self.router).send_summary(now, channel, compute_state(base), &summary);
+    }
+
+    fn export_fill(&mut self, now: Instant, channel: ChannelId, request: FillRequest) {
+        let (entries, id) = (&self.replicas[&channel].entries, request.id);
+        let base = match decode_value::<BTreeSet<u32>>(&request.summary) {
+            _ if self.behaviour == Behaviour::Refusing => Err(FillOutcome::Refused),
+            base => base.map_err(|_| FillOutcome::Undecodable),
+        };
+        let base = match base {
+            Ok(base) => base,
+            Err(outcome) => return self.router.end_fill(now, channel, id, outcome),
+        };
+        let mut missing = Vec::from_iter(entries.difference(&base).copied());
+        missing.truncate(match self.behaviour {
+            Behaviour::Declining | Behaviour::Lying => 0,
+            Behaviour::Truncating => missing.len() / 2,
+            _ => missing.len(),
         });
-        let batches = base.map(|base| {
-            let entries = replica
-                .entries
-                .difference(base)
-                .filter(|_| self.behaviour == Behaviour::Honest);
-            Vec::from_iter(entries.collect::<Vec<_>>().chunks(1000).map(encode_value))
-        });
-        self.exported_delta_count += usize::from(batches.is_some());
-        self.router
-            .send_delta(now, channel, query, batches.as_deref(), &[]);
+        for mut chunk in missing.chunks(ENTRIES_PER_CHUNK) {
+            let heads = list_heads(chunk);
+            if self.behaviour == Behaviour::Mislabelling {
+                chunk = &chunk[..1];
+            }
+            (self.router).send_fill_chunk(now, channel, id, &encode_value(chunk), &heads);
+        }
+        let outcome = match base.is_subset(entries) {
+            true => FillOutcome::Complete,
+            false => FillOutcome::RequesterAhead,
+        };
+        self.exported_fill_count += 1;
+        self.router.end_fill(now, channel, id, outcome);
     }
 
     /// Handles the router's events and returns whether there was any.
@@ -193,7 +252,8 @@ impl Node {
             RouterEvent::CircuitOpened { .. }
             | RouterEvent::CircuitMessage { .. }
             | RouterEvent::Update { .. }
-            | RouterEvent::DeltaRequested { .. }
+            | RouterEvent::SummaryRequested { .. }
+            | RouterEvent::FillRequested { .. }
             | RouterEvent::InStep { .. }
                 if self.behaviour == Behaviour::Stalling => {}
             RouterEvent::CircuitOpened {
@@ -230,7 +290,9 @@ impl Node {
             } => {
                 let entries = decode_value::<Vec<u32>>(&batch).ok();
                 self.received_entry_count += entries.as_ref().map_or(0, Vec::len);
-                if entries.is_some() && self.behaviour == Behaviour::Honest {
+                if entries.is_some()
+                    && !matches!(self.behaviour, Behaviour::Declining | Behaviour::Lying)
+                {
                     self.import_entries(now, channel, &batch);
                 }
                 if kind != UpdateKind::Preview {
@@ -240,14 +302,17 @@ impl Node {
             }
             RouterEvent::InStep { .. } if self.behaviour == Behaviour::Lying => {}
             RouterEvent::InStep { channel } => self.confirm_state(now, channel),
-            RouterEvent::Offer { channel, .. } => {
+            RouterEvent::Offer { channel, .. } | RouterEvent::FetchEnded { channel, .. } => {
                 self.offer_count += 1;
                 if self.offer_count > self.dropped_offer_count {
-                    self.router.set_demand(now, channel, Demand::Ready);
+                    self.request_fetch(now, channel, self.fetch_bytes);
                 }
             }
-            RouterEvent::DeltaRequested { channel, query } => {
-                self.export_delta(now, channel, query)
+            RouterEvent::SummaryRequested { channel, is_retry } => {
+                self.send_summary(now, channel, is_retry)
+            }
+            RouterEvent::FillRequested { channel, request } => {
+                self.export_fill(now, channel, request)
             }
             RouterEvent::ParentChanged => {
                 for (channel, replica) in self
@@ -260,6 +325,7 @@ impl Node {
                         *channel,
                         UpdateKind::Backlog,
                         &encode_value(&replica.unconfirmed),
+                        &list_heads(&replica.unconfirmed),
                     );
                 }
             }
@@ -288,8 +354,6 @@ impl Node {
                 let changes = SharedChanges {
                     weight: entries.len() as u32,
                     batches,
-                    chunks: Vec::new(),
-                    base: None,
                 };
                 self.router.share_changes(
                     channel,
@@ -313,11 +377,11 @@ impl Node {
 
     fn import_entries(&mut self, now: Instant, channel: ChannelId, bytes: &[u8]) {
         let replica = self.replicas.entry(channel).or_default();
+        let previous_count = replica.entries.len();
         replica
             .entries
             .extend(decode_value::<Vec<u32>>(bytes).unwrap());
-        if replica.history.last() != Some(&replica.entries) {
-            replica.history.push(replica.entries.clone());
+        if replica.entries.len() > previous_count {
             self.router.release_claim(now, channel, Claimant::Offer);
         }
         self.router

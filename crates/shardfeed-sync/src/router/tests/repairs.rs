@@ -5,12 +5,12 @@ use std::time::Duration;
 use super::network::{Network, NodeIndex};
 use super::node::Behaviour;
 use super::seconds;
-use crate::router::DeltaFormat;
+use crate::router::BatchFormat;
 use crate::router::limits::MAX_DIRECT_CIRCUITS_PER_LINK;
 
 fn create_star(member_count: usize) -> (Network, NodeIndex, Vec<NodeIndex>) {
     let mut network = Network::new(1);
-    network.format = DeltaFormat::Unsupported;
+    network.format = BatchFormat::Unsupported;
     let relay = network.add_relay(&[]);
     let members = (0..member_count)
         .map(|_| network.add_member(&[relay], &[]))
@@ -228,7 +228,7 @@ fn a_deferred_subscriber_that_gains_nothing_is_retried_every_few_seconds() {
 /// Returns a star whose second member has declined every circuit for `duration`, and that member.
 fn create_declining_member(duration: Duration) -> (Network, NodeIndex) {
     let mut network = Network::new(1);
-    network.format = DeltaFormat::Unsupported;
+    network.format = BatchFormat::Unsupported;
     let relay = network.add_relay(&[]);
     let member = network.add_member(&[relay], &[]);
     network.nodes[member].behaviour = Behaviour::Declining;
@@ -424,7 +424,7 @@ fn the_forwarding_limit_stops_transit_but_not_the_phones_own_channels() {
 fn a_repair_waits_for_a_multicast_unless_the_change_was_a_backlog() {
     for is_backlog in [false, true] {
         let mut network = Network::new(1);
-        network.format = DeltaFormat::Unsupported;
+        network.format = BatchFormat::Unsupported;
         let relay = network.add_relay(&[]);
         network.add_entries(relay, 0, &[]);
         network.add_member(&[relay], &[]);

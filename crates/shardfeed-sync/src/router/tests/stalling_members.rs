@@ -39,11 +39,11 @@ fn members_of_two_relays_converge_beside_12_that_stall() {
 #[test]
 #[should_panic(expected = "the honest members did not converge")]
 fn stalling_members_delay_repair() {
-    assert_repair(18, 48, false);
+    (0..24).for_each(|seed| assert_repair(seed, 48, false));
 }
 
 #[test]
 #[should_panic(expected = "the honest members did not converge")]
 fn stalling_members_delay_repair_under_congestion() {
-    assert_repair(18, 3, true);
+    (0..24).for_each(|seed| assert_repair(seed, 3, true));
 }

@@ -1,0 +1,249 @@
+//! Fetches in parts, labels, and the admission of fills by memory.
+
+use super::seconds;
+use super::{count_fills, count_held_bytes, create_valley};
+use crate::router::tests::network::{Network, NodeIndex};
+use crate::router::tests::node::{Behaviour, ENTRIES_PER_CHUNK, GroupIndex};
+
+const ENTRY_COUNT: u32 = 20 * ENTRIES_PER_CHUNK as u32;
+
+/// Adds a member with `entries` that fetches only when the test does.
+fn add_idle_member(network: &mut Network, relay: NodeIndex, entries: &[u32]) -> NodeIndex {
+    let member = network.add_member(&[relay], entries);
+    network.nodes[member].dropped_offer_count = usize::MAX;
+    member
+}
+
+fn run_fetch(network: &mut Network, member: NodeIndex, max_bytes: u32) {
+    let node = &mut network.nodes[member];
+    node.request_fetch(network.now, node.channels[&0], max_bytes);
+    network.run_for(seconds(1));
+}
+
+fn assert_exact_delivery(network: &Network, member: NodeIndex, missing_count: u32) {
+    assert!(network.is_converged(0));
+    assert_eq!(
+        (
+            network.nodes[member].received_entry_count,
+            network.count_circuits()
+        ),
+        (missing_count as usize, 0)
+    );
+}
+
+#[test]
+fn a_fetch_ends_after_its_size_and_the_next_one_continues() {
+    for has_forwarder in [false, true] {
+        let (mut network, relay, _) = create_valley(1, ENTRY_COUNT);
+        let parent = if has_forwarder {
+            network.add_phone(&[relay])
+        } else {
+            relay
+        };
+        let member = add_idle_member(&mut network, parent, &[0]);
+        network.run_for(seconds(5));
+        for (max_bytes, chunk_count) in [(0, 0), (1, 1), (2500, 4)] {
+            let offer_count = network.nodes[member].offer_count;
+            run_fetch(&mut network, member, max_bytes);
+            assert_eq!(
+                network.count_entries(member),
+                1 + chunk_count * ENTRIES_PER_CHUNK
+            );
+            assert!(network.nodes[member].offer_count > offer_count);
+        }
+        run_fetch(&mut network, member, u32::MAX);
+        assert_exact_delivery(&network, member, ENTRY_COUNT);
+    }
+}
+
+#[test]
+fn a_fetch_resumes_at_another_relay() {
+    let (mut network, relay, _) = create_valley(1, ENTRY_COUNT);
+    let sibling = network.add_relay(&[0]);
+    let member = add_idle_member(&mut network, relay, &[0]);
+    network.run_for(seconds(5));
+    run_fetch(&mut network, member, 10_000);
+    assert!((2000..8000).contains(&network.count_entries(member)));
+    for link in network.list_links(relay) {
+        network.close_link(link);
+    }
+    network.nodes[member].dropped_offer_count = 0;
+    network.connect_nodes(member, sibling);
+    network.run_for(seconds(3));
+    assert_exact_delivery(&network, member, ENTRY_COUNT);
+}
+
+#[test]
+fn entries_from_elsewhere_are_left_out_of_a_fetch() {
+    let (mut network, relay, _) = create_valley(1, ENTRY_COUNT);
+    let member = add_idle_member(&mut network, relay, &[0]);
+    network.run_for(seconds(5));
+    network.add_entries(member, 0, &Vec::from_iter(1001..=7000));
+    run_fetch(&mut network, member, u32::MAX);
+    network.run_for(seconds(5));
+    assert_exact_delivery(&network, member, ENTRY_COUNT - 6000);
+}
+
+#[test]
+fn a_short_backlog_neither_waits_for_nor_repeats_a_long_one() {
+    for seed in 0..8 {
+        let (mut network, relay, _) = create_valley(seed, ENTRY_COUNT);
+        let long_member = add_idle_member(&mut network, relay, &[0]);
+        network.run_for(seconds(5));
+        let member = network.add_member(&[relay], &Vec::from_iter(0..=ENTRY_COUNT - 100));
+        network.run_for(seconds(1));
+        assert_eq!(
+            network.count_entries(member),
+            ENTRY_COUNT as usize + 1,
+            "seed {seed}"
+        );
+        assert_eq!(network.count_entries(long_member), 1);
+        run_fetch(&mut network, long_member, u32::MAX);
+        assert_exact_delivery(&network, member, 100);
+    }
+}
+
+#[test]
+fn a_summary_that_cannot_be_decoded_is_replaced() {
+    let (mut network, relay, _) = create_valley(1, ENTRY_COUNT);
+    let member = network.add_member(&[relay], &[0]);
+    network.nodes[member].has_short_summary = true;
+    network.run_for(seconds(2));
+    assert_exact_delivery(&network, member, ENTRY_COUNT);
+}
+
+#[test]
+fn a_gap_is_fetched_ahead_of_the_backlog() {
+    let (mut network, relay, _) = create_valley(1, ENTRY_COUNT);
+    let forwarder = network.add_phone(&[relay]);
+    let member = add_idle_member(&mut network, forwarder, &[0]);
+    network.run_for(seconds(5));
+    network.nodes[member].request_gap(network.now, 7777);
+    network.run_for(seconds(1) / 2);
+    assert!(
+        network.nodes[member]
+            .get_entries(0)
+            .unwrap()
+            .contains(&7777)
+    );
+    assert_eq!(network.count_entries(member), 1 + ENTRIES_PER_CHUNK);
+    run_fetch(&mut network, member, u32::MAX);
+    assert_exact_delivery(&network, member, ENTRY_COUNT);
+}
+
+#[test]
+fn an_entry_without_an_update_does_not_restart_the_fills() {
+    let mut network = Network::new(1);
+    let relay = network.add_relay(&[]);
+    let entries = Vec::from_iter(0..=ENTRY_COUNT);
+    let holders = [(); 2].map(|()| network.add_member(&[relay], &entries));
+    network.run_for(seconds(5));
+    let member = add_idle_member(&mut network, relay, &[0]);
+    network.run_for(seconds(5));
+    network.add_entries(holders[0], 0, &[ENTRY_COUNT + 1]);
+    network.run_for(seconds(5));
+    run_fetch(&mut network, member, u32::MAX);
+    assert_exact_delivery(&network, member, ENTRY_COUNT + 1);
+    assert_eq!(count_fills(&network), 2);
+}
+
+#[test]
+fn false_labels_short_fills_and_false_summaries_cost_only_time() {
+    let behaviours = [
+        Behaviour::Mislabelling,
+        Behaviour::Truncating,
+        Behaviour::Overstating,
+    ];
+    let mut circuit_counts = [0; 3];
+    for (seed, behaviour) in (0..18).zip(behaviours.into_iter().cycle()) {
+        let (mut network, relay, _) = create_valley(seed, 5000);
+        let entries = match behaviour {
+            Behaviour::Overstating => vec![0],
+            _ => Vec::from_iter(0..=5000),
+        };
+        let members = [&entries[..], &entries, &[0], &[0]].into_iter().enumerate();
+        let mut honest_members = Vec::new();
+        for (index, entries) in members {
+            let member = network.add_member(&[relay], entries);
+            match index {
+                0 | 1 => network.nodes[member].behaviour = behaviour,
+                _ => honest_members.push(member),
+            }
+            // The false summary describes the base for the members that connect with it.
+            if behaviour != Behaviour::Overstating {
+                network.run_for(seconds(2));
+            }
+        }
+        network.run_for(seconds(50));
+        for member in honest_members {
+            assert_eq!(network.count_entries(member), 5001, "seed {seed}");
+        }
+        circuit_counts[seed as usize % 3] += network.count_circuits();
+    }
+    assert!(!circuit_counts.contains(&0), "a lie never had an effect");
+}
+
+const GROUP_COUNT: GroupIndex = 100;
+/// About the size of all groups' backlogs.
+const BACKLOG_BYTES: usize = GROUP_COUNT as usize * 2 * ENTRY_COUNT as usize;
+
+/// Returns a relay with `max_held_bytes` of memory and a holder of all groups.
+fn create_groups(max_held_bytes: usize) -> (Network, NodeIndex) {
+    let mut network = Network::new(1);
+    let relay = network.add_relay(&[]);
+    network.nodes[relay].limit_held_bytes(max_held_bytes);
+    let holder = network.add_phone(&[relay]);
+    for group in 0..GROUP_COUNT {
+        network.add_entries(holder, group, &Vec::from_iter(0..=ENTRY_COUNT));
+    }
+    network.run_for(seconds(5));
+    (network, relay)
+}
+
+fn add_returning_member(
+    network: &mut Network,
+    relay: NodeIndex,
+    groups: impl Iterator<Item = GroupIndex>,
+) -> NodeIndex {
+    let member = network.add_phone(&[relay]);
+    groups.for_each(|group| network.add_entries(member, group, &[0]));
+    member
+}
+
+#[test]
+fn less_memory_at_a_relay_adds_no_bytes() {
+    let count_sent_bytes = |max_held_bytes| {
+        let (mut network, relay) = create_groups(max_held_bytes);
+        for _ in 0..3 {
+            let member = add_returning_member(&mut network, relay, 0..GROUP_COUNT);
+            network.nodes[member].fetch_bytes = 4096;
+        }
+        network.run_for(seconds(120));
+        assert!((0..GROUP_COUNT).all(|group| network.is_converged(group)));
+        assert_eq!(
+            (network.count_circuits(), count_held_bytes(&network)),
+            (0, 0)
+        );
+        network.sent_bytes.values().sum::<usize>()
+    };
+    let initial_bytes = count_sent_bytes(8 * BACKLOG_BYTES);
+    for divisor in [1, 2, 8] {
+        let byte_count = count_sent_bytes(BACKLOG_BYTES / divisor);
+        assert!(
+            byte_count < initial_bytes * 11 / 10,
+            "{byte_count} bytes against {initial_bytes}"
+        );
+    }
+}
+
+#[test]
+fn a_port_that_does_not_fetch_pins_no_memory() {
+    let (mut network, relay) = create_groups(BACKLOG_BYTES);
+    let idle_member = add_returning_member(&mut network, relay, 0..10);
+    network.nodes[idle_member].dropped_offer_count = usize::MAX;
+    network.run_for(seconds(2));
+    let member = add_returning_member(&mut network, relay, 10..GROUP_COUNT);
+    network.run_for(seconds(30));
+    assert!((10..GROUP_COUNT).all(|group| network.is_converged(group)));
+    assert_eq!(network.nodes[member].opened_circuit_count, 0);
+}
