@@ -167,6 +167,26 @@ test("acknowledged entries survive killing the browser under load", async ({
   console.log(`${acknowledged.size} acknowledged entries survived ${KILL_COUNT} kills`);
 });
 
+test("a browser that syncs before it writes keeps one log across kills", async ({
+  relay,
+  device,
+}) => {
+  /** @type {Set<string>} */
+  const acknowledged = new Set();
+  for (let round = 0; round < 4; round++) {
+    await device.waitUntilInstalled();
+    await expect
+      .poll(async () => (await device.callApi("GET", "/v1/status")).peers)
+      .toMatchObject([{ synced: true }]);
+    const previousCount = acknowledged.size;
+    await startWriters(device.page, acknowledged);
+    await expect.poll(() => acknowledged.size).toBeGreaterThan(previousCount + WRITER_COUNT);
+    await device.kill();
+    await device.start();
+  }
+  await checkHistory(device, relay, acknowledged, 1);
+});
+
 test("tabs share one node and hand it over without a fork", async ({ relay, device }) => {
   /** @type {Set<string>} */
   const acknowledged = new Set();
