@@ -18,6 +18,7 @@ A restored profile that continues a log forks it. A browser exposes no inode or 
 - Announcing a log writes to its shard, so the shard's topic must have synced too. The topics of a user's own devices count as synced with the public one while there is no other device or mirror.
 - Read marks and notifications wait for the sync, because they would start a generation in most sessions. Other automatic writes, such as a new epoch, are rare and start one.
 - The root has no generations, so the primary refuses to change devices until it has synced.
+- The web tests' kill test writes without waiting for a sync, so it allows one log per start. A second one waits, and requires a single log across four kills.
 
 ## What remains
 

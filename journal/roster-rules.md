@@ -44,7 +44,7 @@ an exclusion, a concurrent appointment happens to precede it in replay order, an
 |---|---|
 | Keep it as a suspension | Rejected. It has authority neither in its own past nor in the merged order, so only the order of arrival would distinguish it from any other forged exclusion. |
 | Void each version 3 exclusion that lacks authority in its own past | Rejected. A modified client chooses its version, and gains nothing that the appointment did not give it. |
-| The test was wrong | Chosen. The property covers each membership whose exclusion took effect in its author's view, and every other one unless the steps include a demotion (50,000 cases pass). |
+| The test was wrong | Chosen. The property covers each membership whose exclusion took effect in its author's view, and every other one unless a demotion names its signer or one of that signer's appointers (50,000 cases pass). |
 
 `exclusion_without_authority_in_its_past_is_void_after_a_concurrent_demotion` has the case, and the same steps with authority, in which the exclusion stays.
 
