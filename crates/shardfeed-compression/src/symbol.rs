@@ -107,8 +107,10 @@ fn find_blocks(text: &[u8], offset: usize) -> Option<(&'static Block, usize)> {
     if let count @ 1.. = count_digits(is_hexadecimal_digit) / HEXADECIMAL_BLOCK.length {
         return Some((&HEXADECIMAL_BLOCK, count));
     }
-    // Only a whole string or the data of a `data:` URL is taken for Base64.
-    if !before.ends_with(b"\"") && !before.ends_with(b"base64,") {
+    // Only a whole string or the data of a `data:` URL is taken for Base64. A message's text is
+    // not, so that random text keeps the size that a measurement gave it.
+    let is_text = before.ends_with(br#""text":""#) || before.ends_with(br#""text": ""#);
+    if is_text || !before.ends_with(b"\"") && !before.ends_with(b"base64,") {
         return None;
     }
     let length = count_digits(is_base64_digit);

@@ -12,7 +12,9 @@ import sys
 import time
 from pathlib import Path
 
-from driver import Node, make_text, report_failures, require
+from driver import Node, disable_compression, make_text, report_failures, require
+
+disable_compression()
 
 node = Node("node")
 

@@ -29,7 +29,8 @@ const listPaths = () =>
     .map((name) => join(phone.profileDirectory, name))
     .filter((path) => lstatSync(path).isFile());
 
-for (let index = 0; index < 20; index++) await phone.publish(`replicated post ${index}`);
+for (let index = 0; index < 20; index++)
+  await phone.publishUncompressed(`replicated post ${index}`);
 await waitUntil(async () => (await relay.listTexts()).length === 20, "the relay stores the posts");
 await relay.stop();
 const offlineTexts = Array.from({ length: 5 }, (_, index) => `offline post ${index}`);

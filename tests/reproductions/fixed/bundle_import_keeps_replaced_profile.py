@@ -8,7 +8,9 @@ Cause: only the end of a sync called merge_replaced_profiles.
 
 import time
 
-from driver import SCRATCH, Node, link_device, report_failures, require
+from driver import SCRATCH, Node, disable_compression, link_device, report_failures, require
+
+disable_compression()
 
 
 def run_bundle_command(node: Node, subcommand: str, file_name: str) -> None:

@@ -17,7 +17,9 @@ import struct
 import sys
 import time
 
-from driver import Node, create_group, report_failures, set_mirror
+from driver import Node, create_group, disable_compression, report_failures, set_mirror
+
+disable_compression()
 
 # A mock author. It follows docs/protocol/tree.md, batches.md and bundles.md.
 

@@ -98,9 +98,9 @@ relay = Node(
 browser = Browser(url)
 wait_until(lambda: "user_id" in browser.call_api("GET", "/v1/status"), "the browser device starts")
 for index in range(20):
-    browser.call_api(
-        "POST", "/v1/entries", {"purpose": "posts", "content": {"text": f"browser post {index:02}"}}
-    )
+    # A content with filler is not compressed, so the script can find it in the profile.
+    content = {"text": f"browser post {index:02}", "filler": "x" * 100}
+    browser.call_api("POST", "/v1/entries", {"purpose": "posts", "content": content})
 wait_until(lambda: len(relay.get_texts(purpose="posts")) == 20, "the relay stores the posts")
 # These writes cause a checkpoint, which moves the posts from the write-ahead log to the database file.
 for _ in range(100):

@@ -21,7 +21,7 @@ import {
 const relay = await Node.createRelay("relay");
 const phone = await Browser.create("phone", relay.appUrl);
 const texts = Array.from({ length: 10 }, (_, index) => `confirmed post ${index + 1}.`);
-for (const text of texts) await phone.publish(text);
+for (const text of texts) await phone.publishUncompressed(text);
 const isStored = async () =>
   (await phone.call("GET", "/v1/timeline")).entries.every((entry) => entry.stored_elsewhere);
 await waitUntil(isStored, "the relay stores the posts");

@@ -12,7 +12,9 @@ commits without a common page would still be missed, so the frames after an inva
 import sys
 import time
 
-from driver import Node, report_figure
+from driver import Node, disable_compression, report_figure
+
+disable_compression()
 
 SECTOR_BYTES, WAL_HEADER_BYTES, FRAME_BYTES = 512, 32, 24 + 2048
 BUDGET_BYTES = 777_777_777

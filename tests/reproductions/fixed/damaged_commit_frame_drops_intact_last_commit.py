@@ -11,7 +11,9 @@ InvalidLastCommit, and check_wal deletes those frames. A commit that a power los
 import sys
 import time
 
-from driver import Node, report_figure
+from driver import Node, disable_compression, report_figure
+
+disable_compression()
 
 SECTOR_BYTES, WAL_HEADER_BYTES, FRAME_BYTES = 512, 32, 24 + 2048
 

@@ -29,7 +29,9 @@ if "--in-namespace" not in sys.argv:
         ],
     )
 
-from driver import SCRATCH, Node, poll_until, report_figure, require
+from driver import SCRATCH, Node, disable_compression, poll_until, report_figure, require
+
+disable_compression()
 
 disk_path = SCRATCH / "relay"
 disk_path.mkdir()

@@ -9,7 +9,9 @@ Cause: a rebuild read only the last version of each page, and a damaged last com
 
 import shutil
 
-from driver import SCRATCH, Node, report_failures
+from driver import SCRATCH, Node, disable_compression, report_failures
+
+disable_compression()
 
 SECTOR_BYTES, WAL_HEADER_BYTES, FRAME_BYTES = 1024, 32, 24 + 2048
 

@@ -27,7 +27,7 @@ function damageCommit(bytes, text) {
 const relay = await driver.Node.createRelay("relay");
 const phone = await driver.Browser.create("phone", relay.appUrl);
 const texts = ["first post.", "second post.", "third post.", "fourth post.", "fifth post."];
-for (const text of texts.slice(0, 2)) await phone.publish(text);
+for (const text of texts.slice(0, 2)) await phone.publishUncompressed(text);
 await driver.waitUntil(async () => (await relay.listTexts()).length === 2, "the relay has 2 posts");
 await phone.stop();
 await relay.stop();

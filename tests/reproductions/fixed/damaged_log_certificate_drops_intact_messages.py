@@ -11,7 +11,18 @@ author's private shard has another copy.
 import sqlite3
 import sys
 
-from driver import Node, create_group, poll_until, report_failures, require, set_mirror, wait_until
+from driver import (
+    Node,
+    create_group,
+    disable_compression,
+    poll_until,
+    report_failures,
+    require,
+    set_mirror,
+    wait_until,
+)
+
+disable_compression()
 
 mirror = Node("mirror", flags=["--relay"])
 admin, member = Node("admin", mirror), Node("member", mirror)

@@ -14,7 +14,18 @@ import sqlite3
 import sys
 import time
 
-from driver import Node, create_group, poll_until, report_failures, require, set_mirror, wait_until
+from driver import (
+    Node,
+    create_group,
+    disable_compression,
+    poll_until,
+    report_failures,
+    require,
+    set_mirror,
+    wait_until,
+)
+
+disable_compression()
 
 mirror = Node("mirror", flags=["--relay"])
 admin, member = Node("admin", mirror), Node("member", mirror)

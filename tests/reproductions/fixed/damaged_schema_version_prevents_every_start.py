@@ -6,7 +6,9 @@ Got: it takes the store for that of a newer release, and does not start.
 
 import subprocess
 
-from driver import Node, report_figure
+from driver import Node, disable_compression, report_figure
+
+disable_compression()
 
 node = Node("device")
 node.publish("post")

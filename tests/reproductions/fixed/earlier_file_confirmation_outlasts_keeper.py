@@ -18,6 +18,7 @@ import time
 from driver import (
     Node,
     create_group,
+    disable_compression,
     get_binary,
     link_device,
     poll_until,
@@ -25,6 +26,8 @@ from driver import (
     require,
     wait_until,
 )
+
+disable_compression()
 
 earlier_binary = os.environ.get("SHARDFEED_BINARY_0_3_0")
 require(earlier_binary, "SHARDFEED_BINARY_0_3_0 is not set")

@@ -13,7 +13,17 @@ import json
 import shutil
 import sys
 
-from driver import SCRATCH, Node, create_group, report_failures, require, wait_until
+from driver import (
+    SCRATCH,
+    Node,
+    create_group,
+    disable_compression,
+    report_failures,
+    require,
+    wait_until,
+)
+
+disable_compression()
 
 IS_CONTROL = "--control" in sys.argv
 

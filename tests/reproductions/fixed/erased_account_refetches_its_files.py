@@ -18,6 +18,7 @@ import time
 from driver import (
     Node,
     create_group,
+    disable_compression,
     link_device,
     poll_until,
     report_failures,
@@ -25,6 +26,8 @@ from driver import (
     set_mirror,
     wait_until,
 )
+
+disable_compression()
 
 IS_CONTROL = "--control" in sys.argv
 FILE_CONTENT = b"document" + os.urandom(20_000)

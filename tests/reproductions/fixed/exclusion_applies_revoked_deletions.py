@@ -11,7 +11,17 @@ import os
 import sys
 import time
 
-from driver import Node, create_group, link_device, report_failures, require, wait_until
+from driver import (
+    Node,
+    create_group,
+    disable_compression,
+    link_device,
+    report_failures,
+    require,
+    wait_until,
+)
+
+disable_compression()
 
 relay = Node("relay", flags=["--relay"])
 admin, laptop, member = (Node(name, relay) for name in ("admin", "laptop", "member"))

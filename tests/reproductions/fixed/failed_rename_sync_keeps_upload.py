@@ -5,7 +5,9 @@ Expected: the refused file is not on the disk.
 
 import os
 
-from driver import SCRATCH, Node, poll_until, report_figure, require
+from driver import SCRATCH, Node, disable_compression, poll_until, report_figure, require
+
+disable_compression()
 
 node = Node("node")
 node.publish_file(os.urandom(1000))

@@ -29,7 +29,7 @@ await phone.page.evaluate(() => {
   dispatchEvent(new Event("pagehide"));
 });
 await driver.sleep(5000);
-await author.publish(TEXT);
+await author.publishUncompressed(TEXT);
 await waitForText(relay, TEXT);
 await driver.sleep(5000);
 const paths = driver.listFilesWithText(join(phone.profileDirectory, "storage"), TEXT);

@@ -10,7 +10,9 @@ import contextlib
 import subprocess
 import time
 
-from driver import Node, make_text, processes, report_figure, require
+from driver import Node, disable_compression, make_text, processes, report_figure, require
+
+disable_compression()
 
 device = Node("device")
 time.sleep(3)

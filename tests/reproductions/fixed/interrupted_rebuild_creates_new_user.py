@@ -32,7 +32,9 @@ if "--in-namespace" not in sys.argv:
         ],
     )
 
-from driver import SCRATCH, Node, make_text, report_figure
+from driver import SCRATCH, Node, disable_compression, make_text, report_figure
+
+disable_compression()
 
 disk_path = SCRATCH / "device"
 disk_path.mkdir()

@@ -34,6 +34,7 @@ if "--in-namespace" not in sys.argv:
 from driver import (
     SCRATCH,
     Node,
+    disable_compression,
     get_binary,
     make_text,
     poll_until,
@@ -42,6 +43,8 @@ from driver import (
     require,
     wait_until,
 )
+
+disable_compression()
 
 DELETED_TEXT = "a post that is deleted later"
 

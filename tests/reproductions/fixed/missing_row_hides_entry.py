@@ -13,7 +13,9 @@ import http.client
 import sqlite3
 import sys
 
-from driver import Node, make_text, poll_until, report_failures, wait_until
+from driver import Node, disable_compression, make_text, poll_until, report_failures, wait_until
+
+disable_compression()
 
 relay = Node("relay", flags=["--relay"])
 author, other_author, follower = (

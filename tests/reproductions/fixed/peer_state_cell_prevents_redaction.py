@@ -15,7 +15,9 @@ import sqlite3
 import sys
 import time
 
-from driver import Node, report_failures, require, wait_until
+from driver import Node, disable_compression, report_failures, require, wait_until
+
+disable_compression()
 
 relay = Node("relay", flags=["--relay"])
 while (int(relay.get_status()["peer_address"][:2], 16) <= 3) == ("--control" in sys.argv):

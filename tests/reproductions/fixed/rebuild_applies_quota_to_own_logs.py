@@ -10,7 +10,9 @@ GiB).
 
 import sys
 
-from driver import Node, report_failures, require
+from driver import Node, disable_compression, report_failures, require
+
+disable_compression()
 
 node = Node("node")
 node.publish("corrupted", purpose="other")

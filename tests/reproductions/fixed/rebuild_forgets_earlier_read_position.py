@@ -9,7 +9,17 @@ Cause: that release recorded only an arrival position, which a rebuild drops.
 import os
 import sys
 
-from driver import Node, create_group, get_binary, report_figure, require, wait_until
+from driver import (
+    Node,
+    create_group,
+    disable_compression,
+    get_binary,
+    report_figure,
+    require,
+    wait_until,
+)
+
+disable_compression()
 
 binary = os.environ["SHARDFEED_BINARY_" + sys.argv[1] if sys.argv[1:] else "SHARDFEED_BINARY_0_1_0"]
 admin = Node("admin", binary=binary)

@@ -16,7 +16,9 @@ import sqlite3
 import sys
 import time
 
-from driver import Node, get_binary, make_text, report_failures, require
+from driver import Node, disable_compression, get_binary, make_text, report_failures, require
+
+disable_compression()
 
 node = Node("device", binary=os.environ["SHARDFEED_BINARY_0_1_0"])
 texts = {make_text(1000) for _ in range(400)}

@@ -33,7 +33,17 @@ if "--in-namespace" not in sys.argv:
         ],
     )
 
-from driver import SCRATCH, Node, make_text, poll_until, report_failures, wait_until
+from driver import (
+    SCRATCH,
+    Node,
+    disable_compression,
+    make_text,
+    poll_until,
+    report_failures,
+    wait_until,
+)
+
+disable_compression()
 
 disk_path = SCRATCH / "relay"
 disk_path.mkdir()

@@ -10,7 +10,9 @@ a rebuild, but unlike reset_receipts it does not call renew_receipt (by reading)
 
 import sys
 
-from driver import Node, create_group, poll_until, report_figure, wait_until
+from driver import Node, create_group, disable_compression, poll_until, report_figure, wait_until
+
+disable_compression()
 
 relay = Node("relay", flags=["--relay"])
 first, second = Node("first", relay), Node("second", relay)

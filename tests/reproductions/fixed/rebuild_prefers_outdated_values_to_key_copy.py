@@ -14,7 +14,9 @@ import os
 import sys
 import time
 
-from driver import Node, create_group, poll_until, report_figure, require
+from driver import Node, create_group, disable_compression, poll_until, report_figure, require
+
+disable_compression()
 
 SECTOR_BYTES, WAL_HEADER_BYTES, FRAME_BYTES = 512, 32, 24 + 2048
 

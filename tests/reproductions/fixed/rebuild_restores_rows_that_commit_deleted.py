@@ -15,7 +15,9 @@ import os
 import sys
 import time
 
-from driver import Node, report_failures, require
+from driver import Node, disable_compression, report_failures, require
+
+disable_compression()
 
 FRAME_HEADER_BYTES, KEY_COPY_DELAY_S = 24, 15
 is_unfollow = "--unfollow" in sys.argv

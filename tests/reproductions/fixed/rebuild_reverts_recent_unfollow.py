@@ -13,7 +13,9 @@ import os
 import sys
 import time
 
-from driver import Node, report_failures, require
+from driver import Node, disable_compression, report_failures, require
+
+disable_compression()
 
 SECTOR_BYTES, WAL_HEADER_BYTES, FRAME_BYTES = 512, 32, 24 + 2048
 KEY_COPY_DELAY_S = 15

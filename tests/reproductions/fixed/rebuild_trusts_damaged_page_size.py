@@ -9,7 +9,9 @@ yields rows with valid checksums and this one yields none.
 
 import sys
 
-from driver import Node, make_text, report_failures, require
+from driver import Node, disable_compression, make_text, report_failures, require
+
+disable_compression()
 
 device = Node("device")
 texts = {make_text(500) for _ in range(200)}

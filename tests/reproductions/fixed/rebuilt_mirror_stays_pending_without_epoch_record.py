@@ -13,7 +13,18 @@ find_key_gaps reads the packages and finds no gap, so no member seals one and st
 import sys
 import time
 
-from driver import Node, create_group, poll_until, report_failures, require, set_mirror, wait_until
+from driver import (
+    Node,
+    create_group,
+    disable_compression,
+    poll_until,
+    report_failures,
+    require,
+    set_mirror,
+    wait_until,
+)
+
+disable_compression()
 
 mirror = Node("mirror", flags=["--relay"])
 admin, member = Node("admin", mirror), Node("member", mirror)

@@ -18,7 +18,18 @@ import subprocess
 import sys
 import time
 
-from driver import SCRATCH, Node, get_binary, make_text, processes, report_failures, require
+from driver import (
+    SCRATCH,
+    Node,
+    disable_compression,
+    get_binary,
+    make_text,
+    processes,
+    report_failures,
+    require,
+)
+
+disable_compression()
 
 POST_COUNT = 400
 medium_path, wrapper_path = SCRATCH / "medium", SCRATCH / "sandboxed"

@@ -13,7 +13,9 @@ import os
 import sys
 import time
 
-from driver import Node, poll_until, report_failures, wait_until
+from driver import Node, disable_compression, poll_until, report_failures, wait_until
+
+disable_compression()
 
 relay = Node("relay", flags=["--relay"])
 neighbour = Node("neighbour", relay, flags=["--relay"])

@@ -12,7 +12,17 @@ deleting device after its first sync. The shared departure has no held_ids, so t
 import sys
 import time
 
-from driver import Node, link_device, make_text, poll_until, report_failures, wait_until
+from driver import (
+    Node,
+    disable_compression,
+    link_device,
+    make_text,
+    poll_until,
+    report_failures,
+    wait_until,
+)
+
+disable_compression()
 
 HAS_TABLET = "--stale-tablet" in sys.argv
 relay = Node("relay", flags=["--relay"])

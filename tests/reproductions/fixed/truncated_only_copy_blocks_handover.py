@@ -8,7 +8,17 @@ Got: the member stayed at `waiting_for: delivery`.
 import os
 import time
 
-from driver import SCRATCH, Node, create_group, poll_until, report_failures, require
+from driver import (
+    SCRATCH,
+    Node,
+    create_group,
+    disable_compression,
+    poll_until,
+    report_failures,
+    require,
+)
+
+disable_compression()
 
 admin = Node("admin")
 member = Node("member", admin)

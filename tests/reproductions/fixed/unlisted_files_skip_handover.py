@@ -12,7 +12,18 @@ import os
 import sys
 import time
 
-from driver import SCRATCH, Node, create_group, get_binary, poll_until, report_figure, wait_until
+from driver import (
+    SCRATCH,
+    Node,
+    create_group,
+    disable_compression,
+    get_binary,
+    poll_until,
+    report_figure,
+    wait_until,
+)
+
+disable_compression()
 
 admin = Node("admin")
 member = Node("member", admin)

@@ -17,7 +17,18 @@ import os
 import subprocess
 import sys
 
-from driver import SCRATCH, Node, make_text, poll_until, processes, report_figure, wait_until
+from driver import (
+    SCRATCH,
+    Node,
+    disable_compression,
+    make_text,
+    poll_until,
+    processes,
+    report_figure,
+    wait_until,
+)
+
+disable_compression()
 
 SECTOR_BYTES = 4096
 LIBRARY_SOURCE = """

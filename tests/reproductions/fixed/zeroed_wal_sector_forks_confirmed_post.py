@@ -13,7 +13,17 @@ import struct
 import sys
 import time
 
-from driver import Node, ShapedProxy, poll_until, report_figure, require, wait_until
+from driver import (
+    Node,
+    ShapedProxy,
+    disable_compression,
+    poll_until,
+    report_figure,
+    require,
+    wait_until,
+)
+
+disable_compression()
 
 relay = Node("relay", flags=["--relay"])
 device = Node("device", ShapedProxy(relay, 10_000, 0.02))

@@ -62,6 +62,10 @@ pub(crate) struct Config {
     #[arg(long)]
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub(crate) no_discovery: bool,
+    /// Write this device's entries uncompressed, about three times as long; for measurements and tests
+    #[arg(long, env = "SHARDFEED_NO_COMPRESSION")]
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) no_compression: bool,
     /// Limit the upload rate over all links [default: no limit]
     #[arg(long, value_name = "KBIT_S")]
     pub(crate) max_upload_kbit_s: Option<NonZeroU32>,
@@ -187,6 +191,7 @@ impl Config {
         config.listen_address = Some(self.get_listen_address().to_owned());
         config.discovery = !self.no_discovery;
         config.engine.app.is_relay = self.relay;
+        config.engine.app.is_compression_disabled = self.no_compression;
         config.engine.app.mirrors.policy = self.mirror_policy.unwrap_or_default();
         if let Some(quota_mib) = self.mirror_quota_mib {
             config.engine.app.mirrors.quota_bytes = u64::from(quota_mib) << 20;

@@ -6,7 +6,8 @@ use serde_json::{Value, json};
 use shardfeed_core::Hash;
 
 use crate::devices::start_linked_device;
-use crate::harness::{TestNode, get_string, wait_until};
+use crate::harness::{TestNode, encode_text, get_string, wait_until};
+use crate::rebuilds::find_bytes;
 
 /// Exports a bundle into the node's temporary directory. Returns its path and id.
 fn export_bundle(node: &TestNode, name: &str, options: &[&str]) -> (String, String) {
@@ -48,7 +49,8 @@ fn bundle_delivers_posts_and_messages_and_hides_the_group_from_a_carrier() {
 
     let bytes = fs::read(&path).unwrap();
     let contains = |needle: &[u8]| bytes.windows(needle.len()).any(|window| window == needle);
-    assert!(contains(b"public text") && !contains(b"private text") && !contains(b"Irrigation"));
+    assert!(contains(&encode_text("public text")) && !contains(&encode_text("private text")));
+    assert!(!contains(b"private text") && !contains(b"Irrigation"));
     for id in [
         group_id.clone(),
         member.get_user_id(),
@@ -127,10 +129,7 @@ fn damaged_bundle_is_refused_with_its_cause() {
             .contains("already exists")
     );
     let bytes = fs::read(&path).unwrap();
-    let text_index = bytes
-        .windows(8)
-        .position(|window| window == b"original")
-        .unwrap();
+    let text_index = find_bytes(&bytes, &encode_text("original")).unwrap();
     let alter_byte =
         |index: usize| [&bytes[..index], &[bytes[index] ^ 2], &bytes[index + 1..]].concat();
     for (input, cause) in [

@@ -6,7 +6,8 @@ use std::fs;
 use serde_json::{Value, json};
 use shardfeed_cli::LinkState;
 
-use crate::harness::{TestNode, assert_refused, get_string, wait_until};
+use crate::harness::{TestNode, assert_refused, encode_text, get_string, wait_until};
+use crate::rebuilds::find_bytes;
 
 /// A group and the paths of its API calls.
 struct Group {
@@ -354,6 +355,7 @@ fn direct_messages_pass_through_a_mirror_that_cannot_read_them() {
     for file in fs::read_dir(relay.data_directory()).unwrap() {
         let bytes = fs::read(file.unwrap().path()).unwrap_or_default();
         assert!(!String::from_utf8_lossy(&bytes).contains("sluice"));
+        assert_eq!(find_bytes(&bytes, &encode_text(text)), None);
     }
 }
 

@@ -10,7 +10,7 @@ use serde_json::json;
 use shardfeed_cli::poll_until;
 
 use crate::blobs::upload_blob;
-use crate::harness::{TestNode, copy_directory, get_string, wait_until};
+use crate::harness::{TestNode, copy_directory, encode_text, get_string, wait_until};
 
 const DATABASE_FILE_NAME: &str = "store.sqlite";
 const WAL_FILE_NAME: &str = "store.sqlite-wal";
@@ -28,9 +28,13 @@ pub(crate) fn find_bytes(content: &[u8], bytes: &[u8]) -> Option<usize> {
         .position(|window| window == bytes)
 }
 
-fn damage_text(node: &TestNode, name: &str, text: &str) {
+fn damage_post(node: &TestNode, name: &str, text: &str) {
+    damage_bytes(node, name, &encode_text(text));
+}
+
+fn damage_bytes(node: &TestNode, name: &str, bytes: &[u8]) {
     modify_file(node, name, |content| {
-        let index = find_bytes(content, text.as_bytes()).unwrap();
+        let index = find_bytes(content, bytes).unwrap();
         content[index] ^= 1;
     });
 }
@@ -170,7 +174,7 @@ fn entries_before_the_damaged_end_of_a_batch_are_signed_again() {
     follower.wait_for_texts("purpose=posts", &texts);
     follower.stop();
     node.stop();
-    damage_text(&node, DATABASE_FILE_NAME, texts[2]);
+    damage_post(&node, DATABASE_FILE_NAME, texts[2]);
     start_with_rebuild(&mut node);
     assert_eq!(node.list_texts("purpose=posts"), texts[..2]);
     follower.restart();
@@ -368,7 +372,7 @@ fn retry_publishes_only_the_entry_that_a_rebuild_lost() {
     let texts = ["intact post", "lost post"];
     texts.iter().for_each(|text| publish_post_once(&node, text));
     node.stop();
-    damage_text(&node, DATABASE_FILE_NAME, "lost post");
+    damage_post(&node, DATABASE_FILE_NAME, "lost post");
     start_with_rebuild(&mut node);
     texts
         .repeat(2)
@@ -403,7 +407,7 @@ fn damaged_wal_neither_forks_the_log_nor_drops_later_commits() {
     let damages: [fn(&TestNode); 3] = [
         // The checksum of the first frame, the last commit, and a salt in the header.
         |node| modify_file(node, WAL_FILE_NAME, |content| content[50] ^= 1),
-        |node| damage_text(node, WAL_FILE_NAME, "post 3"),
+        |node| damage_post(node, WAL_FILE_NAME, "post 3"),
         |node| modify_file(node, WAL_FILE_NAME, |content| content[17] ^= 1),
     ];
     for (index, damage) in damages.into_iter().enumerate() {
@@ -473,7 +477,7 @@ fn check_and_backup_report_a_damaged_file_and_start_its_repair() {
         relay.stop();
         let name = format!("blobs/own/{blob_id}");
         let expected_bytes = fs::read(node.data_directory().join(&name)).unwrap();
-        damage_text(&node, &name, "damaged block");
+        damage_bytes(&node, &name, b"damaged block");
         if is_backup {
             let directory = tempfile::tempdir().unwrap();
             let report = node.run_json_command(&["backup", directory.path().to_str().unwrap()]);
@@ -497,7 +501,8 @@ fn check_and_backup_report_a_damaged_file_and_start_its_repair() {
 #[test]
 fn damaged_database_keeps_only_the_entries_that_were_not_recovered() {
     for is_killed in [false, true] {
-        let mut node = TestNode::start(&[]);
+        // Any part of the long text shows in the files, on whichever page it lies.
+        let mut node = TestNode::start(&["--no-compression"]);
         let mut follower = TestNode::start_device(&[&node]);
         follower.follow_user(&node);
         let long_text = "salvaged ".repeat(5_000);
@@ -511,7 +516,7 @@ fn damaged_database_keeps_only_the_entries_that_were_not_recovered() {
         follower.wait_for_texts("purpose=posts", &texts);
         follower.stop();
         node.stop();
-        damage_text(&node, DATABASE_FILE_NAME, "flipped");
+        damage_bytes(&node, DATABASE_FILE_NAME, b"flipped");
         if is_killed {
             // Leaves copies of the pages in the WAL.
             let connection = open_database(&node);

@@ -4,7 +4,8 @@ use std::fs;
 
 use serde_json::json;
 
-use crate::harness::{TestNode, assert_refused, wait_until};
+use crate::harness::{TestNode, assert_refused, encode_text, wait_until};
+use crate::rebuilds::find_bytes;
 
 const DATABASE_FILE_NAME: &str = "store.sqlite";
 
@@ -32,11 +33,8 @@ fn damage_database(node: &TestNode, damage: impl FnOnce(&mut Vec<u8>)) -> Vec<u8
     content
 }
 
-fn flip_bit_in_text(content: &mut [u8], text: &str) {
-    let index = content
-        .windows(text.len())
-        .position(|window| window == text.as_bytes());
-    content[index.unwrap()] ^= 1;
+fn flip_bit_in_bytes(content: &mut [u8], bytes: &[u8]) {
+    content[find_bytes(content, bytes).unwrap()] ^= 1;
 }
 
 #[test]
@@ -207,8 +205,8 @@ fn damaged_store_is_kept_aside_and_refilled() {
         // The lowest and the sign bit of its schema version.
         |content| content[63] ^= 1,
         |content| content[60] ^= 0x80,
-        |content| flip_bit_in_text(content, "is_blocked INTEGER"),
-        |content| flip_bit_in_text(content, "original post"),
+        |content| flip_bit_in_bytes(content, b"is_blocked INTEGER"),
+        |content| flip_bit_in_bytes(content, &encode_text("original post")),
         |content| content.truncate(content.len() / 2),
         |content| content.fill(0xa5),
         Vec::clear,
@@ -251,7 +249,9 @@ fn damage_found_by_a_read_is_not_served_and_intact_entries_are_salvaged() {
     node.publish_post("intact post");
     node.publish_post("damaged post");
     node.stop();
-    damage_database(&node, |content| flip_bit_in_text(content, "damaged post"));
+    damage_database(&node, |content| {
+        flip_bit_in_bytes(content, &encode_text("damaged post"))
+    });
     node.restart();
     // Background indexing may find the damage first.
     if let result @ Err(_) = node.client().get("/v1/entries?purpose=posts") {

@@ -5,7 +5,8 @@ use std::fs;
 use serde_json::{Value, json};
 use shardfeed_cli::append_query;
 
-use crate::harness::{TestNode, assert_refused, get_string, wait_until};
+use crate::harness::{TestNode, assert_refused, encode_text, get_string, wait_until};
+use crate::rebuilds::find_bytes;
 
 fn publish_entry(node: &TestNode, purpose: &str, content: Value) -> String {
     get_string(
@@ -34,9 +35,8 @@ fn search_texts(node: &TestNode, query: &str) -> Vec<String> {
 fn is_on_disk(node: &TestNode, text: &str) -> bool {
     fs::read_dir(node.data_directory()).unwrap().any(|file| {
         let content = fs::read(file.unwrap().path()).unwrap_or_default();
-        content
-            .windows(text.len())
-            .any(|window| window == text.as_bytes())
+        (find_bytes(&content, text.as_bytes()).or(find_bytes(&content, &encode_text(text))))
+            .is_some()
     })
 }
 

@@ -40,6 +40,14 @@ fn chat_in_chinese_and_english_takes_at_most_45_percent() {
 }
 
 #[test]
+fn random_text_keeps_its_length() {
+    let mut noise = [0; 300];
+    blake3::Hasher::new().finalize_xof().fill(&mut noise);
+    let content = format!(r#"{{"text":"{}"}}"#, BASE64.encode(&noise));
+    assert_eq!(get_stored_length(&content), content.len());
+}
+
+#[test]
 fn ids_and_previews_take_their_binary_length_under_any_key() {
     let [first, second] = [1, 2].map(generate_id);
     let mut pixels = [0; 75];

@@ -10,7 +10,7 @@ const VECTORS: &str = include_str!("vectors.txt");
 fn model_is_unchanged() {
     assert_eq!(
         blake3::hash(include_bytes!("../../src/model.bin")).to_string(),
-        "7e4c317e693b26ad5490ac53ac87bd7c43cbe513b47f40bbd2b1666d266ceae6"
+        "33e5b46b62ae193095c1e1f9606736bb4d760fbc7c7783f5963ce8b6ccd4bc8a"
     );
 }
 
@@ -40,6 +40,6 @@ fn arbitrary_inputs_decompress_as_they_always_did() {
     }
     assert_eq!(
         outputs.finalize().to_string(),
-        "792979f7b1565efe438ec3d24ae38d768ffef803fdd7d6c1fe4b1c885703e0c6"
+        "3cd760a1cbee32db231578a33e93673ebfe34735584d363dd7bbf84f61a28e32"
     );
 }

@@ -13,6 +13,16 @@ use crate::{Secret, UserId};
 
 /// The record tag, the length and the seal.
 const MAX_BLOCK_OVERHEAD_BYTES: usize = 4 + TAG_BYTES;
+/// The unit of the length of a compressed content, to which its author pads it.
+const COMPRESSED_UNIT_BYTES: usize = 8;
+
+fn get_length_unit(is_compressed: bool) -> usize {
+    if is_compressed {
+        COMPRESSED_UNIT_BYTES
+    } else {
+        1
+    }
+}
 
 /// Collects the contents of one batch.
 #[derive(Debug)]
@@ -56,7 +66,11 @@ impl ContentWriter {
             let clock_offset = header.logical_clock - header.timestamp_ms;
             let flags =
                 u64::from(header.timestamp_ms < previous_ms) << 1 | u64::from(clock_offset > 0);
-            write_varint(&mut headers, content.len() as u64);
+            let unit_count = (content.len() / get_length_unit(header.is_compressed)) as u64;
+            write_varint(
+                &mut headers,
+                unit_count << 1 | u64::from(header.is_compressed),
+            );
             write_varint(
                 &mut headers,
                 header.timestamp_ms.abs_diff(previous_ms) << 2 | flags,
@@ -72,7 +86,11 @@ impl ContentWriter {
     fn open_entry(&self, entry: &RunEntry, author: &UserId) -> Option<(PayloadHeader, Vec<u8>)> {
         let (header, body) = PayloadHeader::split_payload(entry.payload()?).ok()?;
         let content = self.epoch_key.open_resealable_content(author, body)?;
-        (header.kind == EntryKind::Content && !content.is_empty()).then_some((header, content))
+        let has_whole_units = content
+            .len()
+            .is_multiple_of(get_length_unit(header.is_compressed));
+        (header.kind == EntryKind::Content && !content.is_empty() && has_whole_units)
+            .then_some((header, content))
     }
 
     /// Returns the block, which is empty if there is no content.
@@ -118,7 +136,13 @@ impl ContentReader {
     /// Joins the next header in `reader` with the next content.
     pub(super) fn read_entry(&mut self, reader: &mut Reader<'_>) -> Result<RunEntry, DecodeError> {
         let remaining = &self.contents[self.offset..];
-        let length = reader.read_count("entry length", MAX_PAYLOAD_BYTES.min(remaining.len()))?;
+        let max_length = MAX_PAYLOAD_BYTES.min(remaining.len());
+        let length_and_flag = reader.read_count("entry length", max_length << 1 | 1)?;
+        let is_compressed = length_and_flag & 1 == 1;
+        let length = (length_and_flag >> 1) * get_length_unit(is_compressed);
+        if length > max_length {
+            return Err(DecodeError::Invalid("entry length"));
+        }
         let difference_and_flags = reader.read_varint()?;
         let timestamp_ms = match difference_and_flags & 2 {
             0 => self
@@ -139,6 +163,7 @@ impl ContentReader {
             kind: EntryKind::Content,
             timestamp_ms,
             logical_clock: timestamp_ms + clock_offset,
+            is_compressed,
         };
         self.last_timestamp_ms = timestamp_ms;
         self.offset += length;

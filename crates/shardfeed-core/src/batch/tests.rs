@@ -203,6 +203,41 @@ fn packed_runs_round_trip_beside_entries_that_do_not_open() {
 }
 
 #[test]
+fn compressed_entries_of_any_length_round_trip_and_padded_ones_are_packed() {
+    let [key, _] = generate_epoch_keys();
+    for (length, is_packed) in [(0, false), (8, true), (13, false), (1024, true)] {
+        let mut run = create_group_run(&[&vec![7; length], b"text"], &key);
+        let (mut header, body) =
+            PayloadHeader::split_payload(run.entries[0].payload().unwrap()).unwrap();
+        header.is_compressed = true;
+        run.entries[0] = RunEntry::Payload(header.build_payload(body));
+        let batch = pack_runs(std::slice::from_ref(&run), &key);
+        assert_eq!(batch[0] == tag::CONTENT_BLOCK, is_packed, "length {length}");
+        let records = decode_batch_with_key(&batch, Some(&key)).unwrap();
+        let [BatchRecord::CompactRun(decoded)] = &records[..] else {
+            panic!("unexpected records {records:?}");
+        };
+        assert_eq!(decoded.clone().into_signed_entries(&AUTHOR), run.entries);
+    }
+}
+
+#[test]
+fn a_compressed_entry_cannot_exceed_the_content_block() {
+    let [key, _] = generate_epoch_keys();
+    let mut batch = pack_runs(&[create_group_run(&[b"text"], &key)], &key);
+    // The block, then the tag and the prefix of the entry.
+    let length_index = 2 + usize::from(batch[1]) + 3;
+    assert_eq!(
+        std::mem::replace(&mut batch[length_index], 1 << 1 | 1),
+        4 << 1
+    );
+    assert_eq!(
+        decode_batch_with_key(&batch, Some(&key)),
+        Err(DecodeError::Invalid("entry length"))
+    );
+}
+
+#[test]
 fn a_packed_batch_has_one_seal() {
     let [key, _] = generate_epoch_keys();
     let runs = [create_group_run(&[&b"text"[..]; 20], &key)];
@@ -230,7 +265,7 @@ fn only_the_epoch_secret_opens_a_packed_batch() {
 fn a_packed_entry_cannot_exceed_the_content_block() {
     let [key, _] = generate_epoch_keys();
     let mut batch = pack_runs(&[create_group_run(&[b"text"], &key)], &key);
-    batch.extend([tag::PACKED_ENTRY, 0, 0, 1, 0]);
+    batch.extend([tag::PACKED_ENTRY, 0, 0, 1 << 1, 0]);
     assert!(matches!(
         decode_batch_with_key(&batch, Some(&key)),
         Err(DecodeError::LimitExceeded {

@@ -16,6 +16,8 @@ const CLOCK_PERIOD_MS: u64 = 1 << 32;
 const CLOCK_LAG_MS_MAX: u64 = 26 * 3600 * 1000;
 
 const KIND_BITS: u32 = 2;
+/// The kind code of a compressed content. With an empty body it is [`EntryKind::Close`].
+const COMPRESSED_CONTENT_CODE: u64 = EntryKind::Close as u64;
 
 /// The meaning of a payload's body.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -40,6 +42,9 @@ pub struct PayloadHeader {
     /// A hybrid logical clock: at least `timestamp_ms`, and above the clocks of the entries that
     /// this one follows.
     pub logical_clock: u64,
+    /// Whether the author compressed the content before it sealed it. Only an [`EntryKind::Content`]
+    /// with a body can have this set.
+    pub is_compressed: bool,
 }
 
 impl PayloadHeader {
@@ -63,6 +68,7 @@ impl PayloadHeader {
             kind,
             timestamp_ms,
             logical_clock,
+            is_compressed: false,
         }
     }
 
@@ -88,19 +94,26 @@ impl Record for PayloadHeader {
             .logical_clock
             .min(MAX_CLOCK)
             .saturating_sub(timestamp_ms);
-        write_varint(output, clock_offset << KIND_BITS | self.kind as u64);
+        let kind_code = match self.kind {
+            EntryKind::Content if self.is_compressed => COMPRESSED_CONTENT_CODE,
+            kind => kind as u64,
+        };
+        write_varint(output, clock_offset << KIND_BITS | kind_code);
         write_varint(output, timestamp_ms);
     }
 
     fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
         let kind_and_offset = reader.read_varint()?;
-        let kind = match kind_and_offset % (1 << KIND_BITS) {
+        let timestamp_ms = reader.read_varint()?;
+        let kind_code = kind_and_offset % (1 << KIND_BITS);
+        let is_compressed = kind_code == COMPRESSED_CONTENT_CODE && !reader.is_empty();
+        let kind = match kind_code {
+            _ if is_compressed => EntryKind::Content,
             0 => EntryKind::Content,
             1 => EntryKind::Tombstone,
             2 => EntryKind::Close,
             _ => EntryKind::Annotation,
         };
-        let timestamp_ms = reader.read_varint()?;
         let logical_clock = timestamp_ms.saturating_add(kind_and_offset >> KIND_BITS);
         if logical_clock > MAX_CLOCK {
             return Err(DecodeError::Invalid("logical clock"));
@@ -109,6 +122,7 @@ impl Record for PayloadHeader {
             kind,
             timestamp_ms,
             logical_clock,
+            is_compressed,
         })
     }
 }
@@ -165,8 +179,7 @@ impl Record for Tombstone {
 pub(super) fn validate_payload(payload: &[u8]) -> Result<(), DecodeError> {
     let (header, body) = PayloadHeader::split_payload(payload)?;
     match header.kind {
-        EntryKind::Content | EntryKind::Annotation => Ok(()),
+        EntryKind::Content | EntryKind::Annotation | EntryKind::Close => Ok(()),
         EntryKind::Tombstone => Tombstone::from_bytes(body).map(drop),
-        EntryKind::Close => Reader::new(body).finish(),
     }
 }

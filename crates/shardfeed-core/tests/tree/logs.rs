@@ -70,7 +70,7 @@ fn invalid_payload_leaves_the_writer_unchanged() {
         Err(LogError::PayloadTooLarge(MAX_PAYLOAD_BYTES + 1))
     );
     let tombstone = PayloadHeader::new(EntryKind::Tombstone, 0, 0).build_payload(b"short");
-    for payload in [vec![], vec![2, 0, 0], tombstone] {
+    for payload in [vec![], vec![2], tombstone] {
         assert!(matches!(
             writer.append_runs([payload]),
             Err(LogError::MalformedPayload(_))
@@ -97,6 +97,22 @@ fn sequences_out_of_range_are_rejected() {
         }
         .verify(leaf.key);
         assert_eq!(result, Err(LogError::InvalidSequence(first_sequence)));
+    }
+}
+
+#[test]
+fn kind_code_2_closes_a_log_without_a_body_and_is_compressed_content_with_one() {
+    let close = PayloadHeader::new(EntryKind::Close, 5, 0);
+    let compressed = PayloadHeader {
+        is_compressed: true,
+        ..PayloadHeader::new(EntryKind::Content, 5, 0)
+    };
+    for (header, payload) in [(close, &[2, 5][..]), (compressed, &[2, 5, 0])] {
+        assert_eq!(header.build_payload(&payload[2..]), payload);
+        assert_eq!(
+            PayloadHeader::split_payload(payload),
+            Ok((header, &payload[2..]))
+        );
     }
 }
 

@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 use data_encoding::HEXLOWER;
 use serde_json::json;
 use shardfeed_cli::poll_until;
+use shardfeed_compression::compress_content;
 
 use super::calls::{generate_token, get_string};
 use super::driver::Driver;
@@ -37,7 +38,14 @@ impl Driver<'_> {
         self.restart_follower(LATE_FOLLOWER, &[&kept_text])?;
         let trace = fs::read(self.network.paths.get_log_path(LATE_FOLLOWER))?;
         let trace = String::from_utf8_lossy(&trace);
-        let is_received = |text: &str| trace.contains(&HEXLOWER.encode(text.as_bytes()));
+        let is_received = |text: &str| {
+            let compressed = compress_content(json!({"text": text}).to_string().as_bytes());
+            (compressed
+                .iter()
+                .map(Vec::as_slice)
+                .chain([text.as_bytes()]))
+            .any(|bytes| trace.contains(&HEXLOWER.encode(bytes)))
+        };
         ensure!(
             is_received(&kept_text),
             "positive control: the links of {LATE_FOLLOWER:?} lack the entry that was kept"

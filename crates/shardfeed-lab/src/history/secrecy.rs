@@ -10,6 +10,7 @@ use aho_corasick::AhoCorasick;
 use anyhow::{Context, Result, ensure};
 use data_encoding::HEXLOWER;
 use serde::{Deserialize, Serialize};
+use shardfeed_compression::compress_content;
 use shardfeed_core::{SeededRng, Topic};
 use shardfeed_store::{LogKind, Store};
 use walkdir::WalkDir;
@@ -214,6 +215,7 @@ fn list_secrets(store: &Store, manifest: &GroupManifest) -> Result<Vec<(SecretKi
     let mut secrets = vec![
         (GroupName, manifest.name.clone().into_bytes()),
         (Plaintext, manifest.marker.clone().into_bytes()),
+        (Plaintext, compress_marker(&manifest.marker)?),
     ];
     let mut add_value = |kind, value: &[u8]| {
         let fragment = &value[..FRAGMENT_BYTES];
@@ -247,6 +249,14 @@ fn list_secrets(store: &Store, manifest: &GroupManifest) -> Result<Vec<(SecretKi
         }
     }
     Ok(secrets)
+}
+
+/// Returns the start of each compressed content whose text starts with `marker`. The coder's last
+/// words depend on what follows.
+fn compress_marker(marker: &str) -> Result<Vec<u8>> {
+    let compressed = compress_content(format!(r#"{{"text":"{marker} "#).as_bytes());
+    let start = compressed.as_ref().and_then(|bytes| bytes.get(..12));
+    Ok(start.context("the marker does not compress")?.to_vec())
 }
 
 fn get_last_fragment(value: &[u8]) -> Result<&[u8; FRAGMENT_BYTES]> {
@@ -304,5 +314,21 @@ impl Scanner {
             }
         }
         Ok(findings)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::history::calls::generate_token;
+
+    #[test]
+    fn compressed_message_starts_with_its_compressed_marker() {
+        let marker = "5d41402abc4b2a76b9719d911017c592";
+        for padding in ["", "茶茶"] {
+            let content = format!(r#"{{"text":"{marker} {} {padding}"}}"#, generate_token());
+            let compressed = compress_content(content.as_bytes()).unwrap();
+            assert!(compressed.starts_with(&compress_marker(marker).unwrap()));
+        }
     }
 }

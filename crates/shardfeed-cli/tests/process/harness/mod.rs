@@ -61,6 +61,12 @@ pub fn assert_refused(result: Result<Value, ClientError>, expected_status: u16) 
     }
 }
 
+/// Returns the bytes that a post with `text` has in a store, and that a message has before it is sealed.
+pub fn encode_text(text: &str) -> Vec<u8> {
+    let content = serde_json::json!({"text": text}).to_string().into_bytes();
+    shardfeed_compression::compress_content(&content).unwrap_or(content)
+}
+
 /// Recursively copies `source` to `destination`.
 pub fn copy_directory(source: &Path, destination: &Path) {
     fs::create_dir_all(destination).unwrap();

@@ -7,6 +7,7 @@ use shardfeed_core::tree::{LeafDescriptor, LeafKind, LeafSpec};
 use shardfeed_core::{Hash, LogId};
 
 use super::LIKES_PURPOSE;
+use super::content::Body;
 use super::likes::read_likes_clock;
 use crate::{App, Error, Result};
 
@@ -31,6 +32,20 @@ impl App {
         kind: EntryKind,
         bodies: &[impl AsRef<[u8]>],
     ) -> Result<Vec<PublishedEntry>> {
+        let bodies = bodies.iter().map(|body| Body {
+            bytes: body.as_ref().into(),
+            is_compressed: false,
+        });
+        self.append_bodies(spec, kind, &Vec::from_iter(bodies))
+    }
+
+    /// Like [`Self::append_entries`], with bodies that may be compressed.
+    pub(super) fn append_bodies(
+        &mut self,
+        spec: &LeafSpec,
+        kind: EntryKind,
+        bodies: &[Body<'_>],
+    ) -> Result<Vec<PublishedEntry>> {
         let previous_position = self.store.read_cursor().position;
         let (leaf, mut writer) = self.open_log(spec)?;
         let latest_clock = match leaf.kind {
@@ -42,13 +57,13 @@ impl App {
             }
             _ => 0,
         };
-        let header = PayloadHeader::new(kind, self.wall_clock_ms, latest_clock);
+        let mut header = PayloadHeader::new(kind, self.wall_clock_ms, latest_clock);
+        let payloads = bodies.iter().map(|body| {
+            header.is_compressed = body.is_compressed;
+            header.build_payload(&body.bytes)
+        });
         let runs = writer
-            .append_runs(
-                bodies
-                    .iter()
-                    .map(|body| header.build_payload(body.as_ref())),
-            )
+            .append_runs(payloads)
             .map_err(|error| Error::LimitExceeded(error.to_string()))?;
         for run in &runs {
             self.store.insert_run(&leaf.topic(), run, Origin::Local)?;

@@ -1,10 +1,13 @@
-//! Validation and decoding of entry content.
+//! Validation, compression and decoding of entry content.
 
 mod fields;
 
+use std::borrow::Cow;
+
 use serde_json::value::RawValue;
-use shardfeed_core::Topic;
+use shardfeed_compression::{compress_content, decompress_content};
 use shardfeed_core::log::{MAX_PAYLOAD_BYTES, PayloadHeader};
+use shardfeed_core::{GroupId, UserId};
 use shardfeed_store::{ContentEntry, StoreError};
 
 pub(crate) use self::fields::Content;
@@ -20,23 +23,66 @@ pub const MAX_CONTENT_DEPTH: usize = 64;
 pub struct Plaintext {
     /// The author's wall clock, in milliseconds since the Unix epoch.
     pub timestamp_ms: u64,
-    /// The bytes that the author published.
+    /// The bytes that the author published. They are empty if they do not decompress.
     pub content: Vec<u8>,
+}
+
+impl Plaintext {
+    /// Decodes the `payload` of an entry of a public log.
+    pub(crate) fn parse_public(payload: &[u8]) -> Option<Self> {
+        let (header, body) = PayloadHeader::split_payload(payload).ok()?;
+        Some(Self::decode(header, body.into()))
+    }
+
+    /// The signature covers a content that does not decompress, so its entry stays in its log.
+    fn decode(header: PayloadHeader, opened: Cow<'_, [u8]>) -> Self {
+        let content = match header.is_compressed {
+            true => decompress_content(&opened).unwrap_or_default().into_bytes(),
+            false => opened.into_owned(),
+        };
+        Self {
+            timestamp_ms: header.timestamp_ms,
+            content,
+        }
+    }
+}
+
+/// What follows the header of an entry that this device writes.
+pub(super) struct Body<'a> {
+    pub(super) bytes: Cow<'a, [u8]>,
+    pub(super) is_compressed: bool,
 }
 
 impl App {
     /// Decrypts an entry. Returns `None` if this device has no key for it.
     pub fn read_plaintext(&self, item: &ContentEntry) -> Result<Option<Plaintext>> {
-        let (header, body) =
-            PayloadHeader::split_payload(&item.entry.payload).map_err(StoreError::from)?;
-        let content = match item.log.topic {
-            Topic::Group(group_id) => self.open_group_content(group_id, item.log.author, body)?,
-            _ => Some(body.to_vec()),
+        let log = &item.log;
+        self.open_payload(log.get_group_id(), log.author, &item.entry.payload)
+    }
+
+    /// Like [`Self::read_plaintext`], for a `payload` in the group `group_id` or in a public log.
+    pub(super) fn open_payload(
+        &self,
+        group_id: Option<GroupId>,
+        author: UserId,
+        payload: &[u8],
+    ) -> Result<Option<Plaintext>> {
+        let (header, body) = PayloadHeader::split_payload(payload).map_err(StoreError::from)?;
+        let opened = match group_id {
+            Some(group_id) => (self.open_group_content(group_id, author, body)?).map(Cow::Owned),
+            None => Some(body.into()),
         };
-        Ok(content.map(|content| Plaintext {
-            timestamp_ms: header.timestamp_ms,
-            content,
-        }))
+        Ok(opened.map(|opened| Plaintext::decode(header, opened)))
+    }
+
+    /// Returns the shortest form of `content`, not yet sealed.
+    pub(super) fn encode_content<'a>(&self, content: &'a [u8]) -> Body<'a> {
+        let compressed = (!self.config.is_compression_disabled).then(|| compress_content(content));
+        let compressed = compressed.flatten();
+        Body {
+            is_compressed: compressed.is_some(),
+            bytes: compressed.map_or(content.into(), Cow::Owned),
+        }
     }
 }
 
@@ -85,7 +131,11 @@ fn measure_depth(json: &[u8]) -> usize {
 
 #[cfg(test)]
 mod tests {
+    use shardfeed_core::log::EntryKind;
+
     use super::*;
+    use crate::app::feed::POSTS_PURPOSE;
+    use crate::testing::Network;
 
     fn nest_arrays(depth: usize) -> String {
         format!(
@@ -105,6 +155,37 @@ mod tests {
         ] {
             assert_eq!(parse_content(content.as_bytes()).unwrap().get(), content);
         }
+    }
+
+    #[test]
+    fn content_that_does_not_decompress_stays_in_its_log_and_reaches_peers() {
+        let mut network = Network::new(1);
+        let (author, relay) = (network.add_device(), network.add_relay());
+        network.connect(author, relay);
+        let text = br#"{"text":"the entry after them"}"#;
+        let expanding = compress_content(("哈".repeat(90) + "，").repeat(8).as_bytes()).unwrap();
+        let valid = compress_content(text).unwrap();
+        let bodies = [
+            &[0xff; 8],
+            &valid[..7],
+            &expanding[..expanding.len() - 8],
+            &valid,
+        ];
+        let bodies = bodies.map(|bytes| Body {
+            bytes: bytes.into(),
+            is_compressed: true,
+        });
+        let append_bodies = |app: &mut App| {
+            let spec = app.get_public_spec(POSTS_PURPOSE)?;
+            app.append_bodies(&spec, EntryKind::Content, &bodies)
+        };
+        network.call(author, append_bodies).unwrap();
+        network.run_for(std::time::Duration::from_secs(10));
+        let list_entries =
+            |app: &mut App| app.list_entries(&Default::default(), &Default::default());
+        let entries = network.call(relay, list_entries).unwrap().entries;
+        let contents = Vec::from_iter(entries.iter().map(|entry| entry.content.get().as_bytes()));
+        assert_eq!(contents, [&b"{}"[..], b"{}", b"{}", text]);
     }
 
     #[test]

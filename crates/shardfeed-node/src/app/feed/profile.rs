@@ -12,7 +12,7 @@ use shardfeed_store::{
 
 use super::content::parse_content;
 use super::profile_fields::ProfileFields;
-use super::{Audience, Content, NewEntry, PROFILE_PURPOSE, ProfileUpdate};
+use super::{Audience, Content, NewEntry, PROFILE_PURPOSE, Plaintext, ProfileUpdate};
 use crate::{App, Result};
 
 shardfeed_store::define_tables! {
@@ -96,11 +96,9 @@ fn read_timestamp(item: &ContentEntry) -> u64 {
 }
 
 fn read_fields(item: &ContentEntry) -> ProfileFields {
-    let payload = PayloadHeader::split_payload(&item.entry.payload);
-    payload.map_or_else(
-        |_| ProfileFields::default(),
-        |(header, body)| ProfileFields::parse(body, header.timestamp_ms),
-    )
+    Plaintext::parse_public(&item.entry.payload)
+        .map(|plaintext| ProfileFields::parse(&plaintext.content, plaintext.timestamp_ms))
+        .unwrap_or_default()
 }
 
 /// Selects the last entry of each log from `items`, which are ordered newest first.
@@ -115,8 +113,8 @@ fn merge_fields(heads: &[&ContentEntry]) -> ProfileFields {
 
 fn parse_profile(user_id: UserId, item: Option<&ContentEntry>) -> Profile {
     let content = item
-        .and_then(|item| PayloadHeader::split_payload(&item.entry.payload).ok())
-        .map(|(_, body)| Content::parse(body))
+        .and_then(|item| Plaintext::parse_public(&item.entry.payload))
+        .map(|plaintext| Content::parse(&plaintext.content))
         .unwrap_or_default();
     Profile::new(
         user_id,

@@ -137,11 +137,13 @@ impl App {
         contents: &[impl AsRef<[u8]>],
     ) -> Result<Vec<PublishedEntry>> {
         self.require_active_device()?;
+        let mut bodies =
+            Vec::from_iter((contents.iter()).map(|content| self.encode_content(content.as_ref())));
         let group_id = match audience {
             Audience::Public(purpose) => {
                 let purpose = parse_purpose(purpose)?;
                 let spec = self.get_public_spec(&purpose)?;
-                let published = self.append_entries(&spec, EntryKind::Content, contents)?;
+                let published = self.append_bodies(&spec, EntryKind::Content, &bodies)?;
                 self.send_hints(&purpose, contents, &published)?;
                 return Ok(published);
             }
@@ -155,14 +157,15 @@ impl App {
         self.require_posting_right(group_id)?;
         self.extend_direct_group(group_id)?;
         self.announce_name(group_id, NameUpdate::IfChanged)?;
-        let sealed = contents
-            .iter()
-            .map(|content| self.seal_group_content(group_id, content.as_ref()));
-        let (specs, bodies): (Vec<_>, Vec<_>) = sealed.collect::<Result<_>>()?;
-        let Some(spec) = specs.last() else {
+        let mut last_spec = None;
+        for body in &mut bodies {
+            let (spec, sealed) = self.seal_group_content(group_id, &body.bytes)?;
+            (last_spec, body.bytes) = (Some(spec), sealed.into());
+        }
+        let Some(spec) = last_spec else {
             return Ok(Vec::new());
         };
-        let published = self.append_entries(spec, EntryKind::Content, &bodies)?;
+        let published = self.append_bodies(&spec, EntryKind::Content, &bodies)?;
         // The logs of a device that is not linked are withheld, so no head change reports them.
         if !self.is_device_linked() {
             self.update_group_visibility(group_id)?;

@@ -4,13 +4,12 @@
 
 use std::ops::ControlFlow;
 
-use shardfeed_core::log::PayloadHeader;
 use shardfeed_core::{Hash, Topic, UserId};
 use shardfeed_store::LogKind;
 
 use super::inbox_message::Hint;
 use super::{NotificationKind, read_reaction};
-use crate::app::feed::{Content, LIKES_PURPOSE, POSTS_PURPOSE};
+use crate::app::feed::{Content, LIKES_PURPOSE, POSTS_PURPOSE, Plaintext};
 use crate::{App, Result};
 
 shardfeed_store::define_tables! {
@@ -87,9 +86,9 @@ impl App {
                 continue;
             };
             self.store.visit_entries(log.key, 1..=u64::MAX, |entry| {
-                if let Ok((_, body)) = PayloadHeader::split_payload(&entry.payload)
+                if let Some(plaintext) = Plaintext::parse_public(&entry.payload)
                     && let Some((kind, target_id, _)) =
-                        read_reaction(purpose, &Content::parse(body))
+                        read_reaction(purpose, &Content::parse(&plaintext.content))
                 {
                     reactions.push(StoredReaction {
                         kind,

@@ -5,6 +5,7 @@ mod author_quotas;
 mod backhaul;
 mod chat_deletions;
 mod chats;
+mod compression;
 mod concurrent_joins;
 mod control;
 mod cursors;
