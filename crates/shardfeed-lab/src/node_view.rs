@@ -36,6 +36,7 @@ pub(crate) struct ShownEntry {
     pub(crate) author: UserId,
     pub(crate) log_id: LogId,
     pub(crate) sequence: u64,
+    pub(crate) timestamp_ms: u64,
     pub(crate) purpose: Option<String>,
     pub(crate) group_id: Option<GroupId>,
     pub(crate) content: Box<str>,
@@ -47,6 +48,7 @@ impl From<Entry> for ShownEntry {
             author: entry.author,
             log_id: entry.log_id,
             sequence: entry.sequence,
+            timestamp_ms: entry.timestamp,
             purpose: entry.purpose,
             group_id: entry.group_id,
             content: entry.content.into(),
@@ -172,6 +174,40 @@ impl LogTail {
             .first()
             .map_or(range.previous_sequence, |entry| entry.sequence)
     }
+}
+
+/// Returns the newest entry of each of `group_ids` in which that is an excerpt.
+pub(crate) fn list_newest_excerpts(
+    app: &mut App,
+    group_ids: &[GroupId],
+) -> shardfeed_node::Result<Vec<ShownEntry>> {
+    let mut excerpts = Vec::new();
+    for &group_id in group_ids {
+        if (app
+            .get_store()
+            .read_excerpt_activity(&Topic::Group(group_id))?)
+        .is_none()
+        {
+            continue;
+        }
+        let query = EntryQuery {
+            group_id: Some(group_id),
+            order: EntryOrder::Newest,
+            include_excerpts: true,
+            ..EntryQuery::default()
+        };
+        let page = PageRequest {
+            limit: Some(1),
+            after: None,
+        };
+        let entries = app.list_entries(&query, &page)?.entries.into_iter();
+        excerpts.extend(
+            entries
+                .filter(|entry| entry.is_excerpt)
+                .map(ShownEntry::from),
+        );
+    }
+    Ok(excerpts)
 }
 
 /// Calls `read_page` with each page request until it returns no further cursor.

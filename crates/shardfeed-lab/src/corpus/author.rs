@@ -382,9 +382,9 @@ impl Author {
 
     fn encode_payload(&self, entry: EntryIndex) -> anyhow::Result<Vec<u8>> {
         let planned = self.plan.traffic.get_entry(entry);
-        let mut body = (self.generate_file_content(entry))
-            .unwrap_or_else(|| self.plan.generate_content(entry, None))
-            .into_bytes();
+        let content = (self.generate_file_content(entry))
+            .unwrap_or_else(|| self.plan.generate_content(entry, None));
+        let (mut body, is_compressed) = self.plan.scenario.content.encode_content(content);
         if let Target::Group(group) = planned.target {
             body = self
                 .get_group(group)
@@ -392,7 +392,11 @@ impl Author {
                 .seal_content(&self.get_user_id(planned.author), &body)
                 .context("the epoch key cannot seal")?;
         }
-        Ok(build_payload(planned.time_s, &body))
+        let header = PayloadHeader {
+            is_compressed,
+            ..create_header(planned.time_s)
+        };
+        Ok(header.build_payload(&body))
     }
 }
 
@@ -415,6 +419,10 @@ pub(crate) fn derive_identity(seed: u64, member: MemberIndex, device: u32) -> Pr
 
 /// Prefixes `body` with the header of an entry written at `time_s`.
 pub(super) fn build_payload(time_s: f64, body: &[u8]) -> Vec<u8> {
+    create_header(time_s).build_payload(body)
+}
+
+fn create_header(time_s: f64) -> PayloadHeader {
     let timestamp_ms = START_WALL_CLOCK_MS.saturating_add_signed((time_s * 1000.0) as i64);
-    PayloadHeader::new(EntryKind::Content, timestamp_ms, 0).build_payload(body)
+    PayloadHeader::new(EntryKind::Content, timestamp_ms, 0)
 }

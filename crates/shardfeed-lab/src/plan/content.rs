@@ -1,4 +1,4 @@
-//! The JSON content of generated entries. It names the entry's index, so that any host can check
+//! The JSON content of generated entries without a text corpus. It names the entry's index, so that any host can check
 //! a received entry without asking its writer.
 
 use data_encoding::BASE64URL_NOPAD;
@@ -56,12 +56,8 @@ pub(super) fn attach_blob(content: &mut String, blob_id: BlobId, blob_bytes: u32
 
 /// Returns the id of the file attached to `content`.
 pub(super) fn parse_blob_id(content: &str) -> Option<BlobId> {
-    content
-        .strip_suffix(r#""}]}"#)?
-        .rsplit_once(BLOB_ID_PREFIX)?
-        .1
-        .parse()
-        .ok()
+    let (_, rest) = content.strip_suffix("}]}")?.rsplit_once(BLOB_ID_PREFIX)?;
+    rest.split_once('"')?.0.parse().ok()
 }
 
 /// Generates the `blob_bytes` random bytes of the file of `entry`, in chunks.

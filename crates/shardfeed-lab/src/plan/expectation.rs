@@ -233,9 +233,21 @@ impl Plan {
                 .is_some_and(|source| source != node && self.is_reachable_at_rejoin(node, source))
     }
 
+    /// Whether `node` is in a `rejoin` event, and in a `sleep` event that starts before that ends.
+    pub fn returns_asleep(&self, node: NodeIndex) -> bool {
+        let faults = self.faults.get_node(node);
+        (faults.rejoin.filter(|_| faults.wakes.is_some())).is_some_and(|rejoin| {
+            let returned_s = self.scenario.events[rejoin.event].get_end_s();
+            (self.scenario.find_sleep_period()).is_some_and(|period| period.start <= returned_s)
+        })
+    }
+
     /// Whether the rejoining `node` has a path to `other` once all links of its event have
-    /// returned.
+    /// returned. If it returns asleep, a later path to a node that stays awake counts.
     pub fn is_reachable_at_rejoin(&self, node: NodeIndex, other: NodeIndex) -> bool {
+        if self.returns_asleep(node) {
+            return self.faults.get_node(other).wakes.is_none() && self.has_final_path(node, other);
+        }
         self.faults.get_node(node).rejoin.is_some_and(|rejoin| {
             let returned_s = self.scenario.events[rejoin.event].get_end_s().ceil();
             self.reachability

@@ -4,7 +4,7 @@ use rand::RngExt;
 use rand::seq::{SliceRandom, index};
 use shardfeed_core::SeededRng;
 
-use super::random::round_share;
+use super::random::{derive_rng, round_share};
 use super::{NodeIndex, PlannedNode, Population, Topology};
 use crate::scenario::Scenario;
 
@@ -51,9 +51,18 @@ impl Topology {
         }
     }
 
+    /// Returns whether each device may have LAN links.
+    pub(super) fn select_lan_devices(&self, scenario: &Scenario) -> Vec<bool> {
+        let count = round_share(scenario.topology.lan_share, self.devices.len());
+        let mut has_lan = Vec::from_iter((0..self.devices.len()).map(|index| index < count));
+        has_lan.shuffle(&mut derive_rng(scenario.seed, "lan devices", &[]));
+        has_lan
+    }
+
     pub(super) fn add_lan_links(
         &mut self,
         degree: u32,
+        has_lan: &[bool],
         population: &Population,
         rng: &mut SeededRng,
     ) {
@@ -63,7 +72,8 @@ impl Topology {
         {
             let mut village_nodes = Vec::new();
             for &member in village {
-                let nodes: Vec<NodeIndex> = self.get_member_nodes(member).collect();
+                let nodes = self.get_member_nodes(member);
+                let nodes = Vec::from_iter(nodes.filter(|&node| has_lan[node as usize]));
                 for distance in 1..=nodes.len() / 2 {
                     self.add_ring_links(&nodes, distance, degree);
                 }
@@ -82,10 +92,20 @@ impl Topology {
         self.add_random_links(&relays, degree, rng);
     }
 
-    pub(super) fn add_access_links(&mut self, scenario: &Scenario, rng: &mut SeededRng) {
+    pub(super) fn add_access_links(
+        &mut self,
+        scenario: &Scenario,
+        has_lan: &[bool],
+        rng: &mut SeededRng,
+    ) {
         let relays_per_valley = scenario.topology.relays_per_valley;
         let link_count = round_share(scenario.topology.relay_access, self.devices.len());
-        let mut devices = index::sample(rng, self.devices.len(), link_count).into_vec();
+        let (lan_devices, mut devices): (Vec<_>, Vec<_>) =
+            (0..self.devices.len()).partition(|&device| has_lan[device]);
+        devices.shuffle(rng);
+        devices.truncate(link_count);
+        let drawn = index::sample(rng, lan_devices.len(), link_count - devices.len());
+        devices.extend(drawn.iter().map(|index| lan_devices[index]));
         devices.sort_unstable();
         for (device, offset) in devices.into_iter().zip((0..relays_per_valley).cycle()) {
             let first_relay = self.relays.start + self.nodes[device].valley * relays_per_valley;

@@ -16,6 +16,7 @@ mod reachability;
 mod replacements;
 #[cfg(test)]
 mod tests;
+mod texts;
 mod topology;
 mod traffic;
 
@@ -29,14 +30,16 @@ pub use operations::{Fork, MembershipChange, Operations};
 pub use population::Population;
 pub use random::{derive_bytes, derive_rng};
 pub use reachability::Reachability;
+pub use texts::{ContentKind, ContentSizes};
 pub use topology::{LinkClass, PlannedNode, Role, Topology};
 pub use traffic::{Delivery, PlannedEntry, Target, Traffic};
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 
 use rand::RngExt;
 use shardfeed_core::BlobId;
 
+use self::texts::Texts;
 use crate::scenario::{Scenario, ScenarioError};
 
 /// The index of a member in the population. Higher values name stand-ins and relays.
@@ -73,6 +76,8 @@ pub struct Plan {
     pub history_end_s: f64,
     /// With `history.omit_idle_logs`, the members whose public logs a running device replicates.
     followed_members: Option<HashSet<MemberIndex>>,
+    /// `None` without `content.corpus`.
+    texts: Option<Texts>,
 }
 
 impl Plan {
@@ -87,6 +92,7 @@ impl Plan {
             operations: Operations::default(),
             traffic: Traffic::default(),
             followed_members: None,
+            texts: None,
             scenario,
             population,
             topology,
@@ -102,6 +108,13 @@ impl Plan {
         }
         plan.operations = Operations::generate(&plan)?;
         plan.traffic = Traffic::generate(&plan)?;
+        if let Some(path) = &plan.scenario.content.corpus {
+            plan.texts = Some(Texts::generate(
+                &plan.scenario,
+                path,
+                &mut plan.traffic.entries,
+            )?);
+        }
         Ok(plan)
     }
 
@@ -181,12 +194,27 @@ impl Plan {
     /// Generates the JSON content of `entry`, with its file's id if it has one.
     pub fn generate_content(&self, entry: EntryIndex, blob_id: Option<BlobId>) -> String {
         let planned = self.traffic.get_entry(entry);
+        if let Some(texts) = &self.texts {
+            return texts
+                .generate_content(&self.scenario, entry, planned, blob_id)
+                .1;
+        }
         let mut content =
             content::generate_content(self.scenario.seed, entry, planned.content_bytes);
         if let Some(blob_id) = blob_id {
             content::attach_blob(&mut content, blob_id, planned.blob_bytes);
         }
         content
+    }
+
+    /// Returns the stored form of the content of `entry` without a file, and whether that is compressed.
+    pub fn encode_content(&self, entry: EntryIndex) -> (Vec<u8>, bool) {
+        (self.scenario.content).encode_content(self.generate_content(entry, None))
+    }
+
+    /// Returns the sizes of the contents of a text corpus, by kind.
+    pub fn get_content_sizes(&self) -> BTreeMap<ContentKind, ContentSizes> {
+        (self.texts.as_ref()).map_or_else(BTreeMap::new, |texts| texts.sizes.clone())
     }
 
     /// Generates the file attached to `entry`, in chunks.
@@ -199,14 +227,25 @@ impl Plan {
     }
 
     /// Returns the entry whose content equals `content` byte for byte, and the id of its file.
-    pub fn identify_content(&self, content: &str) -> Option<(EntryIndex, Option<BlobId>)> {
-        let (entry, blob_id) = (
-            content::parse_entry_index(content)?,
-            content::parse_blob_id(content),
-        );
-        let has_blob = self.traffic.entries.get(entry as usize)?.blob_bytes > 0;
-        (has_blob == blob_id.is_some() && self.generate_content(entry, blob_id) == content)
-            .then_some((entry, blob_id))
+    /// `has_origin` checks the author and the target.
+    pub fn identify_content(
+        &self,
+        content: &str,
+        has_origin: impl Fn(&PlannedEntry) -> bool,
+    ) -> Option<(EntryIndex, Option<BlobId>)> {
+        let blob_id = content::parse_blob_id(content);
+        let is_equal = |&entry: &EntryIndex| {
+            (self.traffic.entries.get(entry as usize)).is_some_and(|planned| {
+                has_origin(planned)
+                    && (planned.blob_bytes > 0) == blob_id.is_some()
+                    && self.generate_content(entry, blob_id) == content
+            })
+        };
+        let entry = match &self.texts {
+            Some(texts) => texts.list_candidates(content, blob_id).find(is_equal),
+            None => content::parse_entry_index(content).filter(is_equal),
+        };
+        Some((entry?, blob_id))
     }
 
     /// Returns the periods in which the link between `left` and `right` carries nothing.

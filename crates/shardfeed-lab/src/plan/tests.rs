@@ -111,8 +111,61 @@ fn content_identifies_its_entry_and_detects_changes() {
                 .unwrap()
                 .is_object()
         );
-        assert_eq!(plan.identify_content(&content), Some((entry, None)));
-        assert_eq!(plan.identify_content(&content.replace("\"}", "x\"}")), None);
+        assert_eq!(
+            plan.identify_content(&content, |_| true),
+            Some((entry, None))
+        );
+        assert_eq!(plan.identify_content(&content, |_| false), None);
+        assert_eq!(plan.encode_content(entry), (content.clone().into(), false));
+        assert_eq!(
+            plan.identify_content(&content.replace("\"}", "x\"}"), |_| true),
+            None
+        );
+    }
+}
+
+#[test]
+fn corpus_contents_identify_their_entries_and_the_plan_has_their_stored_lengths() {
+    let corpus = concat!(
+        "content.corpus=",
+        env!("CARGO_MANIFEST_DIR"),
+        "/tests/lab/corpus.txt"
+    );
+    for setting in [
+        "natural_lengths=false",
+        "natural_lengths=true",
+        "compression=false",
+    ] {
+        let overrides = [corpus.to_owned(), format!("content.{setting}")];
+        let scenario = Scenario::parse(include_str!("../../tests/lab/sleep.toml"), &overrides);
+        let plan = Plan::generate(scenario.unwrap()).unwrap();
+        for (index, entry) in plan.traffic.list_entries() {
+            let blob_id = (entry.blob_bytes > 0).then_some(BlobId([7; 32]));
+            let content = plan.generate_content(index, blob_id);
+            assert!(content.parse::<serde_json::Value>().unwrap()["text"].is_string());
+            let has_origin =
+                |other: &PlannedEntry| (other.author, other.target) == (entry.author, entry.target);
+            assert_eq!(
+                plan.identify_content(&content, has_origin),
+                Some((index, blob_id))
+            );
+            assert_eq!(
+                plan.identify_content(&format!(" {content}"), has_origin),
+                None
+            );
+            assert_eq!(
+                plan.encode_content(index).0.len(),
+                usize::from(entry.content_bytes)
+            );
+        }
+        let sizes = plan.get_content_sizes();
+        assert_eq!(sizes.len(), 4);
+        for sizes in sizes.values() {
+            match setting {
+                "compression=false" => assert_eq!(sizes.stored_bytes, sizes.json_bytes),
+                _ => assert!(sizes.stored_bytes < sizes.json_bytes / 2, "{sizes:?}"),
+            }
+        }
     }
 }
 
@@ -236,4 +289,18 @@ fn lead_time_applies_only_outside_the_rejoining_valley() {
         let expected_s = if node.valley == 0 { 0.0 } else { -30.0 };
         assert_eq!(plan.get_connection_time_s(index), expected_s);
     }
+}
+
+#[test]
+fn only_a_share_of_the_devices_has_lan_links_and_the_others_have_a_relay() {
+    let scenario = Scenario::parse(VILLAGE, &["topology.lan_share=0.5".into()]).unwrap();
+    let topology = Plan::generate(scenario).unwrap().topology;
+    let has_lan = |node: &NodeIndex| {
+        (topology.get_node(*node).neighbors.iter()).any(|other| topology.devices.contains(other))
+    };
+    let has_relay = |node: &NodeIndex| topology.find_relay(*node).is_some();
+    let devices = || topology.devices.clone();
+    assert_eq!(devices().filter(has_lan).count(), 75);
+    assert_eq!(devices().filter(has_relay).count(), 135);
+    assert!(devices().all(|node| has_lan(&node) || has_relay(&node)));
 }

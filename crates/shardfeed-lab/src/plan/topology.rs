@@ -104,12 +104,13 @@ impl Topology {
         for (stand_in, offset) in topology.stand_ins.clone().zip(stand_in_relays) {
             topology.add_link(stand_in, topology.relays.start + offset);
         }
-        topology.add_lan_links(scenario.topology.lan_peers, population, rng);
+        let has_lan = topology.select_lan_devices(scenario);
+        topology.add_lan_links(scenario.topology.lan_peers, &has_lan, population, rng);
         topology.add_backhaul_links(
             scenario.topology.relay_degree,
             &mut derive_rng(scenario.seed, "backhaul", &[]),
         );
-        topology.add_access_links(scenario, rng);
+        topology.add_access_links(scenario, &has_lan, rng);
         topology.link_corrupt_peers(rng);
         topology.assign_stand_ins(population, &mut derive_rng(scenario.seed, "stand-ins", &[]));
         Ok(topology)

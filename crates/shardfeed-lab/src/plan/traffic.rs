@@ -61,7 +61,7 @@ pub struct PlannedEntry {
     pub device: u32,
     /// Its purpose or group.
     pub target: Target,
-    /// The length of its JSON content.
+    /// The length of its content, compressed if the scenario says so.
     pub content_bytes: u16,
     /// The length of its attached file, or 0.
     pub blob_bytes: u32,

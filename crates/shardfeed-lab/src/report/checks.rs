@@ -61,11 +61,20 @@ pub(super) fn check_late_deliveries(
 ) {
     for late in &record.late_deliveries {
         let own_event = (plan.faults.get_node(late.node).rejoin).map(|rejoin| rejoin.event);
+        // The series of a rejoin ends with its last awake device.
+        let sleeper = (record.catch_ups.iter())
+            .find(|device| device.node == late.node && plan.returns_asleep(late.node));
+        let sleeper_end_s = sleeper
+            .and_then(|device| device.received_at_s)
+            .unwrap_or(0.0);
         let backlogs = (rejoins.iter())
             .filter(|rejoin| {
                 Some(rejoin.event) == own_event && rejoin.bound_s > MAX_SHORT_BACKLOG_S
             })
-            .map(|rejoin| rejoin.at_s..rejoin.at_s.max(rejoin.series.finished_count.len() as f64));
+            .map(|rejoin| {
+                let end_s = (rejoin.series.finished_count.len() as f64).max(sleeper_end_s);
+                rejoin.at_s..rejoin.at_s.max(end_s)
+            });
         let exemptions: Intervals = backlogs.chain(external_faults.iter()).collect();
         let mut deadline_s = late.path_start_s + DELIVERY_DEADLINE_S;
         for period in exemptions.iter() {

@@ -16,9 +16,11 @@ mod rejoin;
 mod replacement;
 mod resources;
 mod scaling;
+mod stages;
 mod tables;
 mod wakes;
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use serde::Serialize;
@@ -40,8 +42,9 @@ pub use self::rejoin::{RejoinReport, RejoinSeries};
 pub use self::replacement::{ReplacementRecord, ReplacementReport};
 pub use self::resources::{BackhaulReport, HostReport, HostUsage, Phase, RelayRecord, RelayReport};
 pub use self::scaling::{ScalingArguments, plot_scaling};
+pub use self::stages::{StageReport, StagesReport};
 pub use self::wakes::{WakeRecord, WakeReport};
-use crate::plan::{Intervals, LinkClass, Plan, Role};
+use crate::plan::{ContentKind, ContentSizes, Intervals, LinkClass, Plan, Role};
 use crate::scenario::Scenario;
 
 /// The options shared by the commands that write a report.
@@ -84,6 +87,8 @@ pub struct Report {
     pub rejoins: Vec<RejoinReport>,
     /// What the rejoining devices received from relays, beside the bytes of the bound.
     pub copies: CopiesReport,
+    /// The entries of a text corpus, by kind. All other byte counts and bounds use `stored_bytes`.
+    pub contents: BTreeMap<ContentKind, ContentSizes>,
     /// The wakes of `sleep` events.
     pub wakes: WakeReport,
     /// The outcome of a `replace_relay` event.
@@ -325,6 +330,7 @@ impl Report {
             violations: violations.listed,
             rejoins,
             copies: copies::summarize_copies(plan, record),
+            contents: plan.get_content_sizes(),
             wakes: wakes::summarize_wakes(plan, &record.wakes, run.stop_s),
             replacement,
             invites: InviteReport {

@@ -13,7 +13,7 @@ use super::causes::CauseRecord;
 use super::{DeviceActivity, Histogram, HostUsage, LiveRecord, RelayRecord, WakeRecord};
 use crate::plan::{EntryIndex, LinkClass, NodeIndex, Role};
 
-const FILE_HEADER: &[u8] = b"shardfeed-lab record 4\n";
+const FILE_HEADER: &[u8] = b"shardfeed-lab record 5\n";
 /// Further violations of one check are counted but not listed.
 const MAX_LISTED_VIOLATIONS: usize = 20;
 
@@ -91,6 +91,11 @@ pub struct CatchUpRecord {
     pub public_received_at_s: Option<f64>,
     /// When it held those of groups.
     pub groups_received_at_s: Option<f64>,
+    /// When it held those of direct chats; infinity if never, and `None` if it lacked none.
+    pub direct_chats_received_at_s: Option<f64>,
+    /// When every chat showed its newest entry; infinity if its groups stayed incomplete, and `None`
+    /// if it lacked no entry of a group.
+    pub newest_entries_shown_at_s: Option<f64>,
     /// The number of entries that it lacked.
     pub entry_count: u64,
     /// Their content bytes.
@@ -420,7 +425,7 @@ impl HostRecord {
             anyhow::Ok(decode_value(
                 bytes
                     .strip_prefix(FILE_HEADER)
-                    .context("not a record of format version 4")?,
+                    .context("not a record of format version 5")?,
             )?)
         };
         read().with_context(|| format!("cannot read record {}", path.display()))

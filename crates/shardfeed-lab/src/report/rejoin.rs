@@ -7,10 +7,12 @@ use shardfeed_sync::ByteCause;
 
 use super::breakdown::{Breakdown, compute_breakdown};
 use super::histogram::{compute_percentile, round_seconds};
+use super::stages::{StagesReport, summarize_stages};
 use super::{CatchUpRecord, Check, Direction, Histogram, Receiver, Record, Violations};
 use crate::plan::{CatchUpBound, LinkClass, NodeIndex, Plan};
 
-/// The outcome of one `rejoin` event. Byte totals cover time 0 to the last device's finish.
+/// The outcome of one `rejoin` event. Byte totals cover time 0 to the last device's finish. The times
+/// and bounds outside `stages` leave out the devices that return asleep.
 #[derive(Debug, Clone, Serialize)]
 pub struct RejoinReport {
     /// The event's index in the scenario.
@@ -62,6 +64,8 @@ pub struct RejoinReport {
     pub upstream_bytes_by_cause: BTreeMap<ByteCause, u64>,
     /// Bytes that those relays received from other relays.
     pub backhaul_bytes: u64,
+    /// When direct chats, the newest entries and everything had arrived.
+    pub stages: StagesReport,
     /// Where the time went.
     pub breakdown: Breakdown,
     /// Per-second values from time 0 on.
@@ -156,6 +160,7 @@ pub(super) fn summarize_rejoin(
     let upload_times = compute_upload_times(plan, record);
     let own_bounds = BTreeMap::from_iter(bounds.iter().map(|bound| (bound.node, bound.own_s)));
     let (mut devices, mut times, mut unfinished_count) = (Vec::new(), Vec::new(), 0);
+    let mut finish_times = Vec::new();
     for device in &record.catch_ups {
         let Some(rejoin) = plan
             .faults
@@ -181,6 +186,10 @@ pub(super) fn summarize_rejoin(
              run.duration_s: download ended at {received_at_s:.1} s, upload at {uploaded_at_s:.1} s"
                 ),
             );
+        }
+        finish_times.push((device, received_at_s.max(uploaded_at_s)));
+        if plan.returns_asleep(device.node) {
+            continue;
         }
         let clamp_time = |time_s: f64| time_s.min(stop_s).max(rejoin.at_s);
         let activity = record.activities.get(&device.node);
@@ -217,7 +226,7 @@ pub(super) fn summarize_rejoin(
         event,
         at_s: plan.scenario.events[event].at_s,
         device_count: devices.len(),
-        isolated_count: devices.len() - times.len(),
+        isolated_count: devices.len() - finish_times.len(),
         unfinished_count,
         p50_s: compute_percentile(durations(), 50),
         p99_s: compute_percentile(durations(), 99),
@@ -242,6 +251,7 @@ pub(super) fn summarize_rejoin(
         ),
         upstream_bytes: series.upstream_bytes.iter().sum(),
         backhaul_bytes: series.backhaul_bytes.iter().sum(),
+        stages: summarize_stages(plan, &finish_times, stop_s),
         breakdown: compute_breakdown(plan, event, record, &valleys, &times),
         series,
     }

@@ -169,6 +169,21 @@ fn format_causes(bytes: &BTreeMap<ByteCause, u64>) -> String {
     format!("{} MB: {causes}", format_megabytes(bytes.values().sum()))
 }
 
+fn list_contents(report: &Report) -> Rows {
+    let mut rows = create_rows(&["Content", "Entries", "Mean JSON", "Mean stored", "Ratio"]);
+    for (kind, sizes) in &report.contents {
+        let format_mean = |bytes: u64| format!("{:.1} B", bytes as f64 / sizes.entry_count as f64);
+        rows.push(vec![
+            format_name(kind),
+            sizes.entry_count.to_string(),
+            format_mean(sizes.json_bytes),
+            format_mean(sizes.stored_bytes),
+            format!("{:.3}", sizes.stored_bytes as f64 / sizes.json_bytes as f64),
+        ]);
+    }
+    rows
+}
+
 fn list_bound_bytes(total: &ComponentClassReport) -> Rows {
     let mut rows = create_rows(&[
         "The bound",
@@ -272,6 +287,23 @@ impl Tables<'_> {
             ("All durable", &phases.durable),
         ];
         write_table(formatter, list_times("From the return", times))?;
+        let mut stages = list_times("Stage", []);
+        for (devices, report) in [
+            ("Awake", &rejoin.stages.awake),
+            ("Sleeping", &rejoin.stages.sleeping),
+            ("Sleeping, time online", &rejoin.stages.sleeping_online),
+        ] {
+            let times = [
+                ("direct chats", &report.direct_chats),
+                ("newest entries", &report.newest_entries),
+                ("complete", &report.complete),
+            ];
+            let times = times.into_iter().filter(|(_, times)| times.count > 0);
+            stages.extend(
+                times.map(|(stage, times)| format_times(&format!("{devices}: {stage}"), times)),
+            );
+        }
+        write_table(formatter, stages)?;
         write_table(formatter, list_activities(rejoin))?;
         write_table(formatter, list_tail(&breakdown.tail))?;
         let mut hosts = list_times("Host", []);
@@ -325,6 +357,7 @@ impl fmt::Display for Tables<'_> {
         for rejoin in &report.rejoins {
             self.write_rejoin(formatter, rejoin)?;
         }
+        write_table(formatter, list_contents(report))?;
         write_table(formatter, list_bound_bytes(&report.copies.total))?;
         write_table(formatter, list_copies(&report.copies))?;
         write_table(formatter, list_files(report))?;

@@ -186,7 +186,8 @@ pub(super) fn summarize_wakes(plan: &Plan, record: &WakeRecord, stop_s: f64) -> 
         for wake in wakes {
             let end_s = (entries.iter())
                 .filter(|&&(index, entry, arrival_s)| {
-                    (entry.time_s..arrival_s).contains(&wake.start)
+                    entry.time_s >= 0.0
+                        && (entry.time_s..arrival_s).contains(&wake.start)
                         && record.is_available(plan, index, node, wake.start)
                 })
                 .fold(wake.start, |end_s, (.., arrival_s)| end_s.max(*arrival_s));
@@ -195,7 +196,8 @@ pub(super) fn summarize_wakes(plan: &Plan, record: &WakeRecord, stop_s: f64) -> 
             useful_bytes += count_useful_bytes(&entries, wake);
         }
         for &(index, entry, arrival_s) in &entries {
-            if let Some(group) = entry.target.as_group() {
+            // The stages of a rejoin cover its backlog.
+            if let Some(group) = entry.target.as_group().filter(|_| entry.time_s >= 0.0) {
                 let was_available =
                     (wakes.iter()).any(|wake| record.is_available(plan, index, node, wake.start));
                 messages.add_delivery(was_available, arrival_s > period.end);

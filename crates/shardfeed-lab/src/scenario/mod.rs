@@ -9,6 +9,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
+use shardfeed_compression::compress_content;
 
 pub use event::{Event, EventKind, FaultTarget};
 pub use files::FilesConfig;
@@ -19,6 +20,9 @@ pub enum ScenarioError {
     /// The file is unreadable.
     #[error("cannot read scenario {}", .0.display())]
     Read(PathBuf, #[source] std::io::Error),
+    /// The text corpus is unreadable or not UTF-8.
+    #[error("cannot read content.corpus {}", .0.display())]
+    ReadCorpus(PathBuf, #[source] std::io::Error),
     /// The text is not TOML, has an unknown key or lacks a required one.
     #[error("invalid scenario")]
     Parse(#[from] toml::de::Error),
@@ -61,6 +65,9 @@ pub struct Scenario {
     /// Voice notes and photos.
     #[serde(default)]
     pub files: FilesConfig,
+    /// What those entries and the history contain.
+    #[serde(default)]
+    pub content: ContentConfig,
     /// The length of the run.
     #[serde(default)]
     pub run: RunConfig,
@@ -185,6 +192,8 @@ pub struct TopologyConfig {
     pub relay_degree: u32,
     /// LAN links per device.
     pub lan_peers: u32,
+    /// The share of devices that have LAN links. The others get a link to a relay first.
+    pub lan_share: f64,
     /// The share of devices with a link to a relay.
     pub relay_access: f64,
 }
@@ -196,6 +205,7 @@ impl Default for TopologyConfig {
             relay_valleys: None,
             relay_degree: 2,
             lan_peers: 0,
+            lan_share: 1.0,
             relay_access: 1.0,
         }
     }
@@ -291,6 +301,46 @@ impl Default for TrafficConfig {
             blob_share: 0.0,
             blob_bytes_median: 100_000.0,
         }
+    }
+}
+
+/// The `[content]` table.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ContentConfig {
+    /// A UTF-8 file with one message per line. Without it, texts are random and not compressed.
+    pub corpus: Option<PathBuf>,
+    /// Whether a text is one message of the corpus, instead of messages joined to the drawn size.
+    pub natural_lengths: bool,
+    /// The share of the corpus's entries outside `posts` that name an entry and its author.
+    pub reply_share: f64,
+    /// Whether the authors compress the corpus's contents.
+    pub compression: bool,
+}
+
+impl Default for ContentConfig {
+    fn default() -> Self {
+        Self {
+            corpus: None,
+            natural_lengths: false,
+            reply_share: 0.1,
+            compression: true,
+        }
+    }
+}
+
+impl ContentConfig {
+    /// Whether the authors compress. Shrinking random Base64 would be no gain for users.
+    pub fn is_compressed(&self) -> bool {
+        self.compression && self.corpus.is_some()
+    }
+
+    /// Returns what an author seals and signs for `content`, and whether that is compressed.
+    pub fn encode_content(&self, content: String) -> (Vec<u8>, bool) {
+        let compressed = self
+            .is_compressed()
+            .then(|| compress_content(content.as_bytes()));
+        (compressed.flatten()).map_or((content.into(), false), |compressed| (compressed, true))
     }
 }
 

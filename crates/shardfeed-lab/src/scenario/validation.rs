@@ -58,6 +58,7 @@ pub(super) fn validate_scenario(scenario: &Scenario) -> Result<(), ScenarioError
             ),
             ("relay_degree", topology.relay_degree.into(), 0.0..=1000.0),
             ("lan_peers", topology.lan_peers.into(), 0.0..=1000.0),
+            ("lan_share", topology.lan_share, SHARE),
             ("relay_access", topology.relay_access, SHARE),
         ],
     )?;
@@ -88,6 +89,12 @@ pub(super) fn validate_scenario(scenario: &Scenario) -> Result<(), ScenarioError
     check_bounds("relay", list_relay_bounds(scenario))?;
     check_bounds("traffic", list_traffic_bounds(scenario))?;
     check_bounds("files", scenario.files.list_bounds())?;
+    let content = &scenario.content;
+    check_bounds("content", [("reply_share", content.reply_share, SHARE)])?;
+    if content.natural_lengths && content.corpus.is_none() {
+        let message = "content.natural_lengths needs content.corpus";
+        return Err(ScenarioError::Value(message.to_owned()));
+    }
     check_bounds(
         "run",
         [

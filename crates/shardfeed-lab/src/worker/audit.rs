@@ -8,7 +8,9 @@ use shardfeed_core::{BlobId, LogId, Topic};
 
 use super::Worker;
 use crate::node_view::{LogRange, NodeView, ShownEntry};
-use crate::plan::{Delivery, EntryIndex, MemberIndex, NodeIndex, Target, format_purpose};
+use crate::plan::{
+    Delivery, EntryIndex, MemberIndex, NodeIndex, PlannedEntry, Target, format_purpose,
+};
 use crate::report::Check;
 
 /// The number of logs in one query, which bounds the time and memory that it takes on a relay.
@@ -79,6 +81,7 @@ impl Commits {
 pub(super) struct Arrival {
     pub(super) entry: EntryIndex,
     pub(super) blob_id: Option<BlobId>,
+    pub(super) timestamp_ms: u64,
     pub(super) time_s: f64,
 }
 
@@ -96,18 +99,20 @@ impl Auditor<'_> {
         entry: &ShownEntry,
     ) -> Option<(EntryIndex, Option<BlobId>)> {
         let Worker { plan, author, .. } = self.worker;
-        let identified = match plan.find_file_entry(&entry.content) {
-            Some(index) => (author.generate_file_content(index).as_deref() == Some(&entry.content))
-                .then_some((index, None)),
-            None => plan.identify_content(&entry.content),
-        };
-        let identified = identified.filter(|&(index, _)| {
-            let planned = plan.traffic.get_entry(index);
+        let has_origin = |planned: &PlannedEntry| {
             entry.author == author.get_user_id(planned.author)
                 && match planned.target {
                     Target::Public(purpose) => entry.purpose == Some(format_purpose(purpose)),
                     Target::Group(group) => entry.group_id == Some(author.get_group(group).id),
                 }
+        };
+        let file_entry = plan.find_file_entry(&entry.content).filter(|&index| {
+            has_origin(plan.traffic.get_entry(index))
+                && author.generate_file_content(index).as_deref() == Some(&entry.content)
+        });
+        let identified = file_entry.map(|index| (index, None)).or_else(|| {
+            (plan.identify_content(&entry.content, has_origin))
+                .filter(|&(index, _)| plan.list_file_parts(index).is_empty())
         });
         if identified.is_none() {
             self.worker.add_violation(
@@ -127,6 +132,7 @@ impl Auditor<'_> {
     pub(super) fn read_commits(&mut self, commits: &Mutex<Commits>) -> Result<Vec<Arrival>> {
         let logs = std::mem::take(&mut commits.lock().logs);
         let has_sleep = self.worker.plan.scenario.find_sleep_period().is_some();
+        let is_sleeper = self.worker.plan.faults.get_node(self.node).wakes.is_some();
         let mut arrivals = Vec::new();
         // A relay cannot read the groups that it mirrors.
         let is_relay = self.worker.plan.topology.relays.contains(&self.node);
@@ -158,17 +164,21 @@ impl Auditor<'_> {
                         .iter()
                         .find(|(sequence, _)| *sequence >= entry.sequence);
                     let time_s = commit.and_then(|commit| commit.1).unwrap_or(now_s);
-                    let position = (entry.log_id, entry.sequence);
+                    let (position, timestamp_ms) =
+                        ((entry.log_id, entry.sequence), entry.timestamp_ms);
                     let Some((entry, blob_id)) = self.identify_entry(entry) else {
                         continue;
                     };
-                    if has_sleep {
+                    if is_sleeper
+                        || has_sleep && self.worker.plan.traffic.get_entry(entry).time_s >= 0.0
+                    {
                         let wakes = &mut self.worker.record.lock().wakes;
                         wakes.add_arrival(entry, position, self.node, time_s);
                     }
                     arrivals.push(Arrival {
                         entry,
                         blob_id,
+                        timestamp_ms,
                         time_s,
                     });
                 }

@@ -94,6 +94,7 @@ impl NodeRunner {
         };
         let mut config = NodeConfig::new(self.get_directory());
         config.engine.app.identity = self.identity.insert(identity).clone();
+        config.engine.app.is_compression_disabled = !worker.plan.scenario.content.is_compressed();
         config.engine.peers = list_peers(&worker, self.index);
         config.transport = Some(self.create_transport());
         config.wall_clock_offset_ms = self.compute_wall_clock_offset_ms();

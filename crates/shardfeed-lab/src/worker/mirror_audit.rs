@@ -1,5 +1,6 @@
 //! Checks P3 on a mirror: its files hold no message text, file content or group name.
 
+use std::collections::HashSet;
 use std::fs::File;
 use std::path::Path;
 
@@ -12,6 +13,21 @@ use crate::plan::{EntryIndex, NodeIndex, Plan};
 
 /// The length of the searched part of a text or file. Shorter ones could match by chance.
 const FRAGMENT_BYTES: usize = 12;
+/// The same for the start of a content from a text corpus.
+const CORPUS_FRAGMENT_BYTES: std::ops::RangeInclusive<usize> = 16..=48;
+
+/// Returns the part of the content of `entry` that is searched for, in its stored form.
+fn find_fragment(plan: &Plan, entry: EntryIndex) -> Option<Vec<u8>> {
+    let (mut content, _) = plan.encode_content(entry);
+    if plan.scenario.content.corpus.is_some() {
+        content.truncate(*CORPUS_FRAGMENT_BYTES.end());
+        return CORPUS_FRAGMENT_BYTES
+            .contains(&content.len())
+            .then_some(content);
+    }
+    let content: serde_json::Value = serde_json::from_slice(&content).ok()?;
+    Some((content["text"].as_str()?.as_bytes().get(..FRAGMENT_BYTES)?).to_vec())
+}
 
 /// Describes the first secret of the mirrored groups that the files in `directory` contain. Fails
 /// if the same search finds no public post, because it could then find no message either.
@@ -20,16 +36,12 @@ pub(super) fn find_leak(plan: &Plan, relay: NodeIndex, directory: &Path) -> Resu
     if groups.is_empty() {
         return Ok(None);
     }
-    let find_fragment = |index: EntryIndex| {
-        let content: serde_json::Value = plan.generate_content(index, None).parse().ok()?;
-        Some(
-            content["text"]
-                .as_str()?
-                .as_bytes()
-                .get(..FRAGMENT_BYTES)?
-                .to_vec(),
-        )
-    };
+    // A post and a message from a corpus can start alike.
+    let has_corpus = plan.scenario.content.corpus.is_some();
+    let public_fragments: HashSet<_> = (plan.traffic.list_entries())
+        .filter(|(_, entry)| has_corpus && entry.target.as_group().is_none())
+        .filter_map(|(index, _)| find_fragment(plan, index))
+        .collect();
     // Each pattern has the description of a leak, or `None` for the positive control.
     let mut patterns = vec![(
         Vec::from(GROUP_NAME_PREFIX),
@@ -40,7 +52,8 @@ pub(super) fn find_leak(plan: &Plan, relay: NodeIndex, directory: &Path) -> Resu
         .flat_map(|&group| plan.traffic.get_group_entries(group))
     {
         let describe_part = |part| Some(format!("the {part} of {}", plan.describe_entry(index)));
-        patterns.extend(find_fragment(index).map(|text| (text, describe_part("text"))));
+        let text = find_fragment(plan, index).filter(|text| !public_fragments.contains(text));
+        patterns.extend(text.map(|text| (text, describe_part("text"))));
         let chunk = plan.generate_blob(index).next().unwrap_or_default();
         patterns.extend(
             (chunk.get(..FRAGMENT_BYTES)).map(|bytes| (bytes.to_vec(), describe_part("file"))),
@@ -50,7 +63,7 @@ pub(super) fn find_leak(plan: &Plan, relay: NodeIndex, directory: &Path) -> Resu
         .filter(|(_, entry)| {
             entry.target.as_group().is_none() && plan.is_held_initially(relay, entry)
         })
-        .filter_map(|(index, _)| Some((find_fragment(index)?, None)));
+        .filter_map(|(index, _)| Some((find_fragment(plan, index)?, None)));
     let secret_count = patterns.len();
     patterns.extend(controls.take(16));
     let mut lacks_control = patterns.len() > secret_count;
@@ -98,5 +111,26 @@ mod tests {
             let leak = find_leak(&plan, relay, directory.path()).unwrap();
             assert!(leak.unwrap().starts_with(expected));
         }
+    }
+
+    #[test]
+    fn compressed_message_of_a_mirrored_group_is_found() {
+        let corpus = concat!(
+            "content.corpus=",
+            env!("CARGO_MANIFEST_DIR"),
+            "/tests/lab/corpus.txt"
+        );
+        let scenario =
+            Scenario::parse(include_str!("../../tests/lab/sleep.toml"), &[corpus.into()]);
+        let plan = Plan::generate(scenario.unwrap()).unwrap();
+        let (index, relay) = (plan.traffic.list_entries())
+            .filter(|(_, entry)| entry.blob_bytes == 0 && entry.content_bytes > 16)
+            .find_map(|(index, entry)| Some((index, plan.find_mirror(entry.target.as_group()?)?)))
+            .unwrap();
+        let (directory, (bytes, is_compressed)) =
+            (tempfile::tempdir().unwrap(), plan.encode_content(index));
+        std::fs::write(directory.path().join("data"), bytes).unwrap();
+        let leak = find_leak(&plan, relay, directory.path()).unwrap();
+        assert!(is_compressed && leak.unwrap().starts_with("the text"));
     }
 }

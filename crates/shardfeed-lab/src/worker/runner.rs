@@ -18,6 +18,7 @@ use super::running_node::RunningNode;
 use super::steps::{Action, Steps};
 use super::tracker::Tracker;
 use super::{Worker, blob, join, mirror_audit, replacement};
+use crate::node_view::list_newest_excerpts;
 use crate::plan::{
     DELIVERY_DEADLINE_S, EntryIndex, MemberIndex, NodeIndex, Plan, Requirement, Role,
 };
@@ -30,6 +31,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const QUIET_PERIOD: Duration = Duration::from_secs(1);
 /// The number of a refilling device's newest entries that each poll searches for excerpts.
 const POLLED_ENTRY_COUNT: usize = 100;
+/// The interval at which the chats of a rejoining device are searched for excerpts.
+const CHAT_POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// Time after the end of the traffic for the last entries to pass through a relay.
 const RELAY_READ_DELAY_S: f64 = 2.0;
 /// The progress of a node for which nothing waits.
@@ -53,6 +56,7 @@ pub(super) struct NodeRunner {
     pub(super) tracker: Tracker,
     /// The authors of the forks that the node must flag and has not yet.
     pub(super) unflagged_forks: BTreeSet<MemberIndex>,
+    chats_polled_at: Instant,
     steps: Steps,
     joins: JoinSet<()>,
     blob_fetches: JoinSet<()>,
@@ -72,6 +76,7 @@ impl NodeRunner {
             commits: Arc::default(),
             tracker: Tracker::new(worker.plan.clone(), index),
             unflagged_forks: worker.plan.list_expected_forks(index),
+            chats_polled_at: Instant::now(),
             steps,
             joins: JoinSet::new(),
             blob_fetches: JoinSet::new(),
@@ -318,6 +323,7 @@ impl NodeRunner {
         for Arrival {
             entry,
             blob_id,
+            timestamp_ms,
             time_s,
         } in self
             .call_auditor(move |auditor| auditor.read_commits(&commits))
@@ -325,6 +331,7 @@ impl NodeRunner {
         {
             self.tracker
                 .add_arrival(entry, time_s, &mut self.worker.record.lock());
+            self.tracker.add_timestamp(entry, timestamp_ms, time_s);
             let planned = self.worker.plan.topology.get_node(self.index);
             let mut blob_id =
                 blob_id.filter(|_| (planned.role, planned.device) == (Role::Device, 0));
@@ -376,6 +383,30 @@ impl NodeRunner {
         Ok(())
     }
 
+    /// Tells the tracker of each chat whose newest entry is an excerpt.
+    async fn read_chat_excerpts(&mut self) -> anyhow::Result<()> {
+        self.chats_polled_at = Instant::now();
+        let Worker { plan, author, .. } = &*self.worker;
+        let groups = plan.list_initial_groups(self.index).into_iter();
+        let group_ids = Vec::from_iter(groups.map(|group| author.get_group(group).id));
+        let node = self.get_local_node()?;
+        let entries = node
+            .call(move |app| list_newest_excerpts(app, &group_ids))
+            .await?;
+        if entries.is_empty() {
+            return Ok(());
+        }
+        let now_s = self.worker.clock.read_time_s();
+        let identify_entries = move |auditor: &mut Auditor<'_>| {
+            let identify = |entry| Some((auditor.identify_entry(entry)?.0, entry.timestamp_ms));
+            Ok(Vec::from_iter(entries.iter().filter_map(identify)))
+        };
+        for (entry, timestamp_ms) in self.call_auditor(identify_entries).await? {
+            self.tracker.add_timestamp(entry, timestamp_ms, now_s);
+        }
+        Ok(())
+    }
+
     /// Whether the node's commits stay unread for now, so that the lab takes no time from a relay's
     /// engine. The run waits for a refill, so one is read as soon as no device is catching up.
     fn defers_reading(&self) -> bool {
@@ -394,6 +425,10 @@ impl NodeRunner {
             }
             if self.tracker.awaits_excerpts() {
                 self.read_excerpts().await?;
+            }
+            if !self.tracker.is_caught_up() && self.chats_polled_at.elapsed() >= CHAT_POLL_INTERVAL
+            {
+                self.read_chat_excerpts().await?;
             }
             if !self.unflagged_forks.is_empty() {
                 self.unflagged_forks = &self.unflagged_forks

@@ -1,10 +1,12 @@
 //! Compares what one node shows with the generator's expected set, and times each arrival.
 
+mod chats;
 mod timing;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use self::chats::NewestEntries;
 use self::timing::{compute_joined_history_time, compute_transfer_time};
 use crate::plan::{Delivery, EntryIndex, NodeIndex, Plan, PlannedEntry, Requirement, Target};
 use crate::report::{CatchUpRecord, Check, LateDelivery, Record, RefillRecord};
@@ -43,6 +45,7 @@ pub(super) struct Tracker {
     /// Whether the run is too short for the node's whole history.
     has_partial_history: bool,
     late_deliveries: Vec<LateDelivery>,
+    newest_entries: NewestEntries,
     /// The time allowed for the history of the groups that the node joins during the run.
     joined_history_s: f64,
 }
@@ -75,6 +78,7 @@ impl Tracker {
             excerpt_times_s: BTreeMap::new(),
             has_partial_history: false,
             late_deliveries: Vec::new(),
+            newest_entries: NewestEntries::default(),
         }
     }
 
@@ -130,6 +134,20 @@ impl Tracker {
                 record.add_upload(entry, (arrival_s * 1000.0) as u32);
             }
             self.record_latency(entry, source, arrival_s, record);
+        }
+    }
+
+    /// Notes that `entry`, which has `timestamp_ms`, has been shown since `arrival_s`, also as an excerpt.
+    pub(super) fn add_timestamp(&mut self, entry: EntryIndex, timestamp_ms: u64, arrival_s: f64) {
+        let planned = self.plan.traffic.get_entry(entry);
+        if let Some(group) = planned.target.as_group()
+            && !self.is_caught_up()
+            && planned.source != Some(self.node)
+            && let Ok(index) =
+                (self.expected).binary_search_by_key(&entry, |expected| expected.entry)
+        {
+            let is_backlog = self.expected[index].is_in_catch_up;
+            (self.newest_entries).add_entry(group, timestamp_ms, is_backlog, arrival_s);
         }
     }
 
@@ -370,7 +388,7 @@ impl Tracker {
                 .expected
                 .iter()
                 .filter(|expected| expected.is_in_catch_up);
-            let sizes = entries.map(|expected| {
+            let sizes = entries.clone().map(|expected| {
                 u64::from(self.plan.traffic.get_entry(expected.entry).content_bytes)
             });
             let find_last_of = |is_group: bool| {
@@ -380,7 +398,22 @@ impl Tracker {
                 });
                 find_last_arrival(selected, 0.0)
             };
+            let direct = entries.clone().filter(|expected| {
+                let group = self
+                    .plan
+                    .traffic
+                    .get_entry(expected.entry)
+                    .target
+                    .as_group();
+                group.is_some_and(|group| self.plan.population.is_direct_chat(group))
+            });
             record.catch_ups.push(CatchUpRecord {
+                direct_chats_received_at_s: (direct.clone().next())
+                    .map(|_| find_last_arrival(direct, 0.0).unwrap_or(f64::INFINITY)),
+                newest_entries_shown_at_s: match find_last_of(true) {
+                    Some(_) => self.newest_entries.find_last_arrival(),
+                    None => Some(f64::INFINITY),
+                },
                 public_received_at_s: find_last_of(false),
                 groups_received_at_s: find_last_of(true),
                 node: self.node,

@@ -100,6 +100,53 @@ fn competing_rejoins_load_without_a_warning_and_report_each_uplink() {
 }
 
 #[test]
+fn compression_of_a_corpus_saves_bytes_and_every_content_is_shown_unchanged() {
+    let corpus = SCENARIO.replace("small.toml", "corpus.txt");
+    let [compressed, uncompressed] = [true, false].map(|compression| {
+        let directory = tempfile::tempdir().unwrap();
+        let arguments = format!(
+            "run SCENARIO --report report.json --set content.corpus={corpus} \
+             --set content.compression={compression} --set population.mirror_share=0.5"
+        );
+        let output = run_lab(directory.path(), &arguments);
+        assert!(output.status.success(), "{output:?}");
+        read_report(directory.path())["rejoins"][0].clone()
+    });
+    assert_eq!(compressed["entry_count"], uncompressed["entry_count"]);
+    let get_ratio = |key| compressed[key].as_f64().unwrap() / uncompressed[key].as_f64().unwrap();
+    assert!(get_ratio("useful_bytes") < 0.45, "{compressed}");
+    assert!(get_ratio("wire_bytes") < 0.8, "{compressed} {uncompressed}");
+}
+
+#[test]
+fn stages_are_reported_for_awake_and_sleeping_devices() {
+    let directory = tempfile::tempdir().unwrap();
+    let scenario = SCENARIO.replace("small.toml", "sleeping-rejoin.toml");
+    let output = run_lab(
+        directory.path(),
+        &format!("run {scenario} --report report.json"),
+    );
+    assert!(output.status.success(), "{output:?}");
+    let rejoin = &read_report(directory.path())["rejoins"][0];
+    let get_max_s = |devices: &str, stage: &str| {
+        let times = &rejoin["stages"][devices][stage];
+        assert!(
+            times["count"].as_u64() > Some(0),
+            "{devices} {stage}: {times}"
+        );
+        times["max_s"].as_f64().unwrap()
+    };
+    assert_eq!(rejoin["max_s"], get_max_s("awake", "complete"));
+    for stage in ["direct_chats", "newest_entries"] {
+        for devices in ["awake", "sleeping", "sleeping_online"] {
+            assert!(0.0 < get_max_s(devices, stage), "{devices} {stage}");
+            assert!(get_max_s(devices, stage) <= get_max_s(devices, "complete"));
+        }
+        assert!(get_max_s("sleeping_online", stage) < get_max_s("sleeping", stage));
+    }
+}
+
+#[test]
 fn only_restored_devices_announce_logs_of_a_new_generation() {
     let directory = tempfile::tempdir().unwrap();
     run_mixed_scenario(&format!("--data-dir {}", directory.path().display()));

@@ -52,6 +52,7 @@ impl Plan {
         let events = 0..self.scenario.events.len();
         let competition = Competition {
             events: events.map(|event| (event, Competitor::default())).collect(),
+            includes_sleepers: true,
             ..Competition::default()
         };
         let is_rejoining = |&node: &NodeIndex| self.faults.get_node(node).rejoin.is_some();

@@ -44,6 +44,8 @@ struct Competition {
     events: BTreeMap<usize, Competitor>,
     /// The restored devices of each group.
     announcers: HashMap<GroupIndex, Vec<NodeIndex>>,
+    /// Whether devices that return asleep have a demand. They can wait, so it delays no other.
+    includes_sleepers: bool,
 }
 
 #[derive(Debug, Clone, Copy, Default)]
@@ -122,7 +124,7 @@ impl Plan {
     fn compute_event_bounds(&self, event: usize, competition: &Competition) -> Vec<CatchUpBound> {
         let is_returning = |node: NodeIndex| {
             let rejoin = self.faults.get_node(node).rejoin;
-            rejoin.is_some_and(|rejoin| rejoin.event == event)
+            rejoin.is_some_and(|rejoin| rejoin.event == event) && !self.returns_asleep(node)
         };
         let mut bounds = Vec::new();
         for (valley, components) in self.list_lan_components() {
@@ -184,7 +186,9 @@ impl Plan {
         let mut demand = Demand::default();
         demand.nodes.extend(nodes);
         for &node in nodes {
-            let receiver = self.faults.get_node(node).rejoin.and_then(|rejoin| {
+            let is_counted = competition.includes_sleepers || !self.returns_asleep(node);
+            let rejoin = self.faults.get_node(node).rejoin.filter(|_| is_counted);
+            let receiver = rejoin.and_then(|rejoin| {
                 let limit_s = competition.events.get(&rejoin.event)?.limit_s;
                 Some((rejoin.event, Window::new(rejoin.at_s, limit_s)))
             });
