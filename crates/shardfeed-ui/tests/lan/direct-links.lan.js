@@ -236,7 +236,12 @@ test("a browser syncs with a native box whose uplink is down, and remembers it",
   const query = `purpose=posts&author=${author.userId}`;
   await phone.waitForEntries(query, 900);
 
-  await test.step("a large file crosses in each direction", async () => {
+  await test.step("a large file crosses a lossy LAN in each direction", async () => {
+    runShell(`ip netns exec ${box.host} nft 'add table inet loss
+      add chain inet loss in { type filter hook input priority 0; }
+      add chain inet loss out { type filter hook output priority 0; }
+      add rule inet loss in udp dport 7655 numgen inc mod 50 0 drop
+      add rule inet loss out udp sport 7655 numgen inc mod 50 0 drop'`);
     const text = randomBytes(1_500_000).toString("base64");
     for (const [sender, receiver] of [
       [author, phone],
@@ -248,7 +253,9 @@ test("a browser syncs with a native box whose uplink is down, and remembers it",
       expect((await receiver.callApi("GET", path)).text === text).toBe(true);
     }
   });
-  await test.step("the page reloads and the box restarts", async () => {
+  await test.step("at its IPv6 address, the box restarts and the page reloads", async () => {
+    await phone.callApi("DELETE", `/v1/peers/webrtc:${address.split("@")[1]}`);
+    await phone.callApi("POST", "/v1/peers", { address: `[fd00:1::${box.host.slice(4)}]:7655` });
     await box.stop();
     await phone.publishTexts({ purpose: "posts" }, createRandomTexts(300));
     await phone.reloadApp();
@@ -315,4 +322,18 @@ test("a mirror behind carrier NAT delivers between members that are never online
   await expect
     .poll(async () => JSON.stringify(await reader.runCommand("timeline", "--group", groupId)))
     .toContain("The pump is fixed");
+});
+
+test("native devices with default settings find each other with and without IPv4", async ({
+  testbed,
+}) => {
+  for (const lan of [1, 2]) {
+    const hosts = [testbed.addHost(lan), testbed.addHost(lan)];
+    if (lan === 2) runShell(hosts.map((host) => `ip -n ${host} -4 address flush eth0`).join(";"));
+    const author = await testbed.startDiscoveringNode(hosts[0]);
+    const reader = await testbed.startDiscoveringNode(hosts[1]);
+    await reader.followUser(author);
+    await author.publishTexts({ purpose: "posts" }, ["hello"]);
+    await reader.waitForEntries(`purpose=posts&author=${author.userId}`, 1);
+  }
 });

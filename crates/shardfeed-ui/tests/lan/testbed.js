@@ -4,7 +4,7 @@
  *     wan 198.18.0.1 (the relay) ── carrier NAT 198.18.0.2 ─┬─ LAN 1, 192.168.1.0/24
  *                                                           └─ LAN 2, 192.168.2.0/24
  *
- * Both LANs share one public address, and unicast is routed between them.
+ * Both LANs share one public address, and IPv4 unicast is routed between them. IPv6 stays on a LAN.
  */
 
 import { execFile, execFileSync, spawn } from "node:child_process";
@@ -60,7 +60,7 @@ class HostNode extends TestNode {
   }
 
   async start() {
-    const options = ["--no-discovery", "--log-filter=error", ...this.options];
+    const options = ["--log-filter=error", ...this.options];
     const command = [EXECUTABLE, "run", "--data-dir", this.dataDirectory, ...options];
     const child = spawn("ip", ["netns", "exec", this.host, ...command], { stdio: "inherit" });
     const exit = once(child, "exit");
@@ -192,7 +192,9 @@ class Testbed {
   moveHost(host, lan) {
     runShell(`
       ip -n nat link set ${host} master lan${lan}
-      ip -n ${host} -4 address flush dev eth0
+      ip -n ${host} address flush dev eth0
+      ip -n ${host} address add fe80::${host.slice(4)}/64 dev eth0 nodad
+      ip -n ${host} address add fd00:${lan}::${host.slice(4)}/64 dev eth0 nodad
       ip -n ${host} address add 192.168.${lan}.${10 + Number(host.slice(4))}/24 dev eth0
       ip -n ${host} route add default via 192.168.${lan}.1`);
   }
@@ -209,7 +211,12 @@ class Testbed {
    * @param {string} host
    * @param {string[]} options Further options of `shardfeed run`.
    */
-  async startNode(host, ...options) {
+  startNode(host, ...options) {
+    return this.startDiscoveringNode(host, "--no-discovery", ...options);
+  }
+
+  /** @type {(host: string, ...options: string[]) => Promise<HostNode>} */
+  async startDiscoveringNode(host, ...options) {
     const node = new HostNode(host, join(this.directory, String(this.nodes.length)), options);
     this.nodes.push(node);
     await node.start();
