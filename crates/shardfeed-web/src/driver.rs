@@ -34,7 +34,7 @@ extern "C" {
     pub type Host;
 
     #[wasm_bindgen(method, js_name = dialLink)]
-    fn dial_link(this: &Host, link: u64, address: &str);
+    fn dial_link(this: &Host, link: u64, address: &str, key: Option<String>);
 
     #[wasm_bindgen(method, js_name = attachLink)]
     fn attach_link(this: &Host, link: Option<u64>, stream_name: &str);
@@ -263,7 +263,10 @@ async fn run_steps(
         let result = engine.run_step();
         while let Some(output) = engine.poll_output() {
             match output {
-                Output::Dial(link, address) => host.dial_link(link.0, &address),
+                Output::Dial(link, address) => {
+                    let key = engine.find_pinned_key(&address).map(|key| key.to_string());
+                    host.dial_link(link.0, &address, key);
+                }
                 Output::Transmit(link, bytes) => host.send_bytes(link.0, bytes),
                 Output::Close(link) => host.close_link(link.0),
                 Output::Committed(_) => {}
@@ -272,7 +275,7 @@ async fn run_steps(
         }
         while let Some((IntroductionId { relay_link, id }, signal)) = engine.poll_signal() {
             let (kind, description) = match signal {
-                Signal::Invite => ("invite", String::new()),
+                Signal::Invite { .. } => ("invite", String::new()),
                 Signal::Offer(description) => ("offer", description.to_string()),
                 Signal::Answer(description) => ("answer", description.to_string()),
             };

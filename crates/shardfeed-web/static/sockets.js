@@ -78,12 +78,17 @@ export function createSockets(getDevice) {
       getDevice().sendSignal(data.relayLink, data.id, data.isOffer, data.description);
   };
   return {
-    dialLink(link, address) {
+    dialLink(link, address, key) {
       try {
         if (address.startsWith(WEBRTC_PREFIX)) {
           const streamName = formatStreamName(crypto.randomUUID());
           addPageSocket(link, streamName, () => getDevice().handleOpen(link));
-          postMessage({ type: "dial", streamName, address: address.slice(WEBRTC_PREFIX.length) });
+          postMessage({
+            type: "dial",
+            streamName,
+            key,
+            address: address.slice(WEBRTC_PREFIX.length),
+          });
         } else {
           sockets.set(link, openWebSocket(getDevice(), link, address));
         }

@@ -6,7 +6,7 @@ interface CommitRecordFile {
 
 interface Sockets {
   /** Opens a socket, which reports to the `Device`. */
-  dialLink(link: bigint, address: string): void;
+  dialLink(link: bigint, address: string, key: string | undefined): void;
   /** Completes `Device.openNearbyLink`. Without a `link`, the engine has refused the stream. */
   attachLink(link: bigint | undefined, streamName: string): void;
   /** Passes one step of a relay's introduction to the page. */
@@ -112,6 +112,8 @@ interface DialCommand {
   type: "dial";
   streamName: string;
   address: string;
+  /** The node's peer key, if it is known. */
+  key?: string;
 }
 
 /** Between that worker and the page that holds a WebRTC stream. Only the page sends `open`. */

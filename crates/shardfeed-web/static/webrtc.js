@@ -10,12 +10,10 @@ import { WebRtcStream } from "./webrtc-stream.js";
 const SETUP_TIMEOUT_MS = 15_000;
 const PAIRING_TIMEOUT_MS = 600_000;
 const MAX_INTRODUCTION_COUNT = 12;
-/**
- * Every native node has these ICE credentials and this DTLS certificate, so its address suffices to
- * dial it. The Noise link inside authenticates and encrypts.
- */
-const LISTENER_PARAMETERS =
-  "shardfeed,shardfeedshardfeedshardfeed,1fe2686073b7cac4a00353dc99c90b1bdf2550b832b6171dfefdc15e16364e54";
+/** Every native node has this DTLS certificate. The Noise link inside authenticates and encrypts. */
+const LISTENER_FINGERPRINT = "1fe2686073b7cac4a00353dc99c90b1bdf2550b832b6171dfefdc15e16364e54";
+/** A native node's ICE username and password are this many digits of its key. A relay accepts any. */
+const CREDENTIAL_LENGTH = 24;
 
 const workerChannel = new BroadcastChannel(WEBRTC_CHANNEL);
 /** @type {Set<WebRtcStream>} */
@@ -82,11 +80,12 @@ async function handleSignal({ relayLink, id, kind, description }) {
 }
 
 /** @param {DialCommand} command */
-async function dialListener({ streamName, address }) {
+async function dialListener({ streamName, address, key = "0".repeat(CREDENTIAL_LENGTH) }) {
   const stream = createStream(RTCPeerConnection, SETUP_TIMEOUT_MS);
   stream.attachWorker(streamName);
   await stream.createDescription();
-  const description = `${LISTENER_PARAMETERS},${address.replace(/[[\]]/g, "")}`;
+  const credential = key.slice(0, CREDENTIAL_LENGTH);
+  const description = `${credential},${credential},${LISTENER_FINGERPRINT},${address.replace(/[[\]]/g, "")}`;
   await stream.setRemoteDescription("listener", description);
 }
 

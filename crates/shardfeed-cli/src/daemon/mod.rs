@@ -103,7 +103,8 @@ pub(crate) async fn run_node(data_directory: &Path, arguments: RunArguments) -> 
     // A browser does not use the loopback interface for WebRTC.
     if let Some(address) = (node.get_listen_address()).filter(|address| !address.ip().is_loopback())
     {
-        match WebRtcPort::bind(address, browser_links) {
+        let required_key = (!config.relay).then(|| node.get_peer_key());
+        match WebRtcPort::bind(address, required_key, browser_links) {
             Ok(port) => drop(tokio::spawn(port.serve_sessions())),
             Err(error) => tracing::warn!(%address, %error, "cannot accept WebRTC on the UDP port"),
         }

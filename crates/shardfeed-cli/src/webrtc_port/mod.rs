@@ -1,8 +1,9 @@
 //! Accepts links from browsers by WebRTC, on the UDP port with the number of the TCP listener.
 //!
-//! There is no signalling. The node is an ICE-lite agent with fixed credentials and a fixed DTLS
-//! certificate, so a browser derives the session description from the address alone. Like TCP, the
-//! stream authenticates nobody; the Noise link inside does.
+//! There is no signalling. The node is an ICE-lite agent with a fixed DTLS certificate, and its
+//! password equals the username that the browser names. A browser therefore derives the session
+//! description from the address alone. Like TCP, the stream authenticates nobody; the Noise link
+//! inside does.
 
 mod session;
 
@@ -13,6 +14,7 @@ use std::sync::Arc;
 
 use is::stun::StunMessage;
 use is::{DefaultSha1HmacProvider, Sha1HmacProvider};
+use shardfeed_core::PeerKey;
 use socket2::{Domain, Socket, Type};
 use tokio::net::UdpSocket;
 use tokio::sync::mpsc;
@@ -20,8 +22,8 @@ use tokio::sync::mpsc;
 use self::session::Session;
 use crate::link_listener::LinkListener;
 
-/// `webrtc.js` of the browser app has the same value.
-const ICE_PASSWORD: &[u8] = b"shardfeedshardfeedshardfeed";
+/// A browser that knows the node's key names this many of its hexadecimal digits as the username.
+const USERNAME_DIGIT_COUNT: usize = 24;
 const MAX_DATAGRAM_BYTES: usize = 1500;
 /// One more closes the oldest session whose data channel is not open yet.
 const MAX_PENDING_SESSION_COUNT: usize = 256;
@@ -39,6 +41,7 @@ enum SessionEvent {
 pub(crate) struct WebRtcPort {
     socket: Arc<UdpSocket>,
     links: Arc<LinkListener>,
+    required_username: Option<String>,
     /// Dropping a sender ends its session.
     sessions: HashMap<SocketAddr, mpsc::Sender<Vec<u8>>>,
     /// Oldest first.
@@ -47,7 +50,14 @@ pub(crate) struct WebRtcPort {
 
 impl WebRtcPort {
     /// Binds `address`. The IPv6 wildcard accepts IPv4 too.
-    pub(crate) fn bind(address: SocketAddr, links: Arc<LinkListener>) -> io::Result<Self> {
+    ///
+    /// With `required_key`, only a browser that knows that key gets an answer. Any web page can use
+    /// WebRTC, and could otherwise link to its visitor's device and test whom that user follows.
+    pub(crate) fn bind(
+        address: SocketAddr,
+        required_key: Option<PeerKey>,
+        links: Arc<LinkListener>,
+    ) -> io::Result<Self> {
         let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
         if address.is_ipv6() {
             socket.set_only_v6(false)?;
@@ -57,6 +67,8 @@ impl WebRtcPort {
         Ok(Self {
             socket: Arc::new(UdpSocket::from_std(socket.into())?),
             links,
+            required_username: required_key
+                .map(|key| key.to_string()[..USERNAME_DIGIT_COUNT].into()),
             sessions: HashMap::new(),
             pending_sources: VecDeque::new(),
         })
@@ -101,7 +113,8 @@ impl WebRtcPort {
     ) {
         match datagram.first() {
             Some(byte) if STUN_FIRST_BYTES.contains(byte) => {
-                if let Some(reply) = answer_binding_request(source, datagram) {
+                let username = self.required_username.as_deref();
+                if let Some(reply) = answer_binding_request(source, datagram, username) {
                     drop(self.socket.try_send_to(&reply, source));
                 }
                 return;
@@ -156,15 +169,23 @@ fn convert_to_canonical(mut address: SocketAddr) -> SocketAddr {
 }
 
 /// Answers a connectivity check. It keeps no state, and the reply is no larger than the request.
-fn answer_binding_request(source: SocketAddr, datagram: &[u8]) -> Option<Vec<u8>> {
+fn answer_binding_request(
+    source: SocketAddr,
+    datagram: &[u8],
+    required_username: Option<&str>,
+) -> Option<Vec<u8>> {
     let compute_hmac = |key: &[u8], parts: &[&[u8]]| DefaultSha1HmacProvider.sha1_hmac(key, parts);
     let request = StunMessage::parse(datagram).ok()?;
-    if !request.is_binding_request() || !request.verify(ICE_PASSWORD, compute_hmac) {
+    let (username, _) = request.split_username()?;
+    if !request.is_binding_request()
+        || required_username.is_some_and(|required| required != username)
+        || !request.verify(username.as_bytes(), compute_hmac)
+    {
         return None;
     }
     let mut buffer = [0; 128];
     let length = StunMessage::binding_reply(request.trans_id(), convert_to_canonical(source))
-        .to_bytes(Some(ICE_PASSWORD), &mut buffer, compute_hmac)
+        .to_bytes(Some(username.as_bytes()), &mut buffer, compute_hmac)
         .ok()?;
     (length <= datagram.len()).then(|| buffer[..length].to_vec())
 }
@@ -176,7 +197,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_check_with_the_password_is_answered() {
+    fn only_a_check_with_the_required_credentials_is_answered() {
         let source = "[::ffff:192.0.2.1]:9".parse().unwrap();
         let create_request = |password: &[u8]| {
             let mut buffer = [0; 256];
@@ -187,19 +208,30 @@ mod tests {
                     });
             buffer[..length.unwrap()].to_vec()
         };
-        let request = create_request(ICE_PASSWORD);
-        let reply = answer_binding_request(source, &request).unwrap();
+        let request = create_request(b"shardfeed");
+        let reply = answer_binding_request(source, &request, None).unwrap();
         let mapped_address = StunMessage::parse(&reply).unwrap().mapped_address();
         assert_eq!(mapped_address, "192.0.2.1:9".parse().ok());
-        assert_eq!(answer_binding_request(source, &create_request(b"x")), None);
+        for (datagram, required_username, is_expected) in [
+            (&request, Some("shardfeed"), true),
+            (&request, Some("other"), false),
+            (&create_request(b"other"), None, false),
+        ] {
+            let reply = answer_binding_request(source, datagram, required_username);
+            assert_eq!(reply.is_some(), is_expected, "{required_username:?}");
+        }
         for length in 0..request.len() {
-            assert_eq!(answer_binding_request(source, &request[..length]), None);
+            assert_eq!(
+                answer_binding_request(source, &request[..length], None),
+                None
+            );
         }
     }
 
     #[tokio::test]
     async fn incomplete_handshakes_are_bounded_and_leave_no_state() {
-        let mut port = WebRtcPort::bind("127.0.0.1:0".parse().unwrap(), Arc::default()).unwrap();
+        let mut port =
+            WebRtcPort::bind("127.0.0.1:0".parse().unwrap(), None, Arc::default()).unwrap();
         let (event_sender, mut events) = mpsc::unbounded_channel();
         let source_count = 2 * MAX_PENDING_SESSION_COUNT;
         let clients = Vec::from_iter(

@@ -264,6 +264,21 @@ test("a browser syncs with a native box whose uplink is down, and remembers it",
   });
 });
 
+test("a native device answers only a browser that knows its key", async ({ testbed }) => {
+  await testbed.startRelay();
+  const phone = await testbed.startPhone(1);
+  const laptop = await testbed.startNode(testbed.addHost(1));
+  const { address } = await laptop.runCommand("address");
+  const findLaptop = async () =>
+    (await phone.callApi("GET", "/v1/peers")).peers.find(
+      (/** @type {Peer} */ peer) => peer.source === "saved",
+    );
+  await phone.callApi("POST", "/v1/peers", { address: address.split("@")[1] });
+  await expect.poll(findLaptop).toMatchObject({ last_error_code: "unreachable" });
+  await phone.callApi("POST", "/v1/peers", { address });
+  await expect.poll(findLaptop).toMatchObject({ connected: true });
+});
+
 test("a device syncs again within 2 s after a change of network", async ({ testbed }) => {
   const relay = await testbed.startRelay();
   const laptop = await testbed.startNode(testbed.addHost(1), `--peer=${RELAY_ADDRESS}`);
@@ -291,6 +306,7 @@ test("a device syncs again within 2 s after a change of network", async ({ testb
     await laptop.runCommand("network", "suspend");
     await clickButton(phone.page, "Pause syncing");
     await expect.poll(async () => (await relay.callApi("GET", "/v1/peers")).peers).toEqual([]);
+    await expect(phone.page.getByText("Syncing is paused.")).toBeVisible();
     await laptop.publishTexts({ purpose: "posts" }, ["asleep"]);
     await laptop.runCommand("network", "resume");
     await relay.waitForEntries(query, 3);

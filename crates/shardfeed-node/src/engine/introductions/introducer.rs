@@ -8,6 +8,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
 use rand::RngExt;
+use rand::seq::SliceRandom;
 use shardfeed_core::{Instant, SeededRng};
 use shardfeed_sync::{LinkId, TokenBucket};
 
@@ -19,9 +20,9 @@ use crate::engine::address::is_local_ip;
 const MAX_INTRODUCED_LINK_COUNT: usize = 12;
 /// How long an introduction forwards descriptions and counts as pending.
 const INTRODUCTION_LIFETIME: Duration = Duration::from_secs(15);
-const MAX_PENDING_COUNT: usize = 8;
-/// Probes leave the remaining capacity to devices that are known to share a LAN.
-const MAX_PENDING_COUNT_FOR_PROBE: usize = 4;
+/// The limits on a device's pending introductions to known devices, and on its pending probes.
+const MAX_PENDING_KNOWN_COUNT: usize = 8;
+const MAX_PENDING_PROBE_COUNT: usize = 4;
 /// The rate and the burst of probes among the devices of one network. A probe is an introduction of
 /// two devices without a common history.
 const PROBES_PER_SECOND: u64 = 25;
@@ -40,6 +41,7 @@ enum Expected {
 struct Pending {
     id: u32,
     other: LinkId,
+    is_probe: bool,
     expected: Expected,
     expires_at: Instant,
 }
@@ -49,6 +51,7 @@ struct Device {
     source: SocketAddr,
     request: Request,
     pending: Vec<Pending>,
+    has_solicited: bool,
     has_probed_adjacent: bool,
 }
 
@@ -90,19 +93,24 @@ impl Introducer {
             return Vec::new();
         }
         let (link_count, is_soliciting) = (request.linked.len(), request.is_soliciting);
-        self.register_device(link, key, source).request = request;
+        let device = self.register_device(link, key, source);
+        device.request = request;
         if !is_soliciting || link_count >= MAX_SOLICITING_LINK_COUNT {
             return Vec::new();
         }
-        let missing_count = TARGET_LINK_COUNT.saturating_sub(link_count);
-        let mut invites = Vec::new();
-        for other in self.list_known_devices(link) {
-            if invites.len() < missing_count {
-                invites.extend(self.start_introduction(now, rng, [link, other], MAX_PENDING_COUNT));
-            }
+        // After a move, the most recent neighbours are the wrong ones.
+        let is_repeated = std::mem::replace(&mut device.has_solicited, true);
+        let mut known_devices = self.list_known_devices(link);
+        if is_repeated {
+            known_devices.shuffle(rng);
         }
-        // A device with enough links still probes once, which joins separate clusters on one LAN.
-        let probe_count = missing_count.max(1).saturating_sub(invites.len());
+        let missing_count = TARGET_LINK_COUNT.saturating_sub(link_count);
+        let mut invites: Vec<_> = (known_devices.into_iter())
+            .filter_map(|other| self.start_introduction(now, rng, [link, other], false))
+            .take(missing_count)
+            .collect();
+        // A device with enough links still probes, which joins separate clusters on one LAN.
+        let probe_count = (missing_count - invites.len()).max(is_repeated.into());
         invites.extend(self.start_probes(now, rng, link, probe_count));
         invites
     }
@@ -145,8 +153,7 @@ impl Introducer {
                 .iter()
                 .filter_map(|index| Some(devices.get(*index)?.1)),
         );
-        let start_probe =
-            |other| self.start_introduction(now, rng, [link, other], MAX_PENDING_COUNT_FOR_PROBE);
+        let start_probe = |other| self.start_introduction(now, rng, [link, other], true);
         let invites = Vec::from_iter(others.into_iter().filter_map(start_probe).take(probe_count));
         (self.networks.entry(prefix))
             .and_modify(|network| network.probes.consume_tokens(now, invites.len() as u64));
@@ -162,7 +169,7 @@ impl Introducer {
         signal: &Signal,
     ) -> Option<LinkId> {
         let (expected, expected_reply) = match signal {
-            Signal::Invite => return None,
+            Signal::Invite { .. } => return None,
             Signal::Offer(_) => (Expected::Offer, Expected::Answer),
             Signal::Answer(_) => (Expected::Answer, Expected::Nothing),
         };
@@ -213,6 +220,7 @@ impl Introducer {
                 source,
                 request: Request::default(),
                 pending: Vec::new(),
+                has_solicited: false,
                 has_probed_adjacent: false,
             }
         })
@@ -239,12 +247,17 @@ impl Introducer {
         now: Instant,
         rng: &mut SeededRng,
         links @ [offerer, answerer]: [LinkId; 2],
-        max_pending_count: usize,
+        is_probe: bool,
     ) -> Option<Message> {
+        let max_pending_count = match is_probe {
+            true => MAX_PENDING_PROBE_COUNT,
+            false => MAX_PENDING_KNOWN_COUNT,
+        };
         for link in links {
             let device = self.devices.get_mut(&link)?;
             device.pending.retain(|pending| now < pending.expires_at);
-            if device.pending.len() >= max_pending_count
+            let similar = (device.pending.iter()).filter(|pending| pending.is_probe == is_probe);
+            if similar.count() >= max_pending_count
                 || device.request.linked.len() >= MAX_INTRODUCED_LINK_COUNT
             {
                 return None;
@@ -265,11 +278,12 @@ impl Introducer {
             self.devices.get_mut(&link)?.pending.push(Pending {
                 id,
                 other,
+                is_probe,
                 expected,
                 expires_at: now + INTRODUCTION_LIFETIME,
             });
         }
-        Some(Message::Signal(id, Signal::Invite))
+        Some(Message::Signal(id, Signal::Invite { is_probe }))
     }
 
     fn find_pending(&mut self, link: LinkId, id: u32) -> Option<&mut Pending> {

@@ -105,7 +105,10 @@ pub(super) struct Request {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Signal {
     /// The relay asks a device for an offer.
-    Invite,
+    Invite {
+        /// Whether the two devices have no common history, so that they may well be on different LANs.
+        is_probe: bool,
+    },
     /// From the invited device, through the relay, to the other.
     Offer(Description),
     /// The reply to an offer.
@@ -130,7 +133,7 @@ impl Message {
             Self::Request(request) => {
                 request.linked.len().max(request.remembered.len()) <= MAX_LISTED_KEY_COUNT
             }
-            Self::Signal(_, Signal::Invite) => true,
+            Self::Signal(_, Signal::Invite { .. }) => true,
             Self::Signal(_, Signal::Offer(description) | Signal::Answer(description)) => {
                 description.is_valid()
             }

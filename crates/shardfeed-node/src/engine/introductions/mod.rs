@@ -12,7 +12,7 @@ mod tests;
 
 use std::collections::{BTreeSet, VecDeque};
 
-use shardfeed_core::Instant;
+use shardfeed_core::{Instant, PeerKey};
 use shardfeed_core::codec::encode_value;
 use shardfeed_sync::link::{Protocol, RelayChoice};
 use shardfeed_sync::{LinkId, LinkKind, PeerInfo, Priority, Role};
@@ -86,6 +86,12 @@ impl Engine {
         if self.introductions.uplinks.contains(&relay_link) {
             self.send_introduction_message(relay_link, &Message::Signal(id, signal));
         }
+    }
+
+    /// Returns the pinned key of the peer at `address`. A native device accepts WebRTC only from a
+    /// browser that names its key.
+    pub fn find_pinned_key(&self, address: &str) -> Option<PeerKey> {
+        self.peers.get(address)?.record.pinned_key
     }
 
     /// Starts the handshake on an open stream to another browser device on the LAN. The end that

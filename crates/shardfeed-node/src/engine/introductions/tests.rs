@@ -83,7 +83,7 @@ impl Valley {
         let invites = (self.introducer).handle_request(self.now, &mut self.rng, device, request);
         self.introduction_count += invites.len();
         let route_offer = |invite| match invite {
-            Message::Signal(id, Signal::Invite) => {
+            Message::Signal(id, Signal::Invite { .. }) => {
                 let other = self.introducer.route_signal(self.now, link, id, &offer);
                 other.unwrap().0 as usize
             }
@@ -164,6 +164,25 @@ fn valley_behind_one_address_finds_its_lans_at_a_bounded_rate_and_remembers_them
 }
 
 #[test]
+fn device_that_moved_finds_its_new_lan_while_its_former_neighbours_are_online() {
+    let mut valley = Valley::new(24, 12, true);
+    valley.run_for(Duration::from_secs(60));
+    // Devices 0 and 12 exchange their LANs.
+    valley.requesters.swap(0, 12);
+    for key in (valley.requesters.iter_mut()).flat_map(|requester| &mut requester.remembered) {
+        if let Some(index) = [12, 0].iter().position(|index| *key == create_key(*index)) {
+            *key = create_key([0, 12][index]);
+        }
+    }
+    for (index, source) in valley.sources.iter_mut().enumerate() {
+        source.set_ip([203, 0, 113, (index / 12) as u8].into());
+    }
+    valley.restart_devices();
+    valley.run_for(Duration::from_secs(6));
+    assert_eq!(valley.count_clusters(), 2);
+}
+
+#[test]
 fn only_one_network_or_a_mutual_history_leads_to_an_introduction() {
     for (sources, remembered, is_expected) in [
         (["203.0.113.1:1", "[::ffff:203.0.113.1]:2"], [0, 0], true),
@@ -193,7 +212,7 @@ fn introduction_forwards_one_offer_and_then_one_answer() {
         create_soliciting_request(&[]),
     );
     let invites = (valley.introducer).handle_request(now, &mut valley.rng, device, request);
-    let [Message::Signal(id, Signal::Invite)] = invites[..] else {
+    let [Message::Signal(id, Signal::Invite { .. })] = invites[..] else {
         panic!("expected one invite, got {invites:?}");
     };
     valley.send_request(2, Request::default());
@@ -203,7 +222,7 @@ fn introduction_forwards_one_offer_and_then_one_answer() {
         (now, answerer, &answer, None),
         (now, answerer, &offer, None),
         (now, other, &offer, None),
-        (now, offerer, &Signal::Invite, None),
+        (now, offerer, &Signal::Invite { is_probe: true }, None),
         (late, offerer, &offer, None),
         (now, offerer, &offer, Some(answerer)),
         (now, offerer, &offer, None),

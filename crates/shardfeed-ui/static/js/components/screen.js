@@ -57,6 +57,7 @@ export function findRefusal(refusals) {
  */
 function findWarning() {
   if (status.disk_full) return { key: "error_disk_full", href: "#/storage" };
+  if (status.is_sync_suspended) return { key: "syncPaused", href: "#/network" };
   const chosenPeers = status.peers.filter(isChosenPeer);
   const [side] = chosenPeers.flatMap((peer) => peer.must_upgrade ?? []);
   if (side) return { key: getUpgradeKey(side), href: "#/network" };

@@ -25,7 +25,7 @@ import { html } from "../ui.js";
 import { addNames } from "../users.js";
 import { adoptRelay, findReplaceableMirror } from "./mirror-repair.js";
 import { DefaultMirrorCard } from "./mirrors.js";
-import { showPairingDialog } from "./pairing.js";
+import { isNearbyAddress, showPairingDialog } from "./pairing.js";
 import { StorageCard } from "./storage.js";
 
 async function fetchTraffic() {
@@ -82,7 +82,7 @@ function resumeSync() {
 
 /** @param {string} address */
 function formatPeerAddress(address) {
-  return /^nearby:\d+$/.test(address) ? translate("nearbyPhone") : address.replace(/^webrtc:/, "");
+  return isNearbyAddress(address) ? translate("nearbyPhone") : address.replace(/^webrtc:/, "");
 }
 
 export function NetworkView() {
@@ -134,7 +134,7 @@ export function NetworkView() {
       ${status.is_relay && html`<${StorageCard} />`}
       <div class="row wrap">
         ${renderButton(translate("addPeer"), showPeerDialog, "primary")}
-        ${isBrowserDevice && renderButton(translate("pairNearby"), showPairingDialog)}
+        ${isBrowserDevice && !status.is_sync_suspended && renderButton(translate("pairNearby"), showPairingDialog)}
         ${status.browser_app_url && renderButton(translate("browserApp"), () => showCodeDialog(translate("browserApp"), translate("browserAppHint"), status.peer_code ?? ""))}
         ${status.peer_address && renderButton(translate("showAddress"), showAddress)}
         ${status.is_sync_suspended ? renderButton(translate("resumeSync"), resumeSync) : !status.is_relay && renderButton(translate("pauseSync"), pauseSync)}

@@ -5,7 +5,7 @@ import { FileButton, renderButton, renderHint, renderLink } from "../components/
 import { openDialog } from "../components/dialog.js";
 import { InputError, reportError } from "../errors.js";
 import { translate } from "../i18n.js";
-import { status } from "../session.js";
+import { refreshQueries, status } from "../session.js";
 import { html, useEffect, useRef, useState } from "../ui.js";
 
 /** Only the browser host serves this module. */
@@ -14,6 +14,7 @@ const CODE_PATTERN = /^shardfeed-(offer|answer):([\da-f]{64}),([\w+/,.:-]+)$/;
 /** A description has three fields before its candidates. */
 const MIN_DESCRIPTION_FIELD_COUNT = 4;
 const CONNECT_TIMEOUT_MS = 20_000;
+const POLL_INTERVAL_MS = 200;
 
 /**
  * @typedef {object} Pairing
@@ -28,6 +29,24 @@ const CONNECT_TIMEOUT_MS = 20_000;
  * @property {"starting" | "offer" | "answer" | "connecting" | "connected" | "failed" | "no_network"} step
  * @property {string} [code] What this device shows.
  */
+
+/**
+ * Whether a peer's `address` is that of another browser device.
+ * @param {string} address
+ */
+export function isNearbyAddress(address) {
+  return /^nearby:\d+$/.test(address);
+}
+
+/** Resolves to whether a link follows the connection. An incompatible release refuses it. */
+async function waitForNearbyLink() {
+  for (const deadline = Date.now() + CONNECT_TIMEOUT_MS; Date.now() < deadline;) {
+    await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
+    await refreshQueries();
+    if (status.peers.some((peer) => peer.connected && isNearbyAddress(peer.address))) return true;
+  }
+  return false;
+}
 
 export function showPairingDialog() {
   openDialog(translate("pairNearby"), (close) => html`<${PairingSteps} close=${close} />`);
@@ -52,8 +71,9 @@ function PairingSteps({ close }) {
       return setState({ step: "no_network" });
     const step = offer ? "answer" : "offer";
     setState({ step, code: `shardfeed-${step}:${status.user_id},${pairing.description}` });
-    pairing.completion.then((isOpen) => {
-      if (current.pairing === pairing) setState({ step: isOpen ? "connected" : "failed" });
+    pairing.completion.then(async (isOpen) => {
+      const isLinked = isOpen && (await waitForNearbyLink());
+      if (current.pairing === pairing) setState({ step: isLinked ? "connected" : "failed" });
     });
   }
 
