@@ -19,6 +19,8 @@ connect; 100 is the optimum and 4,000 the start.
 | **The same, and devices with 3 links probe only while the bucket is idle** | Chosen. 131 clusters; with random ports, 791 after 4 hours and 345,000 failed probes. |
 
 Devices remember their neighbours, so the search happens once: 6 s after a restart of everything, the first valley had 107 clusters from 7,739 introductions.
+That first rule let remembered devices take every introduction of a device that had moved to another LAN. With a separate limit for probes, and one in every
+repeated request, the figures are 122 and 826 clusters, and 106 after the restart.
 The expectation that random ports would reach 200 clusters in 4 hours was wrong. A random probe succeeds once in 100, and 25 probes a second
 are already about 50 kbit/s of the relay's uplink. Pairing by QR code also makes two devices remember each other.
 Whether a given carrier allocates port blocks was not measured, and behind a reverse proxy the relay does not see the port.

@@ -26,3 +26,10 @@ A browser must know the DTLS fingerprint before it dials.
 
 DTLS then protects nothing, like TCP. The Noise link inside authenticates the node and encrypts. The server keeps DTLS cookies on, because ICE with
 a public password does not prove the source address.
+
+## Who may connect
+
+The first version had one ICE password for all nodes. Unlike a TCP port, that is reachable from any web page, which could have scanned its visitor's LAN,
+linked to a native device, and tested whom its user follows. Enabling the port only on relays would keep browsers from a laptop or an Android node.
+A device's credentials are therefore a prefix of its peer key, which its printed address already holds. A relay accepts any, so that a browser still learns
+of a replaced box's new key.

@@ -12,8 +12,8 @@ mod tests;
 
 use std::collections::{BTreeSet, VecDeque};
 
-use shardfeed_core::{Instant, PeerKey};
 use shardfeed_core::codec::encode_value;
+use shardfeed_core::{Instant, PeerKey};
 use shardfeed_sync::link::{Protocol, RelayChoice};
 use shardfeed_sync::{LinkId, LinkKind, PeerInfo, Priority, Role};
 
