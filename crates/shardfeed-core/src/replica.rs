@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::error::Error;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use crate::{DeviceId, Hash, LogId, PeerKey, Subscription, Topic, UserId};
 
@@ -157,6 +157,15 @@ pub struct ExportedChunk {
     /// Each log in `batch`, with the sequence that the receiver then has. That is 0 after an announcement
     /// alone. It is empty if `batch` has only proofs that later batches depend on.
     pub heads: Vec<(LogId, u64)>,
+}
+
+/// The entries between the head of a log and a received run.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Gap {
+    /// The log.
+    pub log_id: LogId,
+    /// It starts after the head, and is empty if the run does not start later or has no whole sequence.
+    pub sequences: Range<u64>,
 }
 
 /// Whether an [`Export`] sends excerpts: the newest entries of logs of which the receiver lacks many.
@@ -364,9 +373,8 @@ pub trait Replica {
         Ok(None)
     }
 
-    /// Lists the local heads of the known logs to which the runs of `batch` may belong. If `batch` does not
-    /// attach, the missing entries follow one of them.
-    fn list_gaps(&mut self, _topic: &Topic, _batch: &[u8]) -> Result<Vec<Head>, ReplicaError> {
+    /// Lists what the replica lacks before each run of `batch` whose log it knows.
+    fn list_gaps(&mut self, _topic: &Topic, _batch: &[u8]) -> Result<Vec<Gap>, ReplicaError> {
         Ok(Vec::new())
     }
 

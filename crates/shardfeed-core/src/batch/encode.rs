@@ -29,6 +29,16 @@ pub struct BatchLength {
     content_bytes: usize,
 }
 
+/// What a compact run says about its position in its log.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum RunForm {
+    /// A single entry has only the low bits of its sequence.
+    Shortest,
+    Numbered,
+    /// It also has the previous hash.
+    Detached,
+}
+
 impl BatchWriter {
     /// Starts a group's batch in which [`Self::write_packed_run`] omits the seal of each entry.
     /// Only holders of the epoch's secret can decode it. A sync-only key gives an ordinary batch.
@@ -192,18 +202,24 @@ impl BatchWriter {
     /// Appends `run` without its previous hash and with at least `prefix_length` bytes of its log
     /// id. It takes the explicit form if the format has no prefix of that length.
     pub fn write_compact_run(&mut self, run: &Run, prefix_length: usize) {
-        self.write_prefixed_run(run, prefix_length, None, false);
+        self.write_prefixed_run(run, prefix_length, None, RunForm::Shortest);
     }
 
     /// Like [`Self::write_compact_run`], but a packed batch moves the contents that `author`
     /// wrote into its content block.
     pub fn write_packed_run(&mut self, run: &Run, prefix_length: usize, author: &UserId) {
-        self.write_prefixed_run(run, prefix_length, Some(author), false);
+        self.write_prefixed_run(run, prefix_length, Some(author), RunForm::Shortest);
+    }
+
+    /// Like [`Self::write_packed_run`], with the whole sequence even of a single entry, for a receiver
+    /// whose head may be far from it.
+    pub fn write_numbered_run(&mut self, run: &Run, prefix_length: usize, author: &UserId) {
+        self.write_prefixed_run(run, prefix_length, Some(author), RunForm::Numbered);
     }
 
     /// Like [`Self::write_packed_run`], with the previous hash, for a receiver that lacks it.
     pub fn write_detached_run(&mut self, run: &Run, prefix_length: usize, author: &UserId) {
-        self.write_prefixed_run(run, prefix_length, Some(author), true);
+        self.write_prefixed_run(run, prefix_length, Some(author), RunForm::Detached);
     }
 
     fn write_prefixed_run(
@@ -211,7 +227,7 @@ impl BatchWriter {
         run: &Run,
         prefix_length: usize,
         author: Option<&UserId>,
-        is_detached: bool,
+        form: RunForm,
     ) {
         let Some(length_code) = PREFIX_LENGTHS
             .iter()
@@ -226,10 +242,10 @@ impl BatchWriter {
             None => (tag::COMPACT_ENTRY, tag::COMPACT_RUN),
         };
         let prefix = &run.log_id.0[..PREFIX_LENGTHS[length_code]];
-        if is_detached {
+        if form == RunForm::Detached {
             self.write_record(tag::DETACHED_RUN, &run.previous_hash);
         }
-        if run.entries.len() == 1 && !is_detached {
+        if run.entries.len() == 1 && form == RunForm::Shortest {
             let remainder = (run.first_sequence % SEQUENCE_MODULUS) as u8;
             self.output
                 .push(entry_tag | remainder << 2 | length_code as u8);

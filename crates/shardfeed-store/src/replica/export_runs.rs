@@ -9,7 +9,7 @@ use shardfeed_core::tree::Record;
 
 use super::deletion_proofs::list_required_tombstones;
 use super::export::{Exporter, Progress};
-use crate::{LogRow, Store, StoreError};
+use crate::{LogKind, LogRow, Store, StoreError};
 
 /// Identifies the proof of `tombstone` among the records that a receiver holds.
 pub(super) fn compute_proof_key(log: &LogRow, tombstone: &Tombstone) -> shardfeed_core::Hash {
@@ -75,8 +75,13 @@ impl Exporter<'_> {
             self.writer.write_explicit_run(run);
         } else {
             let prefix_length = self.store.find_unique_prefix_length(log)?;
-            self.writer
-                .write_packed_run(run, prefix_length, &log.author);
+            // A live entry shows its receiver the gap before it, and a repeated chunk is known as such.
+            let is_alone = self.export.pending.len() == 1 && self.writer.is_empty();
+            if log.kind == LogKind::Group && (is_alone || run.first_sequence < head_sequence) {
+                (self.writer).write_numbered_run(run, prefix_length, &log.author);
+            } else {
+                (self.writer).write_packed_run(run, prefix_length, &log.author);
+            }
         }
         Ok(match remote_sequence + run.entries.len() as u64 {
             last_sequence if last_sequence < head_sequence => Progress::Partial(last_sequence),

@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 
 use shardfeed_core::Topic;
-use shardfeed_core::batch::{BatchRecord, CompactRun, decode_batch_with_key};
+use shardfeed_core::batch::{BatchRecord, CompactRun, SequenceHint, decode_batch_with_key};
 use shardfeed_core::log::{MAX_SEQUENCE, Run, verify_runs};
-use shardfeed_core::replica::{Head, Origin, ReplicaError};
+use shardfeed_core::replica::{Gap, Origin, ReplicaError};
 
 use super::Insertion;
 use super::import::{BatchState, ImportError, Importer};
@@ -75,24 +75,36 @@ pub(super) fn import_runs(
     Ok(())
 }
 
-/// Lists the heads of the stored logs to which the runs of `batch` may belong.
-pub(super) fn list_run_heads(
+/// Lists what the store lacks before each run of `batch`, in each log to which it may belong.
+pub(super) fn list_gaps(
     store: &Store,
     topic: &Topic,
     batch: &[u8],
-) -> Result<Vec<Head>, ReplicaError> {
+) -> Result<Vec<Gap>, ReplicaError> {
     let records = decode_batch_with_key(batch, store.get_epoch_key(topic));
-    let mut heads = Vec::new();
+    let mut gaps = Vec::new();
     for record in records.map_err(ImportError::from)? {
-        let logs = match record {
-            BatchRecord::CompactRun(run) => store.find_logs_by_prefix(topic, &run.log_prefix)?,
-            BatchRecord::ExplicitRun(run) => Vec::from_iter(store.get_log(topic, &run.log_id)?),
+        let (logs, first_sequence) = match record {
+            BatchRecord::CompactRun(run) => (
+                store.find_logs_by_prefix(topic, &run.log_prefix)?,
+                match run.first_sequence {
+                    SequenceHint::Exact(sequence) => sequence,
+                    SequenceHint::Remainder(_) => 0,
+                },
+            ),
+            BatchRecord::ExplicitRun(run) => (
+                Vec::from_iter(store.get_log(topic, &run.log_id)?),
+                run.first_sequence,
+            ),
             _ => continue,
         };
         let leaves = logs.into_iter().filter(is_leaf).take(MAX_CANDIDATES);
-        heads.extend(leaves.map(|log| log.head));
+        gaps.extend(leaves.map(|log| Gap {
+            log_id: log.head.log_id,
+            sequences: log.head.sequence + 1..first_sequence,
+        }));
     }
-    Ok(heads)
+    Ok(gaps)
 }
 
 impl Importer<'_, '_> {

@@ -56,7 +56,7 @@ use std::collections::BTreeSet;
 
 use shardfeed_core::group::EpochKey;
 use shardfeed_core::replica::{
-    Cursor, Export, ExportedChunk, Head, HeadChange, ImportOutcome, LogRequest, Origin,
+    Cursor, Export, ExportedChunk, Gap, Head, HeadChange, ImportOutcome, LogRequest, Origin,
     PeerStateKind, RefusalReason, Replica, ReplicaError, RootCheck,
 };
 use shardfeed_core::{GroupId, Hash, LogId, PeerKey, Subscription, Topic, UserId};
@@ -252,8 +252,8 @@ impl Replica for Store {
         Ok(export::Exporter::new(self, &mut export.clone(), usize::MAX).export_newest_entry()?)
     }
 
-    fn list_gaps(&mut self, topic: &Topic, batch: &[u8]) -> Result<Vec<Head>, ReplicaError> {
-        import_runs::list_run_heads(self, topic, batch)
+    fn list_gaps(&mut self, topic: &Topic, batch: &[u8]) -> Result<Vec<Gap>, ReplicaError> {
+        import_runs::list_gaps(self, topic, batch)
     }
 
     fn import_batch(

@@ -3,8 +3,8 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use shardfeed_core::replica::{Head, Origin};
-use shardfeed_core::{Instant, LogId, Subscription};
+use shardfeed_core::replica::{Gap, Origin};
+use shardfeed_core::{Instant, Subscription};
 
 use super::Context;
 use crate::router::ChannelId;
@@ -14,41 +14,28 @@ const MAX_BYTES: usize = 1 << 20;
 const MAX_BATCH_COUNT: usize = 512;
 /// A channel that is in step keeps a batch for this long, in case a repair fills its gap.
 const REPAIR_DURATION: Duration = Duration::from_secs(60);
-/// The chunk that follows a head ends within this many entries, unless they share one signature.
-const GAP_SEQUENCE_COUNT: u64 = 24;
-/// A batch with more logs is a chunk that has answered a request for a gap.
-const MAX_LIVE_HEAD_COUNT: usize = 2;
 /// A longer gap waits for the group's fetch, which is shared on the LAN and needs credit.
-const MAX_GAP_REQUEST_COUNT: u8 = 3;
+const MAX_GAP_LENGTH: u64 = 24;
 
 struct UnattachedBatch {
     channel: ChannelId,
     batch: Vec<u8>,
     origin: Origin,
     arrived_at: Instant,
-    /// The local heads of its logs at the last attempt.
-    heads: Vec<Head>,
-    /// Whether the chunks that follow `heads` have been requested.
+    /// As they were at the last attempt.
+    gaps: Vec<Gap>,
     is_gap_requested: bool,
-    gap_request_count: u8,
 }
 
 impl UnattachedBatch {
-    /// Asks the parent for the chunks that follow the local heads, if the batch is live.
-    fn request_gap(&mut self, context: &mut Context<'_>) {
-        if self.origin != Origin::BACKLOG
-            && (1..=MAX_LIVE_HEAD_COUNT).contains(&self.heads.len())
-            && self.gap_request_count < MAX_GAP_REQUEST_COUNT
-        {
-            self.gap_request_count += 1;
-            let missing = Vec::from_iter(self.heads.iter().flat_map(list_next_sequences));
-            (context.router).request_gap(context.now, self.channel, &missing);
-        }
+    /// Returns the gap before a live entry, if it is short. A batch with more runs has answered such a request.
+    fn find_short_gap(&self) -> Option<&Gap> {
+        let [gap] = &self.gaps[..] else {
+            return None;
+        };
+        let length = gap.sequences.end.saturating_sub(gap.sequences.start);
+        (self.origin != Origin::BACKLOG && (1..=MAX_GAP_LENGTH).contains(&length)).then_some(gap)
     }
-}
-
-fn list_next_sequences(head: &Head) -> impl Iterator<Item = (LogId, u64)> {
-    (1..=GAP_SEQUENCE_COUNT).map(|offset| (head.log_id, head.sequence.saturating_add(offset)))
 }
 
 #[derive(Default)]
@@ -68,18 +55,17 @@ impl UnattachedBatches {
         batch: &[u8],
         origin: Origin,
     ) -> bool {
-        let Ok(heads) = context.store.list_gaps(&subscription.topic, batch) else {
+        let Ok(gaps) = context.store.list_gaps(&subscription.topic, batch) else {
             return false;
         };
-        let is_log_known = !heads.is_empty();
+        let is_log_known = !gaps.is_empty();
         let unattached = UnattachedBatch {
             channel,
             batch: batch.to_vec(),
             origin,
             arrived_at: context.now,
-            heads,
+            gaps,
             is_gap_requested: false,
-            gap_request_count: 0,
         };
         self.byte_count += batch.len();
         self.batches.push_back(unattached);
@@ -98,32 +84,29 @@ impl UnattachedBatches {
         channel: ChannelId,
         subscription: &Subscription,
     ) {
-        let list_gaps = |context: &mut Context<'_>, batch: &[u8]| {
-            (context.store.list_gaps(&subscription.topic, batch)).unwrap_or_default()
-        };
         self.retain_batches(channel, |unattached| {
-            let UnattachedBatch { batch, origin, .. } = &*unattached;
-            if list_gaps(context, batch) == unattached.heads {
-                return true;
-            }
-            let result =
-                (context.replicator).import_batch(context.store, subscription, batch, *origin);
-            let is_unattached = result.is_ok_and(|outcome| outcome.unlinked_count > 0);
-            if is_unattached {
-                unattached.heads = list_gaps(context, batch);
-                unattached.is_gap_requested = false;
-            }
-            is_unattached
+            let (batch, origin) = (&unattached.batch, &unattached.origin);
+            let gaps = (context.store.list_gaps(&subscription.topic, batch)).unwrap_or_default();
+            let may_attach =
+                gaps != unattached.gaps && gaps.iter().any(|gap| gap.sequences.is_empty());
+            unattached.gaps = gaps;
+            !may_attach
+                || (context.replicator)
+                    .import_batch(context.store, subscription, batch, *origin)
+                    .is_ok_and(|outcome| outcome.unlinked_count > 0)
         });
     }
 
-    /// Requests each gap of `channel` once. The parent must have offered its backlog.
+    /// Requests each short gap of `channel` once. The parent must have offered its backlog.
     pub(super) fn request_gaps(&mut self, context: &mut Context<'_>, channel: ChannelId) {
-        let mut seen_heads = BTreeSet::new();
+        let mut seen_logs = BTreeSet::new();
         for unattached in (self.batches.iter_mut()).filter(|batch| batch.channel == channel) {
-            let is_first = seen_heads.insert(unattached.heads.first().copied());
-            if !std::mem::replace(&mut unattached.is_gap_requested, true) && is_first {
-                unattached.request_gap(context);
+            if let Some(Gap { log_id, sequences }) = unattached.find_short_gap().cloned()
+                && seen_logs.insert(log_id)
+                && !std::mem::replace(&mut unattached.is_gap_requested, true)
+            {
+                let missing = Vec::from_iter(sequences.map(|sequence| (log_id, sequence)));
+                context.router.request_gap(context.now, channel, &missing);
             }
         }
     }

@@ -1,6 +1,6 @@
 //! Chunks with their heads.
 
-use shardfeed_core::replica::ExportedChunk;
+use shardfeed_core::replica::{ExportedChunk, Gap};
 
 use super::author::{Author, GROUP, create_member_store};
 use super::*;
@@ -57,15 +57,29 @@ fn newest_entry_arrives_as_an_excerpt_and_joins_the_prefix() {
 fn gap_before_a_run_follows_the_local_head() {
     let [mut receiver, mut other] = [(); 2].map(|()| create_member_store());
     let mut author = Author::create_user(1);
-    author.write_messages(&["first"]);
+    let log_id = author.write_messages(&["first"]);
     pull_compact(&mut receiver, &mut author.store, &GROUP.into());
     author.write_messages(&["second"]);
     pull_compact(&mut other, &mut author.store, &GROUP.into());
     author.write_messages(&["third"]);
     let batch = export_chunks(&mut other, &mut author.store).remove(0).batch;
+    let sequences = 2..3;
     assert_eq!(
         receiver.list_gaps(&GROUP, &batch).unwrap(),
-        receiver.list_heads(&GROUP.into()).unwrap()
+        [Gap { log_id, sequences }]
     );
     assert_eq!(create_member_store().list_gaps(&GROUP, &batch).unwrap(), []);
+}
+
+#[test]
+fn repeated_chunks_are_duplicates_for_a_receiver_that_is_far_ahead() {
+    let (mut author, mut receiver) = (Author::create_user(1), create_member_store());
+    for _ in 0..40 {
+        author.write_messages(&["text".repeat(200).as_str()]);
+    }
+    let chunks = export_chunks(&mut receiver, &mut author.store);
+    let batches = Vec::from_iter(chunks.into_iter().map(|chunk| chunk.batch));
+    import_batches(&mut receiver, &GROUP.into(), &batches);
+    let outcome = import_batches(&mut receiver, &GROUP.into(), &batches);
+    assert_eq!((outcome.stored_count, outcome.unlinked_count), (0, 0));
 }

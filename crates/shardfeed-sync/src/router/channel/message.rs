@@ -60,6 +60,8 @@ impl Report {
     pub(super) const MAX_WEIGHT: u8 = 7;
     /// Inverted in `update_count` while the digest may include a backlog that the child has yet to send.
     pub(super) const PROVISIONAL_COUNT_BIT: u16 = 1 << 15;
+    /// A relay inverts this bit of an outdated count at intervals. Any change restarts its parent's timeout.
+    pub(super) const POSTPONED_COUNT_BIT: u16 = 1 << 13;
 
     /// Returns the report as it would be at the start of a new link.
     pub(in crate::router) fn reset_counters(self) -> Self {

@@ -8,7 +8,7 @@ use super::log::Version;
 use super::message::{
     BatchFormat, ChildMessage, Demand, Digest, ParentMessage, Report, Update, UpdateKind,
 };
-use super::port::{Port, PortId, PortKind};
+use super::port::{Delivery, Port, PortId, PortKind};
 use super::summary::SummaryQuery;
 use super::{Channel, Declaration, Host};
 use crate::router::outbox::Class;
@@ -53,6 +53,8 @@ pub(super) struct Parent {
     is_behind_gap: bool,
     /// Whether `report` has an update count that the parent cannot reach.
     is_report_provisional: bool,
+    /// When the parent's wait for an acknowledgement last began.
+    postponed_at: Option<Instant>,
     /// Its digest and update count are the last ones that matched each other.
     pub(super) report: Report,
 }
@@ -261,8 +263,29 @@ impl Channel {
         }
     }
 
+    /// Keeps the parent's wait for an acknowledgement from timing out while this relay's ports have yet to
+    /// fetch the updates. On credit that takes minutes, and a repair would send them the same entries.
+    fn postpone_acknowledgement(&mut self, host: &mut impl Host) {
+        let is_fetching =
+            |port: &Port| port.delivery == Delivery::Offered || port.fetch_bytes.is_some();
+        let parent = &mut self.parent;
+        if !host.is_relay()
+            || parent.counted_version <= self.head.version
+            || !self.ports.iter().any(is_fetching)
+        {
+            return;
+        }
+        let (now, interval) = (host.get_time(), host.get_config().retry_interval / 4);
+        if host.has_passed(*parent.postponed_at.get_or_insert(now) + interval) {
+            parent.report.update_count ^= Report::POSTPONED_COUNT_BIT;
+            parent.postponed_at = Some(now);
+            host.schedule_evaluation(now + interval);
+        }
+    }
+
     /// Updates the report, and requests a turn if the parent lacks something.
     pub(super) fn update_parent(&mut self, host: &mut impl Host) {
+        self.postpone_acknowledgement(host);
         let parent = &mut self.parent;
         let newest = self.log.get_version();
         let unsent =
@@ -279,7 +302,7 @@ impl Channel {
             if matches!(parent.supply, Supply::Complete(version) if version <= self.head.version) {
                 (parent.report.base, parent.supply) = (self.head.digest, Supply::Confirmed);
             }
-            parent.is_report_provisional = false;
+            (parent.is_report_provisional, parent.postponed_at) = (false, None);
         } else if has_large_backlog && !std::mem::replace(&mut parent.is_report_provisional, true) {
             // The digest may include the unsent updates, and the parent would request them as a fill.
             parent.report.update_count ^= Report::PROVISIONAL_COUNT_BIT;
