@@ -364,7 +364,7 @@ impl Engine {
         let now = self.app.now;
         let is_due = |deadline: Option<Instant>| deadline.is_some_and(|deadline| deadline <= now);
         self.probe_disk();
-        self.app.is_relay_congested = self.router.is_relay_congested(now);
+        self.app.is_relay_congested = self.router.is_metered();
         log_failure("run an application timer", self.app.handle_timeout());
         if is_due(self.replicator.poll_timeout()) {
             self.replicator.handle_timeout(now, &mut self.app.store);

@@ -246,9 +246,9 @@ impl EgressScheduler {
             .sum()
     }
 
-    /// Returns the load of the uplink. A waiting turn counts as two thirds of a full one.
+    /// Returns the load of the uplink. A waiting turn counts as a full one.
     pub fn get_uplink_load(&self) -> UplinkLoad {
-        let waiting_bytes = self.count_waiting_turns() * self.config.turn_bytes * 2 / 3;
+        let waiting_bytes = self.count_waiting_turns() * self.config.turn_bytes;
         self.uplink.get_load(waiting_bytes as u64)
     }
 

@@ -1,13 +1,11 @@
-//! While a relay is congested, updates and answers are late. A repair, or a second fetch by a phone
-//! that waits for its neighbour, would be just as late and would add to the load. Both are postponed.
+//! While a relay is congested, updates and answers are late. A repair would be just as late and would add
+//! to the load, so it is postponed.
 
 use std::time::Duration;
 
 use shardfeed_core::Instant;
 
-use super::wire::Frame;
 use super::{RepairConfig, Router};
-use crate::{LinkId, LinkKind};
 
 /// How long the count must stay on the other side of `congested_link_count` for the state to change.
 const CHANGE_DELAY: Duration = Duration::from_millis(1500);
@@ -44,9 +42,6 @@ impl Router {
             is_active: !self.is_congested(),
             change_at: None,
         };
-        for link in Vec::from_iter(self.neighbours.keys().copied()) {
-            self.announce_congestion(link);
-        }
         if !self.is_congested() {
             self.channels.advance_evaluations(self.now);
         }
@@ -65,12 +60,5 @@ impl Router {
             config.max_stall_extension += config.congestion_extension;
         }
         config
-    }
-
-    pub(super) fn announce_congestion(&mut self, link: LinkId) {
-        if self.neighbours[&link].kind == LinkKind::Downlink {
-            self.outbox
-                .send_control(link, &Frame::Congested(self.is_congested()));
-        }
     }
 }

@@ -206,9 +206,6 @@ impl Router {
         if peer.locality == Locality::Local {
             self.add_lan_link(link);
         }
-        if self.is_congested() {
-            self.announce_congestion(link);
-        }
     }
 
     /// Removes a link and returns the state to save for its peer.
@@ -395,7 +392,6 @@ impl Router {
                 proof,
             } => self.handle_proof(link, binding, tags, proof),
             Frame::Solicit { alias, selection } => self.handle_solicit(link, alias, selection),
-            Frame::Congested(is_congested) => self.handle_congestion(link, is_congested),
             Frame::Forwarding(is_forwarding) => {
                 self.topology
                     .set_neighbour_forwarding(self.now, link, is_forwarding)

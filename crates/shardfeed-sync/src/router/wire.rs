@@ -126,8 +126,6 @@ pub(super) enum Frame<'a> {
         subscription: Subscription,
         is_active: bool,
     },
-    /// The sender, a relay, serves backlogs more slowly than the links of its devices allow.
-    Congested(bool),
     /// Answers a request at once, so that the sender is not taken for silent.
     Received,
     /// Whether the sender forwards for others. A link starts with `true`.

@@ -146,7 +146,7 @@ impl Credit {
             direction,
             is_metered: false,
             queue: DemandQueue::default(),
-            pacer: is_relay.then(GrantPacer::default),
+            pacer: is_relay.then(GrantPacer::new),
             metering_links: BTreeSet::new(),
             grantor: None,
             sent_request: None,
@@ -188,8 +188,8 @@ impl Credit {
     /// Grants what a relay's uplink has capacity for.
     fn grant_requests(&mut self, now: Instant, outbox: &mut Outbox) {
         while let Some(pacer) = &mut self.pacer {
-            if !pacer.has_capacity() && self.queue.count_requests() > 0 {
-                return pacer.extend_metering(now);
+            if !pacer.admit_grant(self.queue.count_requests()) {
+                return;
             }
             let Some((Some(link), request)) = self.queue.pop_request(now) else {
                 return;
@@ -310,12 +310,10 @@ impl Router {
     /// Whether a fetch on `link` needs no credit, so that the parent cannot hold it up.
     pub(super) fn is_unmetered_source(&self, link: LinkId) -> bool {
         let is_relay = (self.neighbours.get(&link)).is_some_and(|other| other.is_relay());
-        !self.credits[Direction::Down as usize]
+        let is_metering = self.credits[Direction::Down as usize]
             .metering_links
-            .contains(&link)
-            && self
-                .get_uplink_link()
-                .map_or(!is_relay, |parent| parent != link)
+            .contains(&link);
+        !is_relay || !is_metering && self.get_uplink_link().is_some_and(|parent| parent != link)
     }
 
     pub(super) fn get_claim_balance(&self, class: DemandClass) -> usize {

@@ -10,20 +10,30 @@ use shardfeed_core::Instant;
 
 use crate::link::UplinkLoad;
 
-/// How long a grant counts as load.
-const GRANT_DURATION: Duration = Duration::from_millis(500);
+/// How long a grant counts as load. If requests take much longer to follow, the load oscillates.
+const GRANT_DURATION: Duration = Duration::from_secs(1);
 /// What a grant counts at most. An access link carries no more in [`GRANT_DURATION`].
-const MAX_COUNTED_BYTES: u32 = 64 * 1024;
-/// Credit is granted while the load and the recent grants are below this many uplink windows.
-const GRANTED_WINDOW_COUNT: u64 = 3;
+const MAX_COUNTED_BYTES: u32 = 128 * 1024;
+/// Credit is granted while the load and the recent grants are below a budget, which lies between these
+/// multiples of the uplink's window. It is higher the longer grants take and the more stay unused.
+const MIN_BUDGET_FACTOR: f64 = 1.5;
+const MAX_BUDGET_FACTOR: f64 = 24.0;
+const INITIAL_BUDGET_FACTOR: f64 = 3.0;
+/// The budget is steered toward this load, in windows. Above 1, the window keeps being tested.
+const TARGET_LOAD_FACTOR: f64 = 1.25;
+/// By how much the factor moves in a second if the load misses its target by one window.
+const BUDGET_GAIN: f64 = 1.0;
 /// Metering begins at a load of this many uplink windows.
 const OVERLOAD_WINDOW_COUNT: u64 = 2;
 /// It ends after this time without overload and without a request that had to wait.
 const METERING_HOLD: Duration = Duration::from_secs(2);
 
-#[derive(Default)]
 pub(super) struct GrantPacer {
     load: UplinkLoad,
+    budget_factor: f64,
+    steered_at: Instant,
+    /// Whether a request waits for the budget.
+    is_limited: bool,
     /// When each recent grant stops counting, and its size.
     recent_grants: VecDeque<(Instant, u64)>,
     recent_bytes: u64,
@@ -31,23 +41,49 @@ pub(super) struct GrantPacer {
 }
 
 impl GrantPacer {
-    pub(super) fn set_load(&mut self, now: Instant, load: UplinkLoad) {
-        self.load = load;
-        if load.pending_bytes > OVERLOAD_WINDOW_COUNT * load.window_bytes {
-            self.extend_metering(now);
+    pub(super) fn new() -> Self {
+        Self {
+            load: UplinkLoad::default(),
+            budget_factor: INITIAL_BUDGET_FACTOR,
+            steered_at: Instant::ZERO,
+            is_limited: false,
+            recent_grants: VecDeque::new(),
+            recent_bytes: 0,
+            metered_until: None,
         }
     }
 
-    pub(super) fn extend_metering(&mut self, now: Instant) {
-        self.metered_until = Some(now + METERING_HOLD);
+    pub(super) fn set_load(&mut self, now: Instant, load: UplinkLoad) {
+        let elapsed = now - std::mem::replace(&mut self.steered_at, now);
+        let load_factor = self.load.pending_bytes as f64 / self.load.window_bytes.max(1) as f64;
+        if self.is_limited {
+            let error = (TARGET_LOAD_FACTOR - load_factor).max(-1.0);
+            let change = BUDGET_GAIN * error * elapsed.min(GRANT_DURATION).as_secs_f64();
+            self.budget_factor =
+                (self.budget_factor + change).clamp(MIN_BUDGET_FACTOR, MAX_BUDGET_FACTOR);
+        }
+        self.load = load;
+        if self.is_limited || load.pending_bytes > OVERLOAD_WINDOW_COUNT * load.window_bytes {
+            self.metered_until = Some(now + METERING_HOLD);
+        } else if self
+            .metered_until
+            .take_if(|deadline| *deadline <= now)
+            .is_some()
+        {
+            self.budget_factor = INITIAL_BUDGET_FACTOR;
+        }
     }
 
     pub(super) fn is_metered(&self) -> bool {
         self.metered_until.is_some()
     }
 
-    pub(super) fn has_capacity(&self) -> bool {
-        self.load.pending_bytes + self.recent_bytes <= GRANTED_WINDOW_COUNT * self.load.window_bytes
+    /// Returns whether the next of `request_count` requests may be granted now.
+    pub(super) fn admit_grant(&mut self, request_count: usize) -> bool {
+        let budget_bytes = (self.budget_factor * self.load.window_bytes as f64) as u64;
+        let has_capacity = self.load.pending_bytes + self.recent_bytes <= budget_bytes;
+        self.is_limited = request_count > 0 && !has_capacity;
+        has_capacity
     }
 
     pub(super) fn record_grant(&mut self, now: Instant, byte_count: u32) {
@@ -62,11 +98,65 @@ impl GrantPacer {
         {
             self.recent_bytes -= byte_count;
         }
-        self.metered_until.take_if(|deadline| *deadline <= now);
+        self.set_load(now, self.load);
     }
 
     pub(super) fn poll_timeout(&self) -> Option<Instant> {
         let expiry = self.recent_grants.front().map(|(expiry, _)| *expiry);
         expiry.into_iter().chain(self.metered_until).min()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const BYTES_PER_STEP: u64 = 62_500;
+    const STEP: Duration = Duration::from_millis(10);
+
+    /// Runs an uplink of 50 Mbit/s for a minute. Requests follow their grants after `delay_ms`, and use
+    /// `used_percent` of them. Returns the load in each step of the last 50 s, in steps of the uplink.
+    fn simulate_uplink(delay_ms: u64, used_percent: u64) -> Vec<u64> {
+        let (mut pacer, mut pending_bytes) = (GrantPacer::new(), 0_u64);
+        let mut requests = VecDeque::from(vec![0; delay_ms as usize / 10]);
+        let loads = (0..6000).map(|step| {
+            let now = Instant::ZERO + STEP * step;
+            let arrived_bytes = requests.pop_front().unwrap();
+            pending_bytes = pending_bytes.saturating_sub(BYTES_PER_STEP) + arrived_bytes;
+            let load = UplinkLoad {
+                window_bytes: 40 * BYTES_PER_STEP,
+                pending_bytes,
+            };
+            pacer.set_load(now, load);
+            pacer.handle_timeout(now);
+            let mut granted_bytes = 0;
+            while pacer.admit_grant(4000) {
+                pacer.record_grant(now, 16 * 1024);
+                granted_bytes += 16 * 1024;
+            }
+            requests.push_back(granted_bytes * used_percent / 100);
+            pending_bytes / BYTES_PER_STEP
+        });
+        Vec::from_iter(loads).split_off(1000)
+    }
+
+    #[test]
+    fn the_uplink_stays_full_with_a_short_queue() {
+        for (delay_ms, used_percent) in [
+            (100, 100),
+            (100, 20),
+            (300, 50),
+            (500, 100),
+            (700, 60),
+            (1000, 100),
+        ] {
+            let loads = simulate_uplink(delay_ms, used_percent);
+            let idle_count = loads.iter().filter(|load| **load == 0).count();
+            let longest_queue = STEP * loads.into_iter().max().unwrap() as u32;
+            assert!(
+                idle_count < 50 && longest_queue < Duration::from_millis(1500),
+                "{delay_ms} ms, {used_percent}%: {idle_count} idle steps, a queue of {longest_queue:?}"
+            );
+        }
     }
 }

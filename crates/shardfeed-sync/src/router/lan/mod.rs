@@ -14,7 +14,7 @@ mod tests;
 mod tree;
 mod types;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hashlink::LinkedHashMap;
@@ -41,6 +41,10 @@ use crate::{CircuitId, LinkId, TokenBucket};
 
 /// The most bytes of batches in a holder's reply. Larger changes need a circuit.
 pub const MAX_SHARED_BYTES: usize = 224 * 1024;
+/// A phone that has kept its parent in the LAN's tree for this long sends it watches.
+const SETTLING_DURATION: Duration = Duration::from_secs(1);
+/// While the tree changes, a phone overstates its demand by this factor, so that other LANs go first.
+const UNSETTLED_DEMAND_FACTOR: usize = 16;
 /// Replies take turns with the circuits of a link, under a number that no circuit reaches.
 const REPLY_STREAM: StreamPosition = StreamPosition {
     class: Class::Backlog,
@@ -54,8 +58,6 @@ struct Round {
     channel: ChannelId,
     position: u64,
     generation: u32,
-    /// When a claim that still waits next probes for a cycle.
-    probe_at: Instant,
     expiry: Instant,
 }
 
@@ -74,8 +76,14 @@ pub(super) struct LanSharing {
     /// The circuits that this phone opened to a holder.
     circuits: BTreeMap<CircuitId, ChannelId>,
     rate_limits: BTreeMap<LinkId, TokenBucket>,
-    /// The links to relays that are congested.
-    congested_links: BTreeSet<LinkId>,
+    /// When the parent counts as settled, if it is new.
+    settled_at: Option<Instant>,
+    /// Until when the window is closed.
+    held_until: Option<Instant>,
+    /// When a neighbour's route last changed.
+    route_changed_at: Instant,
+    /// The router's parent at the end of the last fetch, and the bytes fetched through it.
+    fetched: (Option<LinkId>, usize),
 }
 
 impl LanSharing {
@@ -84,26 +92,25 @@ impl LanSharing {
             config,
             tree: LanTree::new(root_id),
             table: ClaimTable::default(),
-            own: OwnClaims::new(config),
+            own: OwnClaims::default(),
             rounds: LinkedHashMap::new(),
             generations: BTreeMap::new(),
             suspension_deadlines: BTreeMap::new(),
             circuits: BTreeMap::new(),
             rate_limits: BTreeMap::new(),
-            congested_links: BTreeSet::new(),
+            settled_at: None,
+            held_until: None,
+            route_changed_at: Instant::ZERO,
+            fetched: (None, 0),
         }
     }
 
     pub(super) fn poll_timeout(&self) -> Option<Instant> {
         (self.own.poll_timeout().into_iter())
             .chain(self.tree.poll_timeout())
+            .chain(self.settled_at)
+            .chain(self.held_until)
             .min()
-    }
-
-    fn end_congestion(&mut self, link: LinkId, deadline: Instant) {
-        if self.congested_links.remove(&link) && self.congested_links.is_empty() {
-            self.own.set_congestion_end(Some(deadline));
-        }
     }
 
     fn get_generation(&self, now: Instant, channel: ChannelId) -> Option<u32> {
@@ -142,19 +149,22 @@ impl Router {
                 .get(channel)
                 .and_then(|entry| entry.local.as_ref()))
             .is_some_and(|local| local.is_urgent);
-            let mut claim = OwnClaim::new(now, request.byte_count, request.position);
+            let mut claim = OwnClaim::new(request.position, self.lan.config.max_round_count);
             claim.scope = is_joining.then_some(request.user_id.0);
-            claim.is_paced = !is_joining && !matches!(claimant, Claimant::Circuit(_));
+            // After a deferral, the circuit has been paid for.
+            let needs_credit = self.is_metered()
+                && request.byte_count > self.lan.config.max_unpaced_bytes
+                && self.lan.get_generation(now, channel).is_some();
+            claim.is_paced = !is_joining && (needs_credit || !claimant.is_circuit());
             self.lan.own.insert_claim(channel, claim);
-            self.lan
-                .own
-                .set_state(now, channel, ClaimState::Queued, None);
         }
         let is_unmetered =
             matches!(claimant, Claimant::Link(link) if self.is_unmetered_source(link));
-        self.lan.own.modify_unsent(now, channel, |claim| {
-            claim.byte_count = request.byte_count;
-            claim.is_unmetered |= is_unmetered;
+        self.lan.own.modify_claim(channel, |claim| {
+            if claim.get_state() != ClaimState::Granted {
+                claim.byte_count = request.byte_count;
+                claim.is_unmetered |= is_unmetered;
+            }
         });
         if let Some(claim) = self.lan.own.get_claim_mut(channel) {
             claim.claimants.retain(|other| *other != claimant);
@@ -162,15 +172,17 @@ impl Router {
             match claim.get_state() {
                 ClaimState::Granted => self.answer_claimant(channel, claimant, true),
                 ClaimState::Waiting => self.review_wait(channel),
-                ClaimState::Delivered => {
-                    self.lan
-                        .own
-                        .set_state(now, channel, ClaimState::Queued, None)
-                }
+                ClaimState::Delivered => self.lan.own.set_state(channel, ClaimState::Queued, None),
                 _ => {}
             }
         }
         self.flush_claims();
+        if (self.lan.own.get_claim_mut(channel))
+            .is_some_and(|claim| claim.get_state() == ClaimState::Queued)
+            && self.is_metered()
+        {
+            self.decline_circuits(channel);
+        }
     }
 
     /// Lets a requested claim pass the ones that wait for the window, because a user waits for it.
@@ -180,23 +192,29 @@ impl Router {
 
     /// Moves a requested claim to `class` if that is earlier than its present one.
     pub fn set_claim_class(&mut self, channel: ChannelId, class: DemandClass) {
-        let is_congested = self.lan.own.is_congested(self.now) || self.is_metered();
-        let max_unpaced_bytes = self.lan.config.min_window_bytes;
-        self.lan.own.modify_unsent(self.now, channel, |claim| {
+        let max_unpaced_bytes = match self.is_metered() {
+            true => self.lan.config.max_unpaced_bytes,
+            false => usize::MAX,
+        };
+        self.lan.own.modify_claim(channel, |claim| {
             claim.class = claim.class.min(class);
-            // In a rush of messages, nearly every large backlog is urgent.
-            claim.is_paced &= class != DemandClass::Urgent
-                || is_congested && claim.byte_count > max_unpaced_bytes;
+            claim.is_paced &= class != DemandClass::Urgent || claim.byte_count > max_unpaced_bytes;
         });
         self.flush_claims();
     }
 
-    /// Grants the claims of `channel` at once for [`ClaimConfig::suspension_duration`], unless the relay is
-    /// congested. After a change of key, subscribers arrive seconds apart and authors publish their writes
+    /// Grants the claims of `channel` at once for a third of [`ClaimConfig::lifetime`], unless this phone is
+    /// metered. After a change of key, subscribers arrive seconds apart and authors publish their writes
     /// again. A holder then waits for those updates, and its reply repeats them.
     pub fn suspend_claims(&mut self, now: Instant, channel: ChannelId) {
-        let deadline = now + self.lan.config.suspension_duration;
+        let deadline = now + self.lan.config.lifetime / 3;
         self.lan.suspension_deadlines.insert(channel, deadline);
+    }
+
+    /// Sends only urgent claims until `deadline`, because LAN links are about to come up. It replaces an
+    /// earlier deadline.
+    pub fn hold_claims(&mut self, deadline: Instant) {
+        self.lan.held_until = Some(deadline);
     }
 
     /// Withdraws a request, or ends its fetch once the data has been imported.
@@ -266,9 +284,9 @@ impl Router {
         }
     }
 
-    /// Whether a relay of this phone has announced that it is congested.
-    pub fn is_relay_congested(&self, now: Instant) -> bool {
-        self.lan.own.is_congested(now)
+    /// Whether this phone has an unfinished claim, or passes on the request of a child.
+    pub fn is_waiting_for_parent(&self) -> bool {
+        !self.lan.own.is_empty() || self.count_credit_requests() > 0 && !self.config.is_relay
     }
 
     /// Whether this node opened `circuit` over links between phones only.
@@ -277,7 +295,35 @@ impl Router {
     }
 
     pub(super) fn get_claim_demand(&self) -> Option<Demand> {
-        self.lan.own.get_demand()
+        let mut demand = self.lan.own.get_demand(self.get_claim_window())?;
+        // While the tree forms, another part of it may fetch the same.
+        if self.now < self.lan.route_changed_at + 2 * SETTLING_DURATION {
+            demand.total_bytes = demand.total_bytes.saturating_mul(UNSETTLED_DEMAND_FACTOR);
+        }
+        Some(demand)
+    }
+
+    fn get_claim_window(&self) -> usize {
+        let config = &self.lan.config;
+        let max_bytes = match self.lan.tree.is_empty() && !self.is_metered() {
+            _ if self.lan.held_until.is_some() => 0,
+            true => config.sole_window_bytes,
+            false => config.window_bytes,
+        };
+        max_bytes.min(
+            config
+                .initial_window_bytes
+                .saturating_add(self.count_fetched_bytes()),
+        )
+    }
+
+    fn count_fetched_bytes(&self) -> usize {
+        let (parent, byte_count) = self.lan.fetched;
+        if parent == self.get_uplink_link() {
+            byte_count
+        } else {
+            0
+        }
     }
 
     pub(super) fn add_lan_link(&mut self, link: LinkId) {
@@ -286,38 +332,24 @@ impl Router {
                 link,
                 TokenBucket::new(LAN_CLAIMS_PER_SECOND, LAN_CLAIM_BURST),
             );
-            self.lan.own.add_link(link);
             self.handle_lan_route(link, None);
-            self.lan.own.set_alone(false);
         }
     }
 
     pub(super) fn remove_lan_link(&mut self, link: LinkId) {
-        // The sibling will be as congested.
-        self.lan
-            .end_congestion(link, self.now + super::topology::FAILOVER_DELAY);
         if self.lan.rate_limits.remove(&link).is_some() {
-            self.lan.own.remove_link(link);
             self.lan.tree.remove_link(link);
             self.lan.table.remove_link(link);
-            self.lan.own.set_alone(self.lan.tree.is_empty());
             self.update_lan_tree();
-        }
-    }
-
-    pub(super) fn handle_congestion(&mut self, link: LinkId, is_congested: bool) {
-        if is_congested && self.neighbours[&link].is_trusted() {
-            self.lan.congested_links.insert(link);
-            self.lan.own.set_congestion_end(None);
-        } else {
-            self.lan
-                .end_congestion(link, self.now + self.lan.config.min_wait);
         }
     }
 
     pub(super) fn handle_lan_route(&mut self, link: LinkId, route: Option<LanRoute>) {
         if self.lan.rate_limits.contains_key(&link) {
-            self.lan.tree.set_route(link, route);
+            self.lan.route_changed_at = self.now;
+            if self.lan.tree.set_route(link, route) {
+                self.lan.table.remove_watcher(link);
+            }
             self.update_lan_tree();
         }
     }
@@ -326,9 +358,9 @@ impl Router {
         let Some(rate_limit) = self.lan.rate_limits.get_mut(&link) else {
             return;
         };
-        if matches!(
+        if !matches!(
             signal,
-            ClaimSignal::Claim | ClaimSignal::Held | ClaimSignal::Request | ClaimSignal::Probe(_)
+            ClaimSignal::Grant | ClaimSignal::Busy | ClaimSignal::Reply(_)
         ) {
             if !rate_limit.has_tokens(self.now) {
                 return;
@@ -373,17 +405,23 @@ impl Router {
         if self.is_due(self.lan.tree.poll_timeout()) {
             self.update_lan_tree();
         }
+        self.lan.held_until.take_if(|time| *time <= self.now);
+        if (self.lan.settled_at.take_if(|time| *time <= self.now)).is_some() {
+            self.lan.table.confirm_parent();
+        }
         while let Some(channel) = self.lan.own.pop_due(self.now)
             && let Some(claim) = self.lan.own.get_claim_mut(channel)
         {
             match claim.get_state() {
                 ClaimState::Delivered if !claim.claimants.is_empty() => {
-                    self.lan
-                        .own
-                        .set_state(self.now, channel, ClaimState::Queued, None)
+                    self.lan.own.set_state(channel, ClaimState::Queued, None)
                 }
+                // A fetch that never ends must not hold up the others.
                 ClaimState::Granted if claim.is_paced => {
-                    self.lan.own.leave_window(self.now, channel)
+                    let own = &mut self.lan.own;
+                    own.modify_claim(channel, |claim| claim.is_paced = false);
+                    let deadline = self.now + self.lan.config.lifetime / 2;
+                    own.set_state(channel, ClaimState::Granted, Some(deadline));
                 }
                 ClaimState::Delivered | ClaimState::Granted => self.end_claim(channel),
                 _ => self.review_wait(channel),
@@ -399,18 +437,27 @@ impl Router {
         }
         // Announcing an expired claim would renew it elsewhere, and those entries can form a cycle.
         self.lan.table.remove_expired(self.now);
-        self.lan.table.set_parent(self.lan.tree.get_parent());
+        if self.lan.table.set_parent(self.lan.tree.get_parent()) {
+            self.lan.settled_at = Some(self.now + SETTLING_DURATION);
+        }
         self.flush_claims();
     }
 
-    /// Sends the table's output, and the queued claims that the window and the credit admit.
+    /// Sends the table's output and the queued claims that the window and the credit admit. Under metering,
+    /// the others watch for a holder.
     pub(super) fn flush_claims(&mut self) {
         loop {
-            match self.lan.table.poll_output() {
-                Some((Some(link), token, signal)) => self.send_claim_signal(link, token, signal),
-                Some((None, token, signal)) => self.handle_own_signal(token, signal),
-                None => match (self.lan.own).peek_admitted(|class| self.get_claim_balance(class)) {
-                    Some(channel) => self.start_round(channel),
+            let get_balance = |class| self.get_claim_balance(class);
+            let admitted = (self.lan.own).peek_admitted(self.get_claim_window(), get_balance);
+            match (self.lan.table.poll_output(), admitted) {
+                (Some((Some(link), token, signal)), _) => {
+                    self.send_claim_signal(link, token, signal)
+                }
+                (Some((None, token, signal)), _) => self.handle_own_signal(token, signal),
+                (None, Some(channel)) => self.start_round(channel),
+                (None, None) if !self.is_metered() => return,
+                (None, None) => match self.lan.own.pop_unwatched() {
+                    Some(channel) => _ = self.send_own_signal(channel, ClaimSignal::Watch),
                     None => return,
                 },
             }
@@ -438,32 +485,33 @@ impl Router {
     }
 
     fn start_round(&mut self, channel: ChannelId) {
-        let (now, lan) = (self.now, &mut self.lan);
-        let is_suspended = !lan.own.is_congested(now)
+        if self.send_own_signal(channel, ClaimSignal::Claim).is_some() {
+            self.begin_wait(channel, ClaimState::Sent);
+        } else {
+            self.lan.generations.remove(&channel);
+            self.grant_claim(channel);
+        }
+    }
+
+    /// Sends `signal` for the current generation. Returns `None` if this phone waits for no holder.
+    fn send_own_signal(&mut self, channel: ChannelId, signal: ClaimSignal) -> Option<()> {
+        let (now, is_metered) = (self.now, self.is_metered());
+        let lan = &mut self.lan;
+        let is_suspended = !is_metered
             && (lan.suspension_deadlines.get(&channel)).is_some_and(|deadline| now < *deadline);
-        let generation = lan.get_generation(now, channel).filter(|_| !is_suspended);
-        let key = self.channels.get_key(channel);
-        let claim = lan
-            .own
-            .get_claim_mut(channel)
-            .filter(|claim| claim.round_count < lan.config.max_round_count);
-        let (Some(claim), Some(key), Some(generation)) = (claim, key, generation) else {
-            lan.generations.remove(&channel);
-            return self.grant_claim(channel);
-        };
+        let generation = lan.get_generation(now, channel).filter(|_| !is_suspended)?;
+        let claim =
+            (lan.own.get_claim_mut(channel)).filter(|claim| claim.remaining_round_count > 0)?;
+        let key = self.channels.get_key(channel)?;
         let token = key.compute_claim_token(&encode_value(&(generation, claim.scope)));
-        (claim.token, claim.reply_link) = (token, None);
-        claim.round_count += 1;
-        lan.rounds.insert(
-            token,
-            Round {
-                channel,
-                position: claim.position,
-                generation,
-                probe_at: now + lan.config.min_wait,
-                expiry: now + lan.config.lifetime,
-            },
-        );
+        claim.token = token;
+        let round = Round {
+            channel,
+            position: claim.position,
+            generation,
+            expiry: now + lan.config.lifetime,
+        };
+        lan.rounds.insert(token, round);
         while lan
             .rounds
             .front()
@@ -471,13 +519,18 @@ impl Router {
         {
             lan.rounds.pop_front();
         }
-        lan.own.set_state(
-            now,
-            channel,
-            ClaimState::Sent,
-            Some(now + lan.config.answer_timeout),
-        );
-        lan.handle_signal(now, None, token, ClaimSignal::Claim);
+        lan.handle_signal(now, None, token, signal);
+        Some(())
+    }
+
+    /// Starts the timeout of a queued claim's next round.
+    fn begin_wait(&mut self, channel: ChannelId, state: ClaimState) {
+        if let Some(claim) = self.lan.own.get_claim_mut(channel) {
+            claim.remaining_round_count = claim.remaining_round_count.saturating_sub(1);
+            claim.started_at = self.now;
+        }
+        let deadline = self.now + self.lan.config.timeout / 3;
+        self.lan.own.set_state(channel, state, Some(deadline));
     }
 
     fn handle_own_signal(&mut self, token: Token, signal: ClaimSignal) {
@@ -501,19 +554,25 @@ impl Router {
             signal = signal.get_name(),
             "claim signal"
         );
-        // A queued claim cannot take the reply, so it must ask for the same generation again.
-        let is_queued = (self.lan.own.get_claim_mut(channel))
-            .is_some_and(|claim| claim.get_state() == ClaimState::Queued);
-        let is_served = matches!(signal, ClaimSignal::Reply(Some(_))) && !is_queued;
+        let is_served = matches!(signal, ClaimSignal::Reply(Some(_)));
         if is_served || signal == ClaimSignal::Grant {
             self.lan
                 .advance_generation(self.now, channel, generation.saturating_add(1));
         }
-        let claim = self
-            .lan
-            .own
-            .get_claim_mut(channel)
-            .filter(|claim| claim.token == token);
+        if let Some(claim) = self.lan.own.get_claim_mut(channel) {
+            let state = claim.get_state();
+            // A holder that has timed out may still be the first to deliver.
+            if is_served && matches!(state, ClaimState::Queued | ClaimState::Waiting) {
+                claim.token = token;
+            }
+            if claim.token == token
+                && state == ClaimState::Queued
+                && (is_served || signal == ClaimSignal::Busy)
+            {
+                self.begin_wait(channel, ClaimState::Waiting);
+            }
+        }
+        let claim = (self.lan.own.get_claim_mut(channel)).filter(|claim| claim.token == token);
         let state = claim.as_ref().map(|claim| claim.get_state());
         match (signal, claim) {
             (ClaimSignal::Request, Some(claim)) if state == Some(ClaimState::Granted) => {
@@ -533,10 +592,8 @@ impl Router {
     }
 
     fn handle_reply(&mut self, channel: ChannelId, token: Token, sealed: Option<Vec<u8>>) {
-        let deadline = self.now + self.lan.config.answer_timeout;
-        self.lan
-            .own
-            .set_state(self.now, channel, ClaimState::Waiting, Some(deadline));
+        let deadline = self.now + self.lan.config.timeout;
+        (self.lan.own).set_state(channel, ClaimState::Waiting, Some(deadline));
         self.push_claim_event(channel, ClaimEvent::Awaited(false));
         let key = self.channels.get_key(channel);
         let reply = key
@@ -546,103 +603,78 @@ impl Router {
             return self.end_round(channel, false);
         };
         self.lan.advance_generation(self.now, channel, generation);
-        if let Some(claim) = self.lan.own.get_claim_mut(channel) {
-            claim.reply_link = self.lan.table.get_holder(&token).flatten();
-        }
         self.push_claim_event(channel, ClaimEvent::Delivered(changes));
     }
 
     /// Continues or ends the wait for another holder.
     fn review_wait(&mut self, channel: ChannelId) {
         let (now, config) = (self.now, self.lan.config);
-        let holder_link = (self.lan.own.get_claim_mut(channel))
-            .and_then(|claim| self.lan.table.get_holder(&claim.token)?);
-        let wait_deadline = self
-            .lan
-            .own
-            .compute_wait_deadline(now, channel, holder_link);
-        let is_link_busy = self.lan.own.is_link_busy(now, channel);
         let Some(claim) = self.lan.own.get_claim_mut(channel) else {
             return;
         };
-        if now >= wait_deadline && !is_link_busy {
-            tracing::debug!(channel = channel.0, token = ?claim.token, state = ?claim.get_state(), "claim timed out");
-            // One of the phones that wait takes over.
-            if claim.scope.is_none()
-                && !claim.is_deferring
-                && !std::mem::replace(&mut claim.has_timed_out, true)
-                && let Some(round) = self.lan.rounds.get(&claim.token)
-            {
-                claim.round_count = 0;
-                self.lan
-                    .advance_generation(now, channel, round.generation.saturating_add(1));
-                return self.start_round(channel);
+        let (token, started_at) = (claim.token, claim.started_at);
+        let mut deadline = started_at + config.compute_timeout(claim.byte_count);
+        if now >= deadline {
+            tracing::debug!(channel = channel.0, ?token, state = ?claim.get_state(), "claim timed out");
+            // One of the phones that wait takes over. A timeout counts as two rounds.
+            let has_successor = claim.scope.is_none() && !claim.is_deferring;
+            claim.remaining_round_count = match has_successor {
+                true => claim.remaining_round_count.saturating_sub(1),
+                false => 0,
+            };
+            if let Some(generation) = self.lan.rounds.get(&token).map(|round| round.generation) {
+                (self.lan).advance_generation(now, channel, generation.saturating_add(1));
             }
-            return self.grant_claim(channel);
+            self.push_claim_event(channel, ClaimEvent::Awaited(false));
+            return self.lan.own.set_state(channel, ClaimState::Queued, None);
         }
-        let is_circuit = |claimant: &Claimant| matches!(claimant, Claimant::Circuit(_));
-        let circuit_deadline = claim.get_start_time() + config.answer_timeout;
-        let mut deadline = if now < wait_deadline {
-            wait_deadline.min(now + config.min_wait)
-        } else {
-            now + config.answer_timeout
-        };
-        if now < circuit_deadline && claim.claimants.iter().any(is_circuit) {
-            deadline = deadline.min(circuit_deadline);
-        } else if claim.claimants.iter().any(is_circuit) {
-            claim.is_deferring = true;
-            for claimant in Vec::from_iter(
-                claim
-                    .claimants
-                    .extract_if(.., |claimant| is_circuit(claimant)),
-            ) {
-                self.answer_claimant(channel, claimant, false);
-            }
-            self.set_deferred(now, channel, true);
+        let circuit_deadline = started_at + config.timeout / 3;
+        if now >= circuit_deadline {
+            self.decline_circuits(channel);
+        } else if claim.claimants.iter().any(Claimant::is_circuit) {
+            deadline = circuit_deadline;
         }
-        self.lan
-            .own
-            .set_state(now, channel, ClaimState::Waiting, Some(deadline));
-        self.probe_holder(channel);
+        let deadline = deadline.min(now + config.timeout);
+        (self.lan.own).set_state(channel, ClaimState::Waiting, Some(deadline));
+        if now >= started_at + config.timeout {
+            let probe = ClaimSignal::Probe(self.rng.random());
+            self.lan.handle_signal(now, None, token, probe);
+        }
     }
 
-    /// Sends a probe if one is due. The intervals grow with the wait.
-    fn probe_holder(&mut self, channel: ChannelId) {
-        let now = self.now;
-        if let Some(claim) = self.lan.own.get_claim_mut(channel)
-            && let Some(round) = self.lan.rounds.get_mut(&claim.token)
-            && round.probe_at <= now
-        {
-            round.probe_at = now + 2 * (now - claim.get_start_time());
-            let (token, probe) = (claim.token, ClaimSignal::Probe(self.rng.random()));
-            self.lan.handle_signal(now, None, token, probe);
+    /// A circuit must not wait, because it occupies a repair. The channel's repairs are deferred instead.
+    fn decline_circuits(&mut self, channel: ChannelId) {
+        let Some(claim) = self.lan.own.get_claim_mut(channel) else {
+            return;
+        };
+        let declined = Vec::from_iter(claim.claimants.extract_if(.., |other| other.is_circuit()));
+        claim.is_deferring |= !declined.is_empty();
+        for claimant in declined {
+            self.answer_claimant(channel, claimant, false);
+            self.set_deferred(self.now, channel, true);
         }
     }
 
     fn grant_claim(&mut self, channel: ChannelId) {
         self.push_claim_event(channel, ClaimEvent::Awaited(false));
-        let (now, timeout) = (self.now, self.lan.config.window_timeout);
+        let (now, lifetime) = (self.now, self.lan.config.lifetime);
         let is_paced = (self.lan.own.get_claim_mut(channel)).is_some_and(|claim| claim.is_paced);
-        let timeout = if is_paced {
-            timeout
-        } else {
-            self.lan.config.lifetime / 2
-        };
+        let timeout = lifetime / if is_paced { 12 } else { 2 };
         let claimants = (self.lan.own.get_claim_mut(channel))
             .map_or_else(Vec::new, |claim| claim.claimants.clone());
+        let claim = self.lan.own.get_claim_mut(channel);
+        let byte_count = claim.map_or(0, |claim| claim.count_credit_bytes());
+        self.consume_claim_credit(byte_count);
         if claimants.is_empty() {
             // The circuit that follows the deferral must not wait again.
             self.lan
                 .generations
-                .insert(channel, (None, now + self.lan.config.max_wait));
+                .insert(channel, (None, now + lifetime / 6));
             return self.end_claim(channel);
         }
         self.lan
             .own
-            .set_state(now, channel, ClaimState::Granted, Some(now + timeout));
-        let claim = self.lan.own.get_claim_mut(channel);
-        let byte_count = claim.map_or(0, |claim| claim.count_credit_bytes());
-        self.consume_claim_credit(byte_count);
+            .set_state(channel, ClaimState::Granted, Some(now + timeout));
         // The parent sends nothing to a port that defers.
         let claim = self.lan.own.get_claim_mut(channel);
         if claim.is_some_and(|claim| std::mem::take(&mut claim.is_deferring)) {
@@ -655,6 +687,7 @@ impl Router {
 
     /// The next round begins in a later step, when the claimants have seen what was imported.
     fn end_round(&mut self, channel: ChannelId, has_holder_data: bool) {
+        let is_metered = self.is_metered();
         if let Some(claim) = self
             .lan
             .own
@@ -664,27 +697,30 @@ impl Router {
             if has_holder_data {
                 self.lan.table.adopt_claim(&claim.token);
             }
-            // The relay answers the new state with `InStep` or with another offer. Unless it is
-            // congested, a needless claim costs less than that round trip.
-            let awaits_relay = has_holder_data
-                && claim.claimants == [Claimant::Offer]
-                && self.lan.own.is_congested(self.now);
+            // The relay answers the new state with `InStep` or with another offer. Without
+            // metering, a needless claim costs less than that round trip.
+            let awaits_relay =
+                has_holder_data && claim.claimants == [Claimant::Offer] && is_metered;
             let delay = if awaits_relay {
-                self.lan.config.min_wait
+                self.lan.config.timeout
             } else {
                 Duration::from_millis(1)
             };
             let deadline = self.now + delay;
             self.lan
                 .own
-                .set_state(self.now, channel, ClaimState::Delivered, Some(deadline));
+                .set_state(channel, ClaimState::Delivered, Some(deadline));
         }
     }
 
     fn end_claim(&mut self, channel: ChannelId) {
-        let Some(claim) = self.lan.own.remove_claim(self.now, channel) else {
+        let Some(claim) = self.lan.own.remove_claim(channel) else {
             return;
         };
+        if claim.get_state() == ClaimState::Granted {
+            let byte_count = self.count_fetched_bytes().saturating_add(claim.byte_count);
+            self.lan.fetched = (self.get_uplink_link(), byte_count);
+        }
         self.push_claim_event(channel, ClaimEvent::Awaited(false));
         if claim.is_deferring {
             self.set_deferred(self.now, channel, false);

@@ -35,6 +35,8 @@ pub(in crate::router) enum ClaimSignal {
     Reply(Option<Vec<u8>>),
     /// A nonce that travels toward the holder. If it returns, the directions form a cycle.
     Probe(u32),
+    /// Travels like a claim, but is never granted. `Busy` follows once there is a holder.
+    Watch,
 }
 
 impl ClaimSignal {
@@ -46,18 +48,35 @@ impl ClaimSignal {
             Self::Busy => "busy",
             Self::Request => "request",
             Self::Probe(_) => "probe",
+            Self::Watch => "watch",
             Self::Reply(Some(_)) => "reply",
             Self::Reply(None) => "failure",
         }
     }
 }
 
+/// How a phone learns the direction of the holder.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Answer {
+    /// It passes the grant to a waiter.
+    Grant,
+    /// The parent says so, and will send the reply.
+    Busy,
+    /// A new child says so.
+    Held,
+}
+
+#[derive(Default)]
 struct Entry {
     /// The direction of the holder; `None` until the parent has answered.
     holder: Option<Port>,
     /// Another direction in which a holder has been announced. It replaces one that fails.
     alternative: Option<LinkId>,
     waiters: Vec<Port>,
+    /// The ports that become waiters once there is a holder.
+    watchers: Vec<Port>,
+    /// Whether the present parent has got `Watch`.
+    is_watched: bool,
     /// Whether a `Reply` is due from the holder's direction.
     is_requested: bool,
     /// Whether this phone has passed on a grant. A second one could make the holder's direction a cycle.
@@ -71,6 +90,16 @@ struct Entry {
 }
 
 impl Entry {
+    fn set_holder(&mut self, holder: Port) {
+        self.holder = Some(holder);
+        for watcher in std::mem::take(&mut self.watchers) {
+            if !self.waiters.contains(&watcher) {
+                self.waiters.push(watcher);
+            }
+        }
+        self.waiters.retain(|waiter| *waiter != holder);
+    }
+
     fn accepts_grant(&self) -> bool {
         (self.holder)
             .is_none_or(|holder| holder.is_some() && self.is_requested && !self.has_granted)
@@ -82,6 +111,8 @@ pub(super) struct ClaimTable {
     /// In order of expiry.
     entries: LinkedHashMap<Token, Entry>,
     parent: Option<LinkId>,
+    /// Whether watches are held back, because the parent has just changed.
+    is_parent_new: bool,
     output: VecDeque<(Port, Token, ClaimSignal)>,
 }
 
@@ -121,8 +152,24 @@ impl ClaimTable {
         signal: ClaimSignal,
         expiry: Instant,
     ) {
-        let holder = self.entries.get(&token).map(|entry| entry.holder);
+        // An entry that only has watchers counts as absent.
+        let holder = (self.entries.get(&token))
+            .filter(|entry| entry.holder.is_some() || !entry.waiters.is_empty())
+            .map(|entry| entry.holder);
         match (signal, holder) {
+            (ClaimSignal::Watch, Some(Some(holder))) if holder != source => {
+                self.handle_signal(source, token, ClaimSignal::Claim, expiry)
+            }
+            (ClaimSignal::Watch, None | Some(None)) => {
+                let entry = (self.entries.entry(token)).or_insert_with(|| Entry {
+                    expiry,
+                    ..Entry::default()
+                });
+                if !entry.watchers.contains(&source) {
+                    entry.watchers.push(source);
+                }
+                self.forward_watch(token);
+            }
             (ClaimSignal::Probe(nonce), _) if self.is_waiter(&token, source) => {
                 self.forward_probe(token, nonce)
             }
@@ -143,20 +190,10 @@ impl ClaimTable {
             // The holder's direction has lost the claim, so it gets it again.
             (ClaimSignal::Claim, Some(Some(_))) => {
                 self.add_waiter(token, source);
-                self.answer_claims(token, source, true);
+                self.answer_claims(token, source, Answer::Grant);
             }
             (ClaimSignal::Claim, None) => {
-                let entry = Entry {
-                    holder: None,
-                    waiters: vec![source],
-                    alternative: None,
-                    is_requested: false,
-                    has_granted: false,
-                    announced_links: Vec::new(),
-                    probe_nonces: Vec::new(),
-                    expiry,
-                };
-                self.entries.insert(token, entry);
+                self.renew_entry(token, expiry).waiters.push(source);
                 self.forward_claim(token);
             }
             // The sender waits for a request that this phone has lost.
@@ -168,17 +205,8 @@ impl ClaimTable {
                     .push_back((source, token, ClaimSignal::Reply(None)))
             }
             (ClaimSignal::Held, None) => {
-                let entry = Entry {
-                    holder: Some(source),
-                    waiters: Vec::new(),
-                    alternative: None,
-                    is_requested: false,
-                    has_granted: false,
-                    announced_links: Vec::new(),
-                    probe_nonces: Vec::new(),
-                    expiry,
-                };
-                self.entries.insert(token, entry);
+                self.renew_entry(token, expiry);
+                self.answer_claims(token, source, Answer::Held);
                 self.announce_holder(token, source);
             }
             (ClaimSignal::Held, Some(Some(holder))) if holder != source => {
@@ -191,12 +219,12 @@ impl ClaimTable {
             (ClaimSignal::Grant, Some(_)) if self.entries[&token].accepts_grant() => {
                 self.grant_claim(token)
             }
-            (ClaimSignal::Busy, Some(None)) if source == self.parent => {
-                self.answer_claims(token, source, false)
+            (ClaimSignal::Busy, None | Some(None)) if source == self.parent => {
+                self.answer_claims(token, source, Answer::Busy)
             }
             // A reply has a lower priority than `Busy`, but may still arrive first.
-            (ClaimSignal::Reply(sealed), Some(holder))
-                if holder.unwrap_or(self.parent) == source =>
+            (ClaimSignal::Reply(sealed), holder)
+                if holder.flatten().unwrap_or(self.parent) == source =>
             {
                 self.forward_reply(token, source, sealed)
             }
@@ -205,23 +233,62 @@ impl ClaimTable {
     }
 
     /// Tells a new parent of the holders and the unanswered claims. A village that returns over some seconds
-    /// begins as many small trees.
-    pub(super) fn set_parent(&mut self, parent: Option<LinkId>) {
-        if std::mem::replace(&mut self.parent, parent) != parent {
-            for (token, holder) in Vec::from_iter(
-                self.entries
-                    .iter()
-                    .map(|(token, entry)| (*token, entry.holder)),
-            ) {
+    /// begins as many small trees. Returns whether the parent has changed.
+    pub(super) fn set_parent(&mut self, parent: Option<LinkId>) -> bool {
+        let has_changed = std::mem::replace(&mut self.parent, parent) != parent;
+        if has_changed {
+            self.is_parent_new = true;
+            let states = self.entries.iter_mut().map(|(token, entry)| {
+                entry.is_watched = false;
+                (*token, entry.holder, entry.waiters.is_empty())
+            });
+            for (token, holder, is_unclaimed) in Vec::from_iter(states) {
                 match holder {
                     Some(holder) => self.announce_holder(token, holder),
+                    None if is_unclaimed => {}
                     None => self.forward_claim(token),
                 }
             }
         }
+        has_changed
+    }
+
+    /// Sends the watches that a change of parent has held back. There are too many to follow each change.
+    pub(super) fn confirm_parent(&mut self) {
+        self.is_parent_new = false;
+        for token in Vec::from_iter(self.entries.keys().copied()) {
+            self.forward_watch(token);
+        }
+    }
+
+    /// Ends the watches of a neighbour that is no longer a child.
+    pub(super) fn remove_watcher(&mut self, link: LinkId) {
+        for entry in self.entries.values_mut() {
+            entry.watchers.retain(|watcher| *watcher != Some(link));
+        }
+    }
+
+    fn forward_watch(&mut self, token: Token) {
+        if let Some(entry) = self.entries.get_mut(&token)
+            && self.parent.is_some()
+            && !(self.is_parent_new || entry.watchers.is_empty())
+            && !std::mem::replace(&mut entry.is_watched, true)
+        {
+            self.output
+                .push_back((self.parent, token, ClaimSignal::Watch));
+        }
+    }
+
+    /// Returns the entry of a token that gets its first claim or holder.
+    fn renew_entry(&mut self, token: Token, expiry: Instant) -> &mut Entry {
+        let entry = self.entries.remove(&token).unwrap_or_default();
+        self.entries
+            .entry(token)
+            .or_insert(Entry { expiry, ..entry })
     }
 
     pub(super) fn remove_link(&mut self, link: LinkId) {
+        self.remove_watcher(link);
         for entry in self.entries.values_mut() {
             entry.waiters.retain(|waiter| *waiter != Some(link));
             entry
@@ -293,18 +360,19 @@ impl ClaimTable {
             .get(&token)
             .and_then(|entry| entry.waiters.first())
         {
-            Some(first) => self.answer_claims(token, *first, true),
+            Some(first) => self.answer_claims(token, *first, Answer::Grant),
             None => drop(self.entries.remove(&token)),
         }
     }
 
-    /// Records the direction of the holder, which is a waiter with `is_granted` and the parent otherwise.
-    fn answer_claims(&mut self, token: Token, holder: Port, is_granted: bool) {
+    /// Records the direction of the holder, and tells the ports that wait.
+    fn answer_claims(&mut self, token: Token, holder: Port, answer: Answer) {
         let Some(entry) = self.entries.get_mut(&token) else {
             return;
         };
-        entry.waiters.retain(|waiter| *waiter != holder);
-        (entry.holder, entry.is_requested) = (Some(holder), !is_granted);
+        let is_granted = answer == Answer::Grant;
+        entry.set_holder(holder);
+        entry.is_requested = answer == Answer::Busy;
         entry.has_granted |= is_granted;
         self.output
             .extend(is_granted.then_some((holder, token, ClaimSignal::Grant)));
@@ -330,7 +398,8 @@ impl ClaimTable {
         let Some(entry) = self.entries.get_mut(&token) else {
             return;
         };
-        (entry.holder, entry.is_requested) = (Some(source), false);
+        entry.set_holder(source);
+        entry.is_requested = false;
         entry.probe_nonces = Vec::new();
         if let Some(link) = entry.alternative.take_if(|_| sealed.is_none())
             && !entry.waiters.contains(&Some(link))
@@ -338,7 +407,7 @@ impl ClaimTable {
             entry.holder = Some(Some(link));
             return self.request_reply(token);
         }
-        let waiters = entry.waiters.drain(..).filter(|waiter| *waiter != source);
+        let waiters = entry.waiters.drain(..);
         self.output
             .extend(waiters.map(|waiter| (waiter, token, ClaimSignal::Reply(sealed.clone()))));
         if sealed.is_none() {

@@ -12,6 +12,8 @@ use super::tree::{LanRoute, LanTree};
 use crate::LinkId;
 
 const PHONE_COUNT: u64 = 12;
+/// With this seed and later ones, phones also watch.
+const FIRST_WATCHING_SEED: u64 = 1 << 20;
 const TOKEN: Token = [0; 8];
 
 enum Message {
@@ -43,7 +45,9 @@ impl Village {
             Message::Claim(signal) => table.handle_signal(link, TOKEN, signal, now),
             Message::Route(_) | Message::Close => {
                 if let Message::Route(route) = message {
-                    tree.set_route(link.unwrap(), route);
+                    if tree.set_route(link.unwrap(), route) {
+                        table.remove_watcher(link.unwrap());
+                    }
                 } else {
                     tree.remove_link(link.unwrap());
                     table.remove_link(link.unwrap());
@@ -51,7 +55,9 @@ impl Village {
                 for (link, route) in tree.update_routes(now, true) {
                     send_message(link, Message::Route(route));
                 }
-                table.set_parent(tree.get_parent());
+                if table.set_parent(tree.get_parent()) {
+                    table.confirm_parent();
+                }
             }
         }
         while let Some((port, _, signal)) = table.poll_output() {
@@ -107,6 +113,10 @@ fn is_stalled(seed: u64, closes_links: bool) -> bool {
                 (sender.min(receiver), sender.max(receiver)) != (left, right)
             });
         }
+        if seed >= FIRST_WATCHING_SEED {
+            let watcher = rng.random_range(0..PHONE_COUNT);
+            village.handle_message(watcher, None, Message::Claim(ClaimSignal::Watch));
+        }
         if rng.random_bool(0.4) && claimants.insert(claimant) {
             village.waiting.insert(claimant);
             village.handle_message(claimant, None, Message::Claim(ClaimSignal::Claim));
@@ -142,4 +152,13 @@ fn every_claim_is_answered_while_the_tree_forms() {
 #[test]
 fn probes_end_the_cycles_that_closing_links_leave() {
     assert_eq!((0..10_000).find(|seed| is_stalled(*seed, true)), None);
+}
+
+#[test]
+fn watches_leave_no_claim_unanswered() {
+    let mut seeds = FIRST_WATCHING_SEED..FIRST_WATCHING_SEED + 10_000;
+    assert_eq!(
+        seeds.find(|seed| is_stalled(*seed, seed / 16 % 2 == 0)),
+        None
+    );
 }

@@ -60,9 +60,10 @@ impl LanTree {
         self.parent
     }
 
-    /// Adds the link if it is new.
-    pub(super) fn set_route(&mut self, link: LinkId, route: Option<LanRoute>) {
-        self.edges.entry(link).or_default().received = route;
+    /// Adds the link if it is new. Returns whether the neighbour has ceased to be a child.
+    pub(super) fn set_route(&mut self, link: LinkId, route: Option<LanRoute>) -> bool {
+        let received = &mut self.edges.entry(link).or_default().received;
+        std::mem::replace(received, route).is_none() && route.is_some()
     }
 
     pub(super) fn remove_link(&mut self, link: LinkId) {

@@ -10,56 +10,47 @@ use crate::{CircuitId, LinkId};
 /// The tuning values of claims.
 #[derive(Debug, Clone, Copy)]
 pub struct ClaimConfig {
-    /// The bounds of the expected bytes of a phone's unanswered and granted claims.
-    pub min_window_bytes: usize,
-    /// The first window. It is small, because the first claims of a returning village precede its tree.
+    /// The limit on the expected bytes of a phone's unanswered and granted claims. It is small, so that
+    /// phones divide the work by the speed of their links.
+    pub window_bytes: usize,
+    /// The window with a new parent, which may be about to meter. Each finished fetch adds its size.
     pub initial_window_bytes: usize,
-    /// See `min_window_bytes`.
-    pub max_window_bytes: usize,
-    /// The window grows after a faster fetch and shrinks after a slower one.
-    pub target_fetch_duration: Duration,
-    /// How long a claim without an answer stays in the window, and how long a circuit waits for a claim.
-    pub answer_timeout: Duration,
-    /// The bounds of the time for which a phone waits for other holders.
-    pub min_wait: Duration,
-    /// See `min_wait`. The wait continues while the phone's own fetches occupy its link.
-    pub max_wait: Duration,
-    /// The wait grows in proportion if the phone's own fetches take longer than this.
-    pub idle_fetch_duration: Duration,
-    /// How long a granted claim stays in the window.
-    pub window_timeout: Duration,
+    /// The limit without a LAN link and with an idle relay.
+    pub sole_window_bytes: usize,
+    /// An urgent claim of up to this size needs neither the window nor credit.
+    pub max_unpaced_bytes: usize,
+    /// How long a phone waits for a holder, in addition to the transfer at `min_bytes_per_second`.
+    pub timeout: Duration,
     /// The rate that is expected of a holder.
     pub min_bytes_per_second: u64,
-    /// How long a phone with a congested relay waits after the last delivery from the holder's direction.
-    pub congested_wait: Duration,
-    /// The rate that is expected of a holder while the relay is congested.
-    pub congested_bytes_per_second: u64,
+    /// A larger transfer gets no more time.
+    pub max_timed_bytes: usize,
     /// After this many holders, a phone that still lacks data fetches for itself.
-    pub max_round_count: usize,
+    pub max_round_count: u8,
     /// How long a holder can be found. A fetch may take half of it.
     pub lifetime: Duration,
-    /// How long a phone waits for no holder after a group's key has changed.
-    pub suspension_duration: Duration,
+}
+
+impl ClaimConfig {
+    /// Returns how long a holder may take for `byte_count` bytes.
+    pub fn compute_timeout(&self, byte_count: usize) -> Duration {
+        let byte_count = byte_count.min(self.max_timed_bytes) as u64;
+        self.timeout + Duration::from_millis(byte_count * 1000 / self.min_bytes_per_second.max(1))
+    }
 }
 
 impl Default for ClaimConfig {
     fn default() -> Self {
         Self {
-            min_window_bytes: 4 * 1024,
+            window_bytes: 32 * 1024,
             initial_window_bytes: 8 * 1024,
-            max_window_bytes: 64 * 1024,
-            target_fetch_duration: Duration::from_millis(1_500),
-            answer_timeout: Duration::from_secs(1),
-            min_wait: Duration::from_secs(3),
-            max_wait: Duration::from_secs(30),
-            idle_fetch_duration: Duration::from_millis(400),
-            window_timeout: Duration::from_secs(15),
+            sole_window_bytes: 256 * 1024,
+            max_unpaced_bytes: 4 * 1024,
+            timeout: Duration::from_secs(3),
             min_bytes_per_second: 32 * 1024,
-            congested_wait: Duration::from_secs(20),
-            congested_bytes_per_second: 8 * 1024,
+            max_timed_bytes: 700 * 1024,
             max_round_count: 4,
             lifetime: Duration::from_secs(180),
-            suspension_duration: Duration::from_secs(60),
         }
     }
 }
@@ -73,6 +64,12 @@ pub enum Claimant {
     Circuit(CircuitId),
     /// A forwarder's offer of a backlog.
     Offer,
+}
+
+impl Claimant {
+    pub(super) fn is_circuit(&self) -> bool {
+        matches!(self, Self::Circuit(_))
+    }
 }
 
 /// The arguments of [`Router::request_claim`](crate::router::Router::request_claim).

@@ -5,11 +5,12 @@ use std::time::Duration;
 use rand::{RngExt, SeedableRng};
 use shardfeed_core::{SeededRng, UserId};
 
+use super::credit::{STEADY_BYTES, set_pending_bytes};
 use super::network::{Network, NodeIndex};
 use super::node::{Behaviour, GroupIndex};
 use super::seconds;
 use crate::CircuitId;
-use crate::router::{ClaimConfig, ClaimRequest, Claimant};
+use crate::router::{ClaimConfig, ClaimRequest, Claimant, DemandClass};
 
 const STEP: Duration = Duration::from_millis(500);
 
@@ -28,6 +29,21 @@ fn create_chain(seed: u64) -> (Network, Vec<NodeIndex>) {
         });
     }
     network.run_for(seconds(10));
+    (network, phones)
+}
+
+/// Returns the same chain with each phone's relay as its parent. The relays are linked, but drop reports.
+fn create_relayed_chain(seed: u64) -> (Network, Vec<NodeIndex>) {
+    let (mut network, phones) = create_chain(seed);
+    for &phone in &phones {
+        network.nodes[phone - 1].router.set_forwarding_limit(None);
+        network.probe_responders.insert(phone - 1);
+        if phone != phones[0] {
+            network.connect_nodes(phone - 1, phones[0] - 1);
+        }
+    }
+    network.run_for(seconds(20));
+    assert!((phones.iter()).all(|phone| network.get_parent(*phone) == Some(phone - 1)));
     (network, phones)
 }
 
@@ -195,19 +211,19 @@ fn a_holder_that_gives_up_or_leaves_is_replaced_at_once() {
 }
 
 #[test]
-fn a_stalling_holder_delays_a_phone_with_an_idle_link_by_the_least_wait() {
+fn a_stalling_holder_delays_a_phone_by_one_timeout() {
     let (mut network, phones) = create_waiting_chain(1, Claimant::Offer);
     network.nodes[phones[0]].behaviour = Behaviour::Stalling;
-    network.run_for(ClaimConfig::default().min_wait);
+    network.run_for(ClaimConfig::default().timeout);
     assert_eq!(list_answers(&network, phones[4]), [true]);
 }
 
 #[test]
 fn a_circuit_does_not_wait_long_and_the_next_one_does_not_wait_again() {
     let (mut network, phones) = create_waiting_chain(1, Claimant::Circuit(CircuitId(1)));
-    network.run_for(ClaimConfig::default().answer_timeout);
+    network.run_for(seconds(1));
     assert_eq!(list_answers(&network, phones[4]), [false]);
-    network.run_for(ClaimConfig::default().min_wait);
+    network.run_for(ClaimConfig::default().timeout);
     request_claim(&mut network, phones[4], 0, Claimant::Circuit(CircuitId(2)));
     network.run_for(Duration::ZERO);
     assert_eq!(list_answers(&network, phones[4]), [false, true]);
@@ -240,11 +256,10 @@ fn a_phone_holds_no_more_claims_than_its_window() {
 }
 
 #[test]
-fn a_join_passes_an_expedited_claim_that_waits_for_the_window() {
-    let (mut network, phones) = create_chain(1);
+fn a_join_passes_urgent_claims_that_wait_for_credit_and_the_window() {
+    let (mut network, phones) = create_relayed_chain(1);
     let (phone, relay) = (phones[0], phones[0] - 1);
-    (network.nodes[relay].router).set_waiting_link_count(network.now, 1000);
-    network.run_for(seconds(2));
+    run_metered(&mut network, relay, seconds(2));
     for group in 0..3 {
         let node = &mut network.nodes[phone];
         let channel = node.add_entries(network.now, group, &[]);
@@ -256,118 +271,109 @@ fn a_join_passes_an_expedited_claim_that_waits_for_the_window() {
         };
         node.router.set_urgent(network.now, channel, group == 2);
         node.router.request_claim(network.now, channel, request);
-        node.router.expedite_claim(channel);
+        node.router.set_claim_class(channel, DemandClass::Urgent);
     }
-    network.run_for(seconds(1));
+    run_metered(&mut network, relay, seconds(1));
     let node = &network.nodes[phone];
     assert_eq!(
         node.claim_answers,
-        [0, 2].map(|group| (node.channels[&group], true))
+        [2, 0].map(|group| (node.channels[&group], true))
     );
 }
 
-/// Returns a chain whose phone 4 has a congested relay. It waits for phone 0, which holds a claim of
-/// `byte_count` bytes for each of `group_count` groups and fetches nothing by itself.
-fn create_congested_chain(group_count: GroupIndex, byte_count: usize) -> (Network, Vec<NodeIndex>) {
-    let (mut network, phones) = create_chain(1);
-    let relay = phones[4] - 1;
-    (network.nodes[relay].router).set_waiting_link_count(network.now, 1000);
-    for index in [0, 4] {
-        network.run_for(seconds(5));
-        for group in 0..group_count {
-            network.add_entries(phones[index], group, &[]);
-            request_sized_claim(
-                &mut network,
-                phones[index],
-                group,
-                Claimant::Offer,
-                byte_count,
-            );
-        }
+/// Runs the network while `relay` meters its phone, and grants one request a second.
+fn run_metered(network: &mut Network, relay: NodeIndex, duration: Duration) {
+    for _ in 0..duration.div_duration_f32(STEP) as u32 {
+        set_pending_bytes(network, relay, STEADY_BYTES);
+        network.run_for(STEP);
     }
-    (network, phones)
+}
+
+/// Runs the network while the relay of `phone` grants nothing.
+fn run_without_credit(network: &mut Network, phone: NodeIndex, duration: Duration) {
+    set_pending_bytes(network, phone - 1, 1 << 20);
+    network.run_for(duration);
 }
 
 #[test]
-fn a_phone_waits_for_a_slow_holder_only_while_its_relay_is_congested() {
-    for (byte_count, wait_seconds) in [(4_096, 20), (400_000, 55)] {
-        let (mut network, phones) = create_congested_chain(1, byte_count);
-        network.run_for(seconds(wait_seconds));
+fn a_phone_without_credit_gets_what_a_later_holder_fetches() {
+    for seed in 0..10 {
+        let (mut network, phones) = create_relayed_chain(seed);
+        run_without_credit(&mut network, phones[4], STEP);
+        request_claim(&mut network, phones[4], 0, Claimant::Offer);
+        run_without_credit(&mut network, phones[4], seconds(30));
+        request_claim(&mut network, phones[0], 0, Claimant::Offer);
+        network.run_for(STEP);
+        assert_eq!(list_answers(&network, phones[0]), [true], "seed {seed}");
+        network.add_entries(phones[0], 0, &[1]);
+        network.run_for(STEP);
+        assert_eq!(network.count_entries(phones[4]), 1, "seed {seed}");
         assert_eq!(list_answers(&network, phones[4]), [false; 0]);
-        (network.nodes[phones[4] - 1].router).set_waiting_link_count(network.now, 0);
+    }
+}
+
+#[test]
+fn a_phone_without_credit_finds_the_holder_of_a_tree_that_joins_later() {
+    for seed in 0..10 {
+        let (mut network, phones) = create_relayed_chain(seed);
+        run_without_credit(&mut network, phones[4], STEP);
+        request_claim(&mut network, phones[4], 0, Claimant::Offer);
+        let holder = network.add_member(&[], &[]);
+        request_claim(&mut network, holder, 0, Claimant::Offer);
+        network.run_for(STEP);
+        network.add_entries(holder, 0, &[1]);
+        network.connect_nodes(holder, phones[0] - 1);
+        network.connect_nodes(holder, phones[1]);
+        network.run_for(seconds(4));
+        assert_eq!(network.count_entries(phones[4]), 1, "seed {seed}");
+        assert_eq!(network.count_circuits(), 0);
+    }
+}
+
+#[test]
+fn a_slow_holder_causes_no_second_fetch_while_the_relay_grants_nothing() {
+    for (byte_count, wait_seconds) in [(4_096, 20), (400_000, 55)] {
+        let (mut network, phones) = create_relayed_chain(1);
+        run_without_credit(&mut network, phones[4], STEP);
+        for index in [0, 4] {
+            request_sized_claim(&mut network, phones[index], 0, Claimant::Offer, byte_count);
+            network.run_for(STEP);
+        }
+        network.run_for(seconds(wait_seconds));
+        network.add_entries(phones[0], 0, &[1]);
+        network.run_for(STEP);
+        assert_eq!(network.count_entries(phones[4]), 1);
+        set_pending_bytes(&mut network, phones[4] - 1, 0);
         network.run_for(seconds(10));
+        assert_eq!(list_answers(&network, phones[4]), [false; 0]);
+    }
+}
+
+#[test]
+fn stalling_holders_delay_a_metered_phone_by_at_most_two_timeouts() {
+    for (byte_count, max_seconds) in [(4_096, 9), (400_000, 33), (1 << 30, 53)] {
+        let (mut network, phones) = create_relayed_chain(1);
+        let relay = phones[4] - 1;
+        // Phone 2 times out first, and so holds the second generation.
+        for index in [0, 2, 4] {
+            run_metered(&mut network, relay, STEP);
+            request_sized_claim(&mut network, phones[index], 0, Claimant::Offer, byte_count);
+        }
+        for index in [0, 2] {
+            network.nodes[phones[index]].behaviour = Behaviour::Stalling;
+        }
+        run_metered(&mut network, relay, seconds(max_seconds / 2));
+        assert_eq!(list_answers(&network, phones[4]), [false; 0]);
+        run_metered(&mut network, relay, seconds(max_seconds.div_ceil(2)));
         assert_eq!(list_answers(&network, phones[4]), [true]);
     }
-}
-
-#[test]
-fn a_phone_waits_under_congestion_while_the_holder_delivers_other_groups() {
-    let (mut network, phones) = create_congested_chain(5, 1_000);
-    for group in 0..5 {
-        network.run_for(seconds(15));
-        network.add_entries(phones[0], group, &[1]);
-    }
-    network.run_for(STEP);
-    assert!((0..5).all(|group| network.nodes[phones[4]].get_entries(group).unwrap().len() == 1));
-    assert_eq!(list_answers(&network, phones[4]), [false; 0]);
-}
-
-#[test]
-fn a_holder_that_delivers_nothing_delays_a_phone_by_under_45_s_under_congestion() {
-    for takes_over in [false, true] {
-        let (mut network, phones) = create_congested_chain(1, 4_096);
-        network.nodes[phones[0]].behaviour = Behaviour::Stalling;
-        if takes_over {
-            // A second stalling phone times out first, and so holds the next generation.
-            network.nodes[phones[2]].behaviour = Behaviour::Stalling;
-            request_claim(&mut network, phones[2], 0, Claimant::Offer);
-        }
-        network.run_for(seconds(22));
-        assert_eq!(list_answers(&network, phones[4]).is_empty(), takes_over);
-        network.run_for(seconds(22));
-        assert_eq!(list_answers(&network, phones[4]), [true]);
-    }
-}
-
-#[test]
-#[should_panic(expected = "the phone still waits for the stalling holder")]
-fn a_holder_that_delivers_nothing_delays_a_large_claim_by_under_60_s_under_congestion() {
-    let (mut network, phones) = create_congested_chain(1, 400_000);
-    network.nodes[phones[0]].behaviour = Behaviour::Stalling;
-    network.run_for(seconds(60));
-    assert_eq!(
-        list_answers(&network, phones[4]),
-        [true],
-        "the phone still waits for the stalling holder"
-    );
-}
-
-#[test]
-fn deliveries_from_another_neighbour_do_not_extend_the_wait_for_a_stalling_holder() {
-    let (mut network, phones) = create_congested_chain(1, 4_096);
-    let relay = network.add_relay(&[]);
-    network.nodes[relay].router.set_forwarding_limit(Some(0));
-    let neighbour = network.add_phone(&[relay, phones[4]]);
-    for group in 1..5 {
-        for node in [neighbour, phones[4]] {
-            network.run_for(seconds(2));
-            network.add_entries(node, group, &[]);
-            request_claim(&mut network, node, group, Claimant::Offer);
-        }
-        network.run_for(seconds(2));
-        network.add_entries(neighbour, group, &[1]);
-    }
-    network.run_for(STEP);
-    let node = &network.nodes[phones[4]];
-    assert!((1..5).all(|group| node.get_entries(group).unwrap().len() == 1));
-    assert_eq!(node.claim_answers, [(node.channels[&0], true)]);
 }
 
 #[test]
 fn one_of_the_waiting_phones_takes_over_from_a_stalling_holder() {
     let (mut network, phones) = create_waiting_chain(1, Claimant::Offer);
     request_claim(&mut network, phones[2], 0, Claimant::Offer);
-    network.run_for(ClaimConfig::default().min_wait + seconds(1));
+    network.run_for(ClaimConfig::default().timeout + seconds(1));
     assert_eq!(
         [2, 4].map(|index| list_answers(&network, phones[index])),
         [vec![], vec![true]]
@@ -376,7 +382,7 @@ fn one_of_the_waiting_phones_takes_over_from_a_stalling_holder() {
 
 #[test]
 fn a_suspended_channel_waits_for_no_holder_until_the_suspension_ends() {
-    let duration = ClaimConfig::default().suspension_duration;
+    let duration = seconds(60);
     for (delay, expected_answers) in [(duration - seconds(5), vec![true]), (duration, vec![])] {
         let (mut network, phones) = create_chain(1);
         let node = &mut network.nodes[phones[4]];
@@ -391,13 +397,14 @@ fn a_suspended_channel_waits_for_no_holder_until_the_suspension_ends() {
 }
 
 #[test]
-fn a_suspended_channel_waits_for_its_holder_while_the_relay_is_congested() {
-    let (mut network, phones) = create_congested_chain(0, 0);
+fn a_suspended_channel_waits_for_its_holder_while_the_relay_meters() {
+    let (mut network, phones) = create_relayed_chain(1);
+    run_metered(&mut network, phones[4] - 1, STEP);
     let node = &mut network.nodes[phones[4]];
     node.router.suspend_claims(network.now, node.channels[&0]);
     for index in [0, 4] {
         request_claim(&mut network, phones[index], 0, Claimant::Offer);
-        network.run_for(STEP);
+        run_metered(&mut network, phones[4] - 1, 2 * STEP);
     }
     assert_eq!(list_answers(&network, phones[4]), [false; 0]);
 }
@@ -420,4 +427,20 @@ fn a_remote_direct_link_joins_no_claim_tree() {
         // In the tree, `member` waits for the holder.
         assert_eq!(list_answers(&network, member), expected_answers);
     }
+}
+
+#[test]
+fn held_claims_wait_for_the_lan_unless_they_are_urgent() {
+    let mut network = Network::new(1);
+    let phone = network.add_member(&[], &[]);
+    let urgent = network.nodes[phone].add_entries(network.now, 1, &[]);
+    (network.nodes[phone].router).hold_claims(network.now + seconds(2));
+    for group in 0..2 {
+        request_claim(&mut network, phone, group, Claimant::Offer);
+    }
+    (network.nodes[phone].router).set_claim_class(urgent, DemandClass::Urgent);
+    network.run_for(seconds(1));
+    assert_eq!(network.nodes[phone].claim_answers, [(urgent, true)]);
+    network.run_for(seconds(1));
+    assert_eq!(list_answers(&network, phone), [true, true]);
 }
