@@ -8,7 +8,6 @@
 mod channel;
 mod circuit;
 mod config;
-mod congestion;
 mod credit;
 mod fill_budget;
 mod fragments;
@@ -103,7 +102,6 @@ pub struct Router {
     reassembler: fragments::Reassembler,
     meter: ForwardingMeter,
     access_bytes: BytesByCause,
-    congestion: congestion::Congestion,
     /// By [`Direction`].
     credits: [credit::Credit; 2],
     /// When each link must have answered a request. It may have done so.
@@ -139,7 +137,6 @@ impl Router {
             reassembler: Default::default(),
             meter: ForwardingMeter::default(),
             access_bytes: BytesByCause::default(),
-            congestion: Default::default(),
             credits: [Direction::Down, Direction::Up]
                 .map(|direction| credit::Credit::new(direction, config.is_relay)),
             answer_deadlines: BTreeSet::new(),
@@ -271,7 +268,6 @@ impl Router {
         self.now = now;
         self.announce_forwarding();
         self.update_tree();
-        self.update_congestion();
         if self.is_due(self.tunnel.poll_timeout()) {
             self.open_tunnel();
         }
@@ -295,7 +291,6 @@ impl Router {
             self.circuits.poll_timeout(),
             self.unmatched.first().map(|_| self.now),
             self.answer_deadlines.first().map(|(deadline, _)| *deadline),
-            self.congestion.poll_timeout(),
             self.credits[0].poll_timeout(),
             self.credits[1].poll_timeout(),
             self.lan.poll_timeout(),

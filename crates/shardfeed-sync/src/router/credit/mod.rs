@@ -19,7 +19,7 @@ use self::pacer::GrantPacer;
 use self::queue::DemandQueue;
 use super::outbox::Outbox;
 use super::wire::Frame;
-use super::{Router, RouterEvent};
+use super::{RepairConfig, Router, RouterEvent};
 use crate::LinkId;
 use crate::link::UplinkLoad;
 
@@ -258,6 +258,29 @@ impl Router {
         }
     }
 
+    /// Takes the number of links that wait for a relay's uplink or processor.
+    pub fn set_waiting_link_count(&mut self, now: Instant, link_count: usize) {
+        if let Some(pacer) = &mut self.credits[Direction::Down as usize].pacer {
+            pacer.set_busy(now, link_count >= self.config.repair.congested_link_count);
+        }
+    }
+
+    /// Whether this node is a relay that meters. Updates and answers are then late.
+    pub(super) fn is_congested(&self) -> bool {
+        self.config.is_relay && self.is_metered()
+    }
+
+    pub(super) fn get_repair_config(&self) -> RepairConfig {
+        let mut config = self.config.repair;
+        if self.is_congested() {
+            config.divergence_timeout += config.congestion_extension;
+            config.max_unoffered_bytes = 0;
+            config.stall_timeout += config.congestion_extension;
+            config.max_stall_extension += config.congestion_extension;
+        }
+        config
+    }
+
     /// Sets the file bytes of `class` that wait for credit on `link`. [`RouterEvent::CreditGranted`] follows.
     pub fn set_file_demand(
         &mut self,
@@ -412,6 +435,9 @@ impl Router {
             if std::mem::replace(&mut credit.is_metered, is_metered) != is_metered {
                 if !is_metered {
                     (credit.queue, credit.own_request) = Default::default();
+                    if self.config.is_relay {
+                        self.channels.advance_evaluations(now);
+                    }
                 }
                 for (link, _) in (self.neighbours.iter()).filter(|(_, other)| !other.is_relay()) {
                     credit.send_signal(&mut self.outbox, *link, CreditSignal::Metered(is_metered));

@@ -25,6 +25,8 @@ const TARGET_LOAD_FACTOR: f64 = 1.25;
 const BUDGET_GAIN: f64 = 1.0;
 /// Metering begins at a load of this many uplink windows.
 const OVERLOAD_WINDOW_COUNT: u64 = 2;
+/// It also begins once many links have waited for this long, which covers the relay's processor and store.
+const MAX_BUSY_DURATION: Duration = Duration::from_millis(1500);
 /// It ends after this time without overload and without a request that had to wait.
 const METERING_HOLD: Duration = Duration::from_secs(2);
 
@@ -37,6 +39,8 @@ pub(super) struct GrantPacer {
     /// When each recent grant stops counting, and its size.
     recent_grants: VecDeque<(Instant, u64)>,
     recent_bytes: u64,
+    /// When the links that wait amount to an overload.
+    overloaded_at: Option<Instant>,
     metered_until: Option<Instant>,
 }
 
@@ -49,6 +53,7 @@ impl GrantPacer {
             is_limited: false,
             recent_grants: VecDeque::new(),
             recent_bytes: 0,
+            overloaded_at: None,
             metered_until: None,
         }
     }
@@ -63,7 +68,10 @@ impl GrantPacer {
                 (self.budget_factor + change).clamp(MIN_BUDGET_FACTOR, MAX_BUDGET_FACTOR);
         }
         self.load = load;
-        if self.is_limited || load.pending_bytes > OVERLOAD_WINDOW_COUNT * load.window_bytes {
+        if self.is_limited
+            || self.overloaded_at.is_some_and(|time| time <= now)
+            || load.pending_bytes > OVERLOAD_WINDOW_COUNT * load.window_bytes
+        {
             self.metered_until = Some(now + METERING_HOLD);
         } else if self
             .metered_until
@@ -72,6 +80,11 @@ impl GrantPacer {
         {
             self.budget_factor = INITIAL_BUDGET_FACTOR;
         }
+    }
+
+    /// Sets whether many links wait for the relay.
+    pub(super) fn set_busy(&mut self, now: Instant, is_busy: bool) {
+        self.overloaded_at = is_busy.then(|| self.overloaded_at.unwrap_or(now + MAX_BUSY_DURATION));
     }
 
     pub(super) fn is_metered(&self) -> bool {
@@ -103,7 +116,10 @@ impl GrantPacer {
 
     pub(super) fn poll_timeout(&self) -> Option<Instant> {
         let expiry = self.recent_grants.front().map(|(expiry, _)| *expiry);
-        expiry.into_iter().chain(self.metered_until).min()
+        expiry
+            .into_iter()
+            .chain(self.metered_until.or(self.overloaded_at))
+            .min()
     }
 }
 

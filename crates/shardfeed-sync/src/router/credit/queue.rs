@@ -12,7 +12,7 @@ use crate::{LinkId, TokenBucket};
 const OLDEST_REQUEST_INTERVAL: u32 = 16;
 /// The rate at which a requester gets credit in the classes before [`DemandClass::Backlog`].
 const EARLY_BYTES_PER_SECOND: u64 = 1024;
-const EARLY_BURST_BYTES: u64 = 64 * 1024;
+const EARLY_BURST_BYTES: u64 = 128 * 1024;
 /// A request that follows the last grant after this time begins a new catch-up.
 const HISTORY_LIFETIME: Duration = Duration::from_secs(30);
 
