@@ -61,4 +61,5 @@ later holds it. Demands shrink as the village fetches, so the order finishes vil
 timeout, and the late reply is still accepted: 3,649 of 3,656 timeouts ended that way.
 
 **A fixed claim window** failed. Metering begins only once requests have queued, and by then the phones had claimed 20 s of the uplink: 6,778 grants in the first 5 s, half of the
-run's, while the villages were still many small trees. A window that starts at 8 KiB and grows by each finished fetch left 2,880. It never shrinks, and measures no time.
+run's, while the villages were still many small trees. A window that starts at 8 KiB and grows by each finished fetch left 2,880. It must also return to 8 KiB after a slow fetch:
+otherwise a slow link fetched all its groups at once, and the open chat was late.

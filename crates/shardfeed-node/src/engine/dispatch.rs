@@ -1,7 +1,7 @@
 //! Passes events between the router, the replicator and the application.
 
 use shardfeed_core::Topic;
-use shardfeed_sync::router::{ChannelId, CloseReason, RouterEvent};
+use shardfeed_sync::router::{ChannelId, CloseReason, DemandClass, RouterEvent};
 use shardfeed_sync::session::{ReplicatorEvent, SessionError, SessionId, UpdateProgress};
 use shardfeed_sync::{CircuitId, LinkId};
 
@@ -117,7 +117,7 @@ impl Engine {
             },
             ReplicatorEvent::FetchLeaseExpedited { topic } => {
                 if let Some(channel) = self.channels.subscribed.get(&topic) {
-                    self.router.expedite_claim(*channel);
+                    self.router.set_claim_class(*channel, DemandClass::Urgent);
                 }
             }
             ReplicatorEvent::FetchLeaseReleased { session, topic } => {

@@ -164,7 +164,7 @@ mod tests {
     #[test]
     fn a_false_class_and_size_gain_no_more_than_an_honest_demand_gets() {
         let liar = (DemandClass::Urgent, 1, false);
-        let grants = list_grants(&[liar, (DemandClass::Backlog, 8 * GRANT_BYTES, true)], 17);
-        assert_eq!(grants.iter().filter(|index| **index == 1).count(), 8);
+        let grants = list_grants(&[liar, (DemandClass::Backlog, 16 * GRANT_BYTES, true)], 33);
+        assert_eq!(grants.iter().filter(|index| **index == 1).count(), 16);
     }
 }

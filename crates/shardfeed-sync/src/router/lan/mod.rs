@@ -82,7 +82,7 @@ pub(super) struct LanSharing {
     held_until: Option<Instant>,
     /// When a neighbour's route last changed.
     route_changed_at: Instant,
-    /// The router's parent at the end of the last fetch, and the bytes fetched through it.
+    /// The router's parent at the end of the last fetch, and the bytes fetched through it since the last slow one.
     fetched: (Option<LinkId>, usize),
 }
 
@@ -185,11 +185,6 @@ impl Router {
         }
     }
 
-    /// Lets a requested claim pass the ones that wait for the window, because a user waits for it.
-    pub fn expedite_claim(&mut self, channel: ChannelId) {
-        self.set_claim_class(channel, DemandClass::Urgent);
-    }
-
     /// Moves a requested claim to `class` if that is earlier than its present one.
     pub fn set_claim_class(&mut self, channel: ChannelId, class: DemandClass) {
         let max_unpaced_bytes = match self.is_metered() {
@@ -198,7 +193,9 @@ impl Router {
         };
         self.lan.own.modify_claim(channel, |claim| {
             claim.class = claim.class.min(class);
-            claim.is_paced &= class != DemandClass::Urgent || claim.byte_count > max_unpaced_bytes;
+            claim.is_paced &= class != DemandClass::Urgent
+                || claim.byte_count > max_unpaced_bytes
+                || matches!(claim.get_state(), ClaimState::Sent | ClaimState::Granted);
         });
         self.flush_claims();
     }
@@ -663,7 +660,10 @@ impl Router {
         let claimants = (self.lan.own.get_claim_mut(channel))
             .map_or_else(Vec::new, |claim| claim.claimants.clone());
         let claim = self.lan.own.get_claim_mut(channel);
-        let byte_count = claim.map_or(0, |claim| claim.count_credit_bytes());
+        let byte_count = claim.map_or(0, |claim| {
+            claim.started_at = now;
+            claim.count_credit_bytes()
+        });
         self.consume_claim_credit(byte_count);
         if claimants.is_empty() {
             // The circuit that follows the deferral must not wait again.
@@ -718,7 +718,10 @@ impl Router {
             return;
         };
         if claim.get_state() == ClaimState::Granted {
-            let byte_count = self.count_fetched_bytes().saturating_add(claim.byte_count);
+            let byte_count = match self.now < claim.started_at + self.lan.config.timeout / 2 {
+                true => self.count_fetched_bytes().saturating_add(claim.byte_count),
+                false => 0,
+            };
             self.lan.fetched = (self.get_uplink_link(), byte_count);
         }
         self.push_claim_event(channel, ClaimEvent::Awaited(false));

@@ -52,7 +52,7 @@ pub(super) struct OwnClaim {
     pub(super) token: Token,
     /// How many further holders this phone waits for.
     pub(super) remaining_round_count: u8,
-    /// When the current round began.
+    /// When the current round or the fetch began.
     pub(super) started_at: Instant,
     state: ClaimState,
     /// Its key in the queue, while it is queued.

@@ -13,7 +13,8 @@ pub struct ClaimConfig {
     /// The limit on the expected bytes of a phone's unanswered and granted claims. It is small, so that
     /// phones divide the work by the speed of their links.
     pub window_bytes: usize,
-    /// The window with a new parent, which may be about to meter. Each finished fetch adds its size.
+    /// The window with a new parent, which may be about to meter, and after a fetch that took over half of
+    /// `timeout`. Each faster fetch adds its size.
     pub initial_window_bytes: usize,
     /// The limit without a LAN link and with an idle relay.
     pub sole_window_bytes: usize,

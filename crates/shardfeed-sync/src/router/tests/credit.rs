@@ -176,15 +176,15 @@ fn false_requests_take_no_more_than_an_honest_backlog_gets() {
         direction: Direction::Down,
         signal: CreditSignal::Request(Some(request)),
     });
-    claim_groups(&mut network, phones[0], 8, DemandClass::Backlog);
+    claim_groups(&mut network, phones[0], 16, DemandClass::Backlog);
     let mut fetch_count = 0;
-    // The relay makes 18 grants in this time.
-    for _ in 0..360 {
+    // The relay makes 34 grants in this time.
+    for _ in 0..680 {
         let router = &mut network.nodes[relay].router;
         router.handle_message(network.now, link, &frame).unwrap();
         fetch_count += list_fetches(&mut network, relay, STEADY_BYTES, STEP).len();
     }
-    assert_eq!(fetch_count, 8);
+    assert_eq!(fetch_count, 16);
 }
 
 #[test]
