@@ -6,8 +6,8 @@ use shardfeed_node::{
     api::Status,
     app::identity::{IdentitySource, LinkCode},
     engine::{
-        IncompatibleHosts, PeerAddress, PeerErrorCode, PeerSource, PeerStatus, RefusedTopics,
-        UpgradeSide,
+        CatchUp, IncompatibleHosts, PeerAddress, PeerErrorCode, PeerSource, PeerStatus,
+        RefusedTopics, UpgradeSide,
     },
 };
 
@@ -56,7 +56,16 @@ struct Status {
     disk_full: bool,
     version: String,
     incompatible_hosts: IncompatibleHosts,
+    catch_up: Option<CatchUp>,
     peers: Vec<PeerStatus>,
+}
+
+#[uniffi::remote(Record)]
+struct CatchUp {
+    fetched_bytes: u64,
+    remaining_bytes: u64,
+    remaining_s: Option<u64>,
+    incomplete_group_ids: Vec<shardfeed_core::GroupId>,
 }
 
 #[uniffi::remote(Record)]

@@ -46,7 +46,7 @@ pub enum Event {
     Notifications,
     /// A peer stored entries written on this device.
     Stored,
-    /// A peer connected, disconnected, fell behind or caught up.
+    /// A peer connected, disconnected, fell behind or caught up, or this device's catch-up has advanced.
     Peers,
     /// The number of files that wait to be prefetched, or the settings for that, changed.
     Prefetch,

@@ -190,5 +190,20 @@ fn format_status(status: &Value) -> String {
         Some(peers) if !peers.is_empty() => format_peers(peers),
         _ => "No peers.".to_owned(),
     };
-    format!("{}\n\n{peers}", format_fields(status))
+    let mut status = status.clone();
+    if let Some(catch_up) = (status.get_mut("catch_up")).filter(|catch_up| catch_up.is_object()) {
+        *catch_up = describe_catch_up(catch_up).into();
+    }
+    format!("{}\n\n{peers}", format_fields(&status))
+}
+
+fn describe_catch_up(catch_up: &Value) -> String {
+    let [fetched_kb, remaining_kb] = ["fetched_bytes", "remaining_bytes"]
+        .map(|field| catch_up[field].as_u64().unwrap_or(0).div_ceil(1000));
+    let estimate = (catch_up["remaining_s"].as_u64())
+        .map_or_else(String::new, |seconds| format!(" (about {seconds} s)"));
+    let group_count = (catch_up["incomplete_group_ids"].as_array()).map_or(0, Vec::len);
+    format!(
+        "{fetched_kb} kB fetched, {remaining_kb} kB left{estimate}; incomplete groups: {group_count}"
+    )
 }

@@ -27,7 +27,7 @@ pub use self::speech::{MAX_SPEECH_BYTES, encode_speech};
 pub use self::storage::{BackupStream, write_backup};
 pub use self::upload::{BlobWriter, StoredBlob};
 use crate::app::identity::DeviceState;
-use crate::engine::{IncompatibleHosts, PeerAddress, PeerSource, PeerStatus};
+use crate::engine::{CatchUp, IncompatibleHosts, PeerAddress, PeerSource, PeerStatus};
 use crate::{Error, Node, Result};
 
 /// A node's identity, size and peers.
@@ -67,6 +67,8 @@ pub struct Status {
     pub version: String,
     /// The nodes that dial this one with an incompatible release.
     pub incompatible_hosts: IncompatibleHosts,
+    /// Set while this node fetches a backlog of 64 KiB or more.
+    pub catch_up: Option<CatchUp>,
     /// The dialled peers, then the incoming connections.
     pub peers: Vec<PeerStatus>,
 }
@@ -86,6 +88,7 @@ impl Node {
         self.call_engine(|engine| {
             let peers = engine.list_peers();
             let incompatible_hosts = engine.count_incompatible_hosts();
+            let catch_up = engine.get_catch_up();
             engine.call(|app| {
                 let storage = app.get_storage_status()?;
                 let is_suspended = app.get_local_device_state() == Some(DeviceState::Suspended);
@@ -105,6 +108,7 @@ impl Node {
                     disk_full: storage.disk_full,
                     version: env!("CARGO_PKG_VERSION").into(),
                     incompatible_hosts,
+                    catch_up,
                     peers,
                 })
             })

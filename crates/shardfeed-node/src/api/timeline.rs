@@ -9,14 +9,23 @@ use crate::app::feed::{
     EntryQuery, PageRequest, Profile, ProfileUpdate, Timeline, TimelineEntry, TimelineQuery,
     UnreadList,
 };
+use crate::engine::Engine;
 use crate::{App, Node, Result};
 
 /// A page of search results ends early once its content reaches this size.
 const SEARCH_PAGE_BYTES_MAX: usize = 8 << 20;
 
 impl Node {
-    /// Lists posts or group messages, newest first.
+    /// Lists posts or group messages, newest first. During a catch-up, the group that was listed last
+    /// is fetched before the others.
     pub async fn list_timeline(&self, query: TimelineQuery, page: PageRequest) -> Result<Timeline> {
+        if let Some(group_id) = query.group_id {
+            let set_viewed = move |engine: &mut Engine| {
+                engine.set_viewed_group(group_id);
+                Ok(())
+            };
+            self.call_engine(set_viewed).await?;
+        }
         self.call_in_steps((), move |app, ()| {
             Ok(
                 match query.reply_to.is_some()

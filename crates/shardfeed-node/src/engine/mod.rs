@@ -85,6 +85,7 @@ pub use self::status::{PeerStatus, TrafficCounters};
 use self::step::Steps;
 pub use self::storer::Storer;
 use self::storer::{SessionInput, StorerOutcome};
+pub use self::subscriber::CatchUp;
 pub use self::transmit::MessageFilter;
 pub use self::versions::{IncompatibleHosts, UpgradeSide};
 use crate::app::AppConfig;

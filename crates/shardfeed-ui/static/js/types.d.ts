@@ -43,6 +43,12 @@ interface Status {
   needs_recovery_phrase: boolean;
   is_removed: boolean;
   version: string;
+  catch_up: {
+    fetched_bytes: number;
+    remaining_bytes: number;
+    remaining_s: number | null;
+    incomplete_group_ids: string[];
+  } | null;
   incompatible_hosts: { older_count: number; newer_count: number };
   peer_address: string | null;
   peer_code: string | null;

@@ -124,12 +124,20 @@ function getSyncState() {
   if (status.is_account_missing) return "noAccount";
   if (states.includes("notAdded")) return "noRelay";
   if (states.includes("full")) return "full";
-  if (states.includes("syncing")) return "syncing";
+  if (status.catch_up || states.includes("syncing")) return "syncing";
   if (states.includes("refused")) return "refused";
   return states.includes("partitioned") ? "partitioned" : "synced";
 }
 
-/** Peers do not announce the size of a backlog, so progress is the number of entries received. */
+/** @param {NonNullable<typeof status.catch_up>} catchUp */
+function describeCatchUp({ fetched_bytes, remaining_bytes, remaining_s }) {
+  const percent = Math.floor((100 * fetched_bytes) / (fetched_bytes + remaining_bytes));
+  return remaining_s === null || remaining_s < 60
+    ? translate("syncPercent", { percent })
+    : translate("syncEstimate", { percent, minutes: Math.round(remaining_s / 60) });
+}
+
+/** If the size of the backlog is unknown, progress is the number of entries received. */
 function renderSyncIndicator() {
   const state = getSyncState();
   if (state !== "syncing" || entryCountBeforeSync === undefined)
@@ -138,6 +146,8 @@ function renderSyncIndicator() {
   const fileCount = state === "synced" || state === "partitioned" ? countPendingFiles() : 0;
   if (fileCount > 0)
     return html`<a class="tag syncing" href="#/network">${translate("syncFiles", { count: fileCount })}</a>`;
+  if (state === "syncing" && status.catch_up)
+    return html`<a class="tag syncing" href="#/network">${describeCatchUp(status.catch_up)}</a>`;
   const label = count > 0 ? translate("syncProgress", { count }) : translate(`sync_${state}`);
   return html`<a class="tag ${state}" href="#/network">${label}</a>`;
 }

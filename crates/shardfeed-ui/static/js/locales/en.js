@@ -41,6 +41,7 @@ export default {
   cancelRequest: "Stop waiting",
   cancelRequestHint:
     "This removes the group from your chats. Admins may still see your request and send you an invitation, which you can decline.",
+  chatIncomplete: "Incomplete",
   chatNotDelivered: "Deleted, but not delivered.",
   chats: "Chats",
   claimPrimary: "Make this the primary device",
@@ -595,8 +596,10 @@ export default {
   sync_noRelay: "No relay",
   sync_notAdded: "Not added",
   sync_partitioned: "Synced nearby",
+  syncEstimate: "Syncing: {percent}%, about {minutes} min",
   syncFiles: "Files to fetch: {count}",
   syncPaused: "Syncing is paused. What you write is saved and sent later.",
+  syncPercent: "Syncing: {percent}%",
   syncProgress: "Syncing: {count} new",
   sync_offline: "Offline",
   sync_refused: "Refused",

@@ -39,6 +39,7 @@ const messages = {
   cancelRequest: "不再等待",
   cancelRequestHint:
     "此群将从你的聊天列表中移除。管理员可能仍会看到你的申请并向你发出邀请，届时你可以拒绝。",
+  chatIncomplete: "未收全",
   chatNotDelivered: "已删除，但尚未送达。",
   chats: "聊天",
   claimPrimary: "设为主设备",
@@ -530,8 +531,10 @@ const messages = {
   sync_noRelay: "无中继站",
   sync_notAdded: "未添加",
   sync_partitioned: "附近已同步",
+  syncEstimate: "同步中：{percent}%，约 {minutes} 分钟",
   syncFiles: "正在下载：还剩 {count} 个",
   syncPaused: "同步已暂停。你写的内容已保存，恢复后会发送。",
+  syncPercent: "同步中：{percent}%",
   syncProgress: "同步中：新增 {count} 条",
   sync_offline: "离线",
   sync_refused: "被拒收",

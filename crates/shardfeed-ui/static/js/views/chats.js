@@ -184,6 +184,7 @@ function renderChat(chat) {
         </div>
         <div class="row">
           <p class="grow muted truncate">${describeInactiveChat(chat) ?? summarizeChat(chat)}</p>
+          ${status.catch_up?.incomplete_group_ids.includes(group_id) && html`<span class="tag syncing">${translate("chatIncomplete")}</span>`}
           ${request_count > 0 && html`<span class="badge">${translate("requestBadge", { count: request_count })}</span>`}
           ${unread_count > 0 && html`<span class="badge">${unread_count}</span>`}
         </div>
