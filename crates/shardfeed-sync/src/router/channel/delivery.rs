@@ -3,7 +3,7 @@
 use super::fetch::add_labels;
 use super::log::HeldChunk;
 use super::message::{BatchFormat, Demand, ParentMessage, Update, UpdateKind};
-use super::port::{Delivery, Port, PortId, PortKind};
+use super::port::{Delivery, Port, PortId, PortKind, Refill};
 use super::{Channel, Host};
 use crate::router::limits::MAX_HOP_COUNT;
 use crate::router::outbox::Class;
@@ -409,6 +409,9 @@ impl Channel {
                 fill.is_base_ahead && fill.describer == Some(port.id),
                 fill.is_from_parent,
             );
+            if port.refill == Refill::Pending {
+                port.refill = Refill::Sent;
+            }
             port.fill_count = port.fill_count.saturating_add(1);
             // The parent's source may have stored updates that are still in this log.
             if fill.is_from_parent {

@@ -693,10 +693,12 @@ impl Channel {
                 let is_only_path = self.ports.len() == 2
                     && host.get_declaration() == Declaration::None
                     && !self.ports.iter().any(Port::is_forwarder);
-                let since = if is_only_path {
-                    fill.active_at
-                } else {
-                    fill.changed_at
+                // The fill may wait at its only source for the others that this node has requested.
+                let is_queued = host.is_inbound_busy() && self.select_source(fill, host).is_none();
+                let since = match (is_queued, is_only_path) {
+                    (true, _) => fill.active_at.max(uploaded_at),
+                    (_, true) => fill.active_at,
+                    _ => fill.changed_at,
                 };
                 let deadline =
                     (fill.active_at.max(uploaded_at) + timeout).min(since + timeout + extension);
@@ -798,6 +800,7 @@ impl Channel {
     fn select_source(&self, fill: &Fill, host: &mut impl Host) -> Option<Peer> {
         let is_allowed = |peer: Peer| {
             !fill.failed_sources.contains(&peer)
+                && fill.stage != Stage::Arriving(peer)
                 && (fill.publisher.is_none() || fill.publisher == peer)
                 && (fill.requester.as_ref()).is_none_or(|requester| requester.peer != peer)
         };

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use shardfeed_core::Instant;
 
 use super::message::{BatchFormat, Digest};
-use super::port::{Port, PortId, PortKind, Standing};
+use super::port::{Port, PortId, PortKind, Refill, Standing};
 use super::repair::ROUND_INTERVAL;
 use super::{Channel, Head, Host};
 
@@ -67,8 +67,17 @@ impl Channel {
             {
                 continue;
             }
-            let of_digest = self.log.find_version(port.report.digest);
-            let of_base = self.log.find_version(port.report.base);
+            if port.refill == Refill::Pending
+                && (port.report.digest == self.head.digest || port.is_repairing())
+            {
+                port.refill = Refill::Sent;
+            }
+            let find_version =
+                |digest| (self.log.find_version(digest)).filter(|_| port.refill != Refill::Pending);
+            let (of_digest, of_base) = (
+                find_version(port.report.digest),
+                find_version(port.report.base),
+            );
             let known = of_digest.max(of_base);
             if port.version.take_if(|version| *version < floor).is_some() {
                 // The wait for a fill starts now.
@@ -133,6 +142,9 @@ impl Channel {
         (port.version, port.acknowledged_version) = (Some(version), Some(version));
         (port.standing, port.fill_position, port.is_base_ahead) =
             (Standing::Following, None, false);
+        if port.refill == Refill::Pending {
+            port.refill = Refill::Sent;
+        }
         let digest = port.report.digest;
         self.head = Head { digest, version };
         self.log.record_digest(digest, version);
@@ -216,6 +228,7 @@ impl Channel {
                 };
                 if is_in_step {
                     (port.standing, port.is_base_ahead) = (Standing::Following, false);
+                    port.refill = Refill::Unused;
                 }
                 continue;
             }
@@ -231,7 +244,7 @@ impl Channel {
             }
             match port.standing {
                 Standing::Diverged(since) if host.has_passed(since + timeout) => {
-                    port.start_repair(now, "its digest differs")
+                    port.start_refill(now, "its digest differs")
                 }
                 Standing::Ahead(since)
                     if is_unanimous

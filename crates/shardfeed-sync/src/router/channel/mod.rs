@@ -297,6 +297,7 @@ impl Channel {
     }
 
     fn handle_report(&mut self, now: Instant, index: usize, report: Report) {
+        let has_other_port = self.ports.len() > 1;
         let port = &mut self.ports[index];
         tracing::trace!(port = ?port.id, ?report, "a port reported");
         let previous = std::mem::replace(&mut port.report, report);
@@ -335,7 +336,11 @@ impl Channel {
         let mut has_declined =
             previous.demand == Demand::Deferred && report.demand != previous.demand;
         if previous.loss_parity != report.loss_parity {
-            port.start_repair(now, "it lost an update");
+            // Without another port, only the parent can help.
+            match has_other_port {
+                true => port.start_refill(now, "it lost an update"),
+                false => port.start_repair(now, "it lost an update"),
+            }
             // Without updates, a loss means that earlier circuits were refused. Any ancestor may
             // have spliced them.
             if report.format == BatchFormat::Unsupported {

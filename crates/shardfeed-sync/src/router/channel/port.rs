@@ -60,6 +60,17 @@ pub(super) enum Standing {
     Repairing(Box<Repair>),
 }
 
+/// A port that has been given everything and still differs gets one fill before any circuit. Unlike a
+/// circuit, a fill waits for credit, is shared on the LAN, and serves all ports with that base.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Refill {
+    /// It has had none since it last had the head.
+    Unused,
+    /// Its digest says nothing about its version until the fill has been sent.
+    Pending,
+    Sent,
+}
+
 pub(super) struct Port {
     pub(super) id: PortId,
     pub(super) alias: Alias,
@@ -83,6 +94,7 @@ pub(super) struct Port {
     pub(super) is_base_ahead: bool,
     /// The fills that it has been given since its digest last changed.
     pub(super) fill_count: u8,
+    pub(super) refill: Refill,
     /// Whether its fill came from the parent, and so replaces the chunks of fills that are in the log.
     pub(super) has_parent_fill: bool,
     /// Whether it has let a request for a summary or a fill time out.
@@ -132,6 +144,7 @@ impl Port {
             is_at_base: false,
             is_base_ahead: false,
             fill_count: 0,
+            refill: Refill::Unused,
             has_parent_fill: false,
             has_stalled: false,
             is_silent: false,
@@ -185,6 +198,22 @@ impl Port {
     /// Whether the port has subscribers of its own to serve.
     pub(super) fn is_forwarder(&self) -> bool {
         self.kind == PortKind::Backhaul || self.report.weight > 0
+    }
+
+    /// Starts a fill for what the port lacks unexpectedly, or a repair if it has had one.
+    pub(super) fn start_refill(&mut self, now: Instant, cause: &str) {
+        match self.refill {
+            _ if self.report.format == BatchFormat::Unsupported || self.is_repairing() => {
+                self.start_repair(now, cause)
+            }
+            Refill::Unused if self.version.is_some() => {
+                tracing::debug!(port = ?self.id, cause, "refilling a port");
+                (self.version, self.acknowledged_version) = (None, None);
+                (self.refill, self.standing) = (Refill::Pending, Standing::Following);
+                self.counted_at = now;
+            }
+            _ => self.start_repair(now, cause),
+        }
     }
 
     pub(super) fn count_update(&mut self, now: Instant) {

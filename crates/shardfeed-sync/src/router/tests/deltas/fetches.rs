@@ -148,6 +148,22 @@ fn an_entry_without_an_update_does_not_restart_the_fills() {
 }
 
 #[test]
+fn a_port_that_loses_an_update_gets_a_fill_and_no_circuit() {
+    let mut network = Network::new(1);
+    let relay = network.add_relay(&[]);
+    let members = [(); 3].map(|()| network.add_member(&[relay], &[0]));
+    for entry in 1..4 {
+        network.run_for(seconds(5));
+        network.nodes[members[1]].behaviour = Behaviour::Declining;
+        network.publish_entry(members[0], 0, entry);
+        network.run_for(seconds(1));
+        network.nodes[members[1]].behaviour = Behaviour::Honest;
+        network.run_for(seconds(2));
+        assert_exact_delivery(&network, members[1], 2 * entry);
+    }
+}
+
+#[test]
 fn false_labels_short_fills_and_false_summaries_cost_only_time() {
     let behaviours = [
         Behaviour::Mislabelling,
