@@ -565,11 +565,13 @@ impl Channel {
             self.forward_update(fill.publisher, update, false, host);
         }
         let port = &mut self.ports[index];
-        port.is_base_ahead = false;
+        // In a busy channel a relay's digest is never final, and its subscribers may hold a whole backlog.
+        let is_relay_ahead =
+            std::mem::take(&mut port.is_base_ahead) && port.kind == PortKind::Backhaul;
         if version < self.log.get_version() {
             port.standing = Standing::Following;
             self.update_head(host);
-        } else if port.version == Some(version) && port.is_acknowledged() {
+        } else if port.version == Some(version) && (port.is_acknowledged() || is_relay_ahead) {
             self.move_head(index, host);
         }
     }

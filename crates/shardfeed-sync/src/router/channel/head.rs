@@ -24,10 +24,10 @@ impl Channel {
             self.move_head(index, host);
         }
         // While updates keep passing, no port can be compared with the head.
-        let is_ahead =
-            |port: &Port| port.is_base_ahead && port.is_reliable() && port.version.is_some();
+        let is_ahead = |port: &Port| {
+            port.is_known_ahead(host.is_congested()) && port.is_reliable() && port.version.is_some()
+        };
         if let Some(index) = self.ports.iter().position(is_ahead)
-            && !host.is_congested()
             && !self.fills.has_publication()
             && self.start_publication(index, host)
         {
@@ -250,7 +250,7 @@ impl Channel {
                     if is_unanimous
                         || is_explained
                         || port.has_urgent_change()
-                        || port.is_base_ahead && !host.is_congested()
+                        || port.is_known_ahead(host.is_congested())
                         || host.has_passed(since + timeout) =>
                 {
                     successor = successor.or(is_newest.then_some(index));

@@ -200,6 +200,12 @@ impl Port {
         self.kind == PortKind::Backhaul || self.report.weight > 0
     }
 
+    /// Whether its own summary has shown that it is ahead. Under congestion, a device may only have got
+    /// by another path what is queued for this node.
+    pub(super) fn is_known_ahead(&self, is_congested: bool) -> bool {
+        self.is_base_ahead && (!is_congested || self.kind == PortKind::Backhaul)
+    }
+
     /// Starts a fill for what the port lacks unexpectedly, or a repair if it has had one.
     pub(super) fn start_refill(&mut self, now: Instant, cause: &str) {
         match self.refill {

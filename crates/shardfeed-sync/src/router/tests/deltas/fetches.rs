@@ -164,6 +164,21 @@ fn a_port_that_loses_an_update_gets_a_fill_and_no_circuit() {
 }
 
 #[test]
+fn a_congested_relay_takes_the_backlog_of_a_relay_that_connects_later_at_once() {
+    for seed in 0..8 {
+        let mut network = Network::new(seed);
+        let relays = [(); 2].map(|()| network.add_relay(&[]));
+        let members = [(); 2].map(|()| network.add_member(&[relays[0]], &[0]));
+        network.add_member(&[relays[1]], &Vec::from_iter(0..=ENTRY_COUNT));
+        (network.nodes[relays[0]].router).set_waiting_link_count(network.now, 1000);
+        network.run_for(seconds(5));
+        network.connect_nodes(relays[0], relays[1]);
+        network.run_for(seconds(5));
+        assert_exact_delivery(&network, members[0], ENTRY_COUNT);
+    }
+}
+
+#[test]
 fn false_labels_short_fills_and_false_summaries_cost_only_time() {
     let behaviours = [
         Behaviour::Mislabelling,
