@@ -164,22 +164,21 @@ fn valley_behind_one_address_finds_its_lans_at_a_bounded_rate_and_remembers_them
 }
 
 #[test]
-fn device_that_moved_finds_its_new_lan_while_its_former_neighbours_are_online() {
-    let mut valley = Valley::new(24, 12, true);
-    valley.run_for(Duration::from_secs(60));
-    // Devices 0 and 12 exchange their LANs.
-    valley.requesters.swap(0, 12);
-    for key in (valley.requesters.iter_mut()).flat_map(|requester| &mut requester.remembered) {
-        if let Some(index) = [12, 0].iter().position(|index| *key == create_key(*index)) {
-            *key = create_key([0, 12][index]);
-        }
+fn device_that_moved_probes_its_new_network_while_its_former_neighbours_are_online() {
+    let mut valley = Valley::new(5, 5, true);
+    for index in 1..4 {
+        valley.sources[index].set_ip([203, 0, 113, 2].into());
+        let request = Request {
+            is_soliciting: false,
+            ..create_soliciting_request(&[0])
+        };
+        valley.send_request(index, request);
     }
-    for (index, source) in valley.sources.iter_mut().enumerate() {
-        source.set_ip([203, 0, 113, (index / 12) as u8].into());
-    }
-    valley.restart_devices();
-    valley.run_for(Duration::from_secs(6));
-    assert_eq!(valley.count_clusters(), 2);
+    valley.send_request(4, Request::default());
+    let request = create_soliciting_request(&[1, 2, 3]);
+    assert_eq!(valley.send_request(0, request.clone()), [1, 2, 3]);
+    valley.now = valley.now + Duration::from_secs(60);
+    assert!(valley.send_request(0, request).contains(&4));
 }
 
 #[test]
