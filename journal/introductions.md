@@ -50,3 +50,13 @@ The page buffers until the worker's first byte, which both roles send at once.
 ## Result
 
 Eight Chromium processes behind NAT caught up 1,800 entries of two authors after an outage of the uplink. The relay sent 1.01 copies.
+
+When all eight started in the same instant, they granted their own claims before any link was up. A device that remembers neighbours now holds its claims
+while an introduction to one is under way. A fixed delay was rejected, because it would slow every start of a phone that is alone.
+
+| Copies from the relay | No limit on the uplink | 1 Mbit/s |
+|---|--:|--:|
+| Without the hold (one run each, 470 kB) | 8.01 | 4.31 |
+| With it (three runs each, 235 kB, at a load average above 200 on 32 cores) | 1.04, 1.04, 1.54 | 1.04, 1.54, 2.54 |
+
+The further copies probably come from the devices that connect before any device that they remember. The result depends on timing, so the tests assert only the hold itself.

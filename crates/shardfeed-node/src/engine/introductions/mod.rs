@@ -11,6 +11,7 @@ mod requester;
 mod tests;
 
 use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
 
 use shardfeed_core::codec::encode_value;
 use shardfeed_core::{Instant, PeerKey};
@@ -38,6 +39,12 @@ const MAX_SOLICITING_LINK_COUNT: usize = 6;
 const MAX_NEARBY_LINK_COUNT: usize = 16;
 /// The largest number of signals that wait for the host.
 const MAX_QUEUED_SIGNAL_COUNT: usize = 32;
+/// How long a device that has just connected delays its backlog for a link to a known neighbour, in
+/// addition to six round trips. Phones that start together would otherwise each fetch a copy.
+const MAX_BACKLOG_DELAY: Duration = Duration::from_secs(2);
+/// The same for the relay's first reply, and for further links after the first.
+const INVITE_DELAY: Duration = Duration::from_millis(50);
+const FURTHER_LINKS_DELAY: Duration = Duration::from_millis(400);
 /// The host in the address of such a link. The port is its id.
 const NEARBY_HOST: &str = "nearby";
 
@@ -58,6 +65,8 @@ pub(super) struct Introductions {
     /// It includes the links in their handshake.
     nearby_links: BTreeSet<LinkId>,
     signals: VecDeque<(IntroductionId, Signal)>,
+    /// Until when an introduction delays the backlog.
+    backlog_deadline: Option<Instant>,
 }
 
 impl Introductions {
@@ -132,12 +141,20 @@ impl Engine {
         if peer.kind == LinkKind::Uplink {
             state.uplinks.insert(link);
             requester.reset_backoff(now);
-        } else if state.nearby_links.contains(&link)
-            && requester.insert_link(now, link, get_key_prefix(&peer.key))
+            if requester.expects_neighbours() {
+                state.backlog_deadline = Some(now + MAX_BACKLOG_DELAY + peer.round_trip_time * 6);
+                (self.router).hold_claims(now + INVITE_DELAY + peer.round_trip_time * 3 / 2);
+            }
+        } else if state.nearby_links.contains(&link) {
+            if let Some(deadline) = state.backlog_deadline.take() {
+                (self.router).hold_claims(deadline.min(now + FURTHER_LINKS_DELAY));
+            }
             // A failed commit closes every link.
-            && !self.disk_probe.is_disk_full()
-        {
-            store.put_row(NEARBY_KEYS, &(), &requester.remembered)?;
+            if requester.insert_link(now, link, get_key_prefix(&peer.key))
+                && !self.disk_probe.is_disk_full()
+            {
+                store.put_row(NEARBY_KEYS, &(), &requester.remembered)?;
+            }
         }
         Ok(())
     }
@@ -177,6 +194,14 @@ impl Engine {
             }
             Message::Request(_) => {}
             Message::Signal(id, signal) if state.uplinks.contains(&link) => {
+                if let Some(deadline) = state.backlog_deadline
+                    && matches!(
+                        signal,
+                        Signal::Invite { is_probe: false } | Signal::Offer(_)
+                    )
+                {
+                    self.router.hold_claims(deadline);
+                }
                 if state.signals.len() < MAX_QUEUED_SIGNAL_COUNT {
                     let relay_link = link;
                     (state.signals).push_back((IntroductionId { relay_link, id }, signal));

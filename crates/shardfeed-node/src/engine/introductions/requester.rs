@@ -57,6 +57,11 @@ impl Requester {
         }
     }
 
+    /// Whether the device has no neighbour now, but had one before.
+    pub(super) fn expects_neighbours(&self) -> bool {
+        self.links.is_empty() && !self.remembered.is_empty()
+    }
+
     pub(super) fn poll_timeout(&self) -> Option<Instant> {
         self.request_at.into_iter().chain(self.update_at).min()
     }

@@ -244,3 +244,59 @@ fn repeated_requests_cause_a_bounded_number_of_offers() {
     }
     assert_eq!(valley.introduction_count, 4);
 }
+
+#[cfg(feature = "testing")]
+#[test]
+fn only_an_invite_to_a_known_neighbour_delays_the_backlog_and_only_briefly() {
+    use crate::app::feed::{Audience, NewEntry};
+    use crate::testing::Network;
+
+    for is_probe in [true, false] {
+        let mut network = Network::new(1);
+        let (relay, author) = (network.add_relay(), network.add_device());
+        let phone = network.add_device();
+        let author_id = network.get_engine(author).app.get_user_id();
+        (network.call(phone, |app| app.follow_user(author_id, None))).unwrap();
+        let publish_posts = |network: &mut Network, count: u64| {
+            let mut rng = SeededRng::seed_from_u64(count);
+            for _ in 0..count {
+                let content =
+                    serde_json::json!({"text": format!("{:?}", rng.random::<[u64; 8]>())});
+                let post = NewEntry::new(Audience::Public("posts".into()), &content);
+                (network.call(author, |app| app.publish_entry(&post))).unwrap();
+            }
+            network.run_for(Duration::from_secs(10));
+        };
+        network.connect(author, relay);
+        network.connect(phone, relay);
+        publish_posts(&mut network, 1);
+        network.disconnect(phone, relay);
+        publish_posts(&mut network, 300);
+
+        let initial_count = network.get_store(phone).count_entries();
+        let act_as_browser = |engine: &mut Engine| {
+            engine.dial_config.address_kind = AddressKind::Web;
+            engine.introductions.requester.remembered = vec![create_key(1)];
+            Ok(())
+        };
+        network.call_engine(phone, act_as_browser).unwrap();
+        network.connect(phone, relay);
+        let link = loop {
+            network.run_for(Duration::from_millis(1));
+            if let Some(link) = network.get_engine(phone).introductions.uplinks.first() {
+                break *link;
+            }
+        };
+        let invite = encode_value(&Message::Signal(1, Signal::Invite { is_probe }));
+        let receive_invite = |engine: &mut Engine| {
+            engine.handle_introduction_message(link, &invite);
+            Ok(())
+        };
+        network.call_engine(phone, receive_invite).unwrap();
+        for is_expected in [is_probe, true] {
+            network.run_for(Duration::from_millis(1500));
+            let count = network.get_store(phone).count_entries() - initial_count;
+            assert_eq!(count >= 300, is_expected, "{count} entries, {is_probe}");
+        }
+    }
+}
