@@ -282,6 +282,8 @@ impl GroupSubscriber {
                 let position = fetch.part_position.unwrap_or(self.progress.base.position);
                 context.request_claim(self.channel, Claimant::Offer, byte_count, Some(position));
                 context.router.set_claim_class(self.channel, class);
+                let later_bytes = fetch.remaining_bytes.saturating_sub(byte_count);
+                context.router.set_later_bytes(self.channel, later_bytes);
                 self.fetch.get_or_insert_default().claim = Some(Claim::Requested);
             }
         }

@@ -18,6 +18,7 @@ use shardfeed_core::Instant;
 use self::pacer::GrantPacer;
 use self::queue::DemandQueue;
 use super::outbox::Outbox;
+use super::topology::FAILOVER_DELAY;
 use super::wire::Frame;
 use super::{RepairConfig, Router, RouterEvent};
 use crate::LinkId;
@@ -133,6 +134,8 @@ pub(super) struct Credit {
     metering_links: BTreeSet<LinkId>,
     /// The parent, while it meters this phone.
     grantor: Option<LinkId>,
+    /// After the loss of the grantor, until when a phone without a parent has no credit.
+    failover_deadline: Option<Instant>,
     /// The request that waits at the grantor.
     sent_request: Option<CreditRequest>,
     own_request: Option<CreditRequest>,
@@ -149,6 +152,7 @@ impl Credit {
             pacer: is_relay.then(GrantPacer::new),
             metering_links: BTreeSet::new(),
             grantor: None,
+            failover_deadline: None,
             sent_request: None,
             own_request: None,
             balance: None,
@@ -244,7 +248,10 @@ impl Credit {
     }
 
     pub(super) fn poll_timeout(&self) -> Option<Instant> {
-        let expiry = self.balance.map(|balance| balance.expiry);
+        let expiry = self
+            .balance
+            .map(|balance| balance.expiry)
+            .or(self.failover_deadline);
         (self.pacer.as_ref()).map_or(expiry, GrantPacer::poll_timeout)
     }
 }
@@ -344,6 +351,8 @@ impl Router {
         // A relay's session may advertise before that relay has become the parent.
         let is_metered = match self.get_uplink_link() {
             Some(parent) => credit.metering_links.contains(&parent),
+            // Its claims would all be granted, and their waiters get nothing.
+            None if Some(self.now) < credit.failover_deadline => true,
             None => credit
                 .metering_links
                 .iter()
@@ -371,6 +380,9 @@ impl Router {
     pub(super) fn remove_credit_link(&mut self, link: LinkId) {
         for credit in &mut self.credits {
             credit.queue.remove_requester(Some(link));
+            if credit.grantor == Some(link) {
+                credit.failover_deadline = Some(self.now + FAILOVER_DELAY);
+            }
             credit.metering_links.remove(&link);
             credit.file_demands.retain(|(other, _), _| *other != link);
         }
@@ -412,6 +424,7 @@ impl Router {
         let claim_requests = [self.get_claim_demand().map(CreditRequest::from), None];
         for (credit, claim_request) in self.credits.iter_mut().zip(claim_requests) {
             credit.balance.take_if(|balance| balance.expiry <= now);
+            (credit.failover_deadline).take_if(|deadline| *deadline <= now || parent.is_some());
             let is_metered = if let Some(pacer) = &mut credit.pacer {
                 pacer.handle_timeout(now);
                 credit.grant_requests(now, &mut self.outbox);

@@ -13,6 +13,8 @@ const OLDEST_REQUEST_INTERVAL: u32 = 16;
 /// The rate at which a requester gets credit in the classes before [`DemandClass::Backlog`].
 const EARLY_BYTES_PER_SECOND: u64 = 1024;
 const EARLY_BURST_BYTES: u64 = 128 * 1024;
+/// A whole backlog of up to this size does not wait for the newest entries of longer ones.
+const MAX_SHORT_BYTES: u64 = 96 * 1024;
 /// A request that follows the last grant after this time begins a new catch-up.
 const HISTORY_LIFETIME: Duration = Duration::from_secs(30);
 
@@ -65,12 +67,15 @@ impl DemandQueue {
         if waiting_since.is_none() && now >= account.granted_at + HISTORY_LIFETIME {
             account.granted_bytes = 0;
         }
+        let size = account.granted_bytes + u64::from(request.total_bytes.max(request.byte_count));
         let class = match account.early_tokens.has_tokens(now) {
             true => request.class,
             false => request.class.max(DemandClass::Backlog),
         };
-        let remaining_bytes = request.total_bytes.max(request.byte_count);
-        let rank = (class, account.granted_bytes + u64::from(remaining_bytes));
+        let rank = match class {
+            DemandClass::Backlog if size <= MAX_SHORT_BYTES => (DemandClass::Newest, size),
+            _ => (class, size),
+        };
         let since = waiting_since.unwrap_or(now);
         account.request = Some((CreditRequest { class, ..request }, rank, since));
         self.by_rank.insert((rank, requester));

@@ -200,6 +200,11 @@ impl Router {
         self.flush_claims();
     }
 
+    /// Says that `byte_count` bytes of `channel` remain after its requested claim. They count in the demand.
+    pub fn set_later_bytes(&mut self, channel: ChannelId, byte_count: usize) {
+        (self.lan.own).modify_claim(channel, |claim| claim.later_bytes = byte_count);
+    }
+
     /// Grants the claims of `channel` at once for a third of [`ClaimConfig::lifetime`], unless this phone is
     /// metered. After a change of key, subscribers arrive seconds apart and authors publish their writes
     /// again. A holder then waits for those updates, and its reply repeats them.

@@ -35,6 +35,8 @@ pub(super) struct OwnClaim {
     pub(super) claimants: Vec<Claimant>,
     /// The expected size of the fetch.
     pub(super) byte_count: usize,
+    /// What remains for later fetches.
+    pub(super) later_bytes: usize,
     /// The local arrival position before the fetch.
     pub(super) position: u64,
     /// Set for a join. It confines the claim to the devices of one user.
@@ -65,6 +67,7 @@ impl OwnClaim {
         Self {
             claimants: Vec::new(),
             byte_count: 0,
+            later_bytes: 0,
             position,
             scope: None,
             is_paced: true,
@@ -107,6 +110,8 @@ impl OwnClaim {
 struct Totals {
     /// The queued claims that need credit, by [`DemandClass`].
     queued_bytes: [usize; 4],
+    /// What remains after all claims.
+    later_bytes: usize,
     /// The credit that the unanswered claims take if they are granted.
     reserved_bytes: usize,
     /// The unanswered and granted claims in the window.
@@ -118,6 +123,7 @@ impl Totals {
     fn apply_claim(&mut self, claim: &OwnClaim, operation: fn(usize, usize) -> usize) {
         let apply = |total: &mut usize, byte_count| *total = operation(*total, byte_count);
         let credit_bytes = claim.count_credit_bytes();
+        apply(&mut self.later_bytes, claim.later_bytes);
         match claim.state {
             ClaimState::Queued => apply(&mut self.queued_bytes[claim.class as usize], credit_bytes),
             ClaimState::Sent => apply(&mut self.reserved_bytes, credit_bytes),
@@ -230,7 +236,7 @@ impl OwnClaims {
             class,
             next_bytes: self.claims[channel].byte_count,
             class_bytes: self.totals.queued_bytes[class as usize],
-            total_bytes: self.totals.queued_bytes.iter().sum(),
+            total_bytes: self.totals.queued_bytes.iter().sum::<usize>() + self.totals.later_bytes,
         })
     }
 

@@ -138,6 +138,10 @@ fn claims_that_wait_for_credit_move_to_an_idle_sibling() {
     );
     let sibling = network.add_relay(&[relay]);
     network.close_link(network.list_links(phones[0])[0]);
+    assert_eq!(
+        list_fetches(&mut network, relay, 1 << 20, seconds(2)),
+        [0; 0]
+    );
     network.connect_nodes(phones[0], sibling);
     assert_eq!(
         list_fetches(&mut network, relay, 1 << 20, seconds(1)).len(),
@@ -233,4 +237,18 @@ fn a_circuit_with_a_large_backlog_is_declined_until_its_credit_has_come() {
     list_fetches(&mut network, relay, 1 << 20, seconds(5));
     assert_eq!(open_circuit(&mut network, CLAIM_BYTES), Some(true));
     assert_eq!(open_circuit(&mut network, CLAIM_BYTES), Some(false));
+}
+
+#[test]
+fn a_backlog_that_is_fetched_in_parts_is_ordered_by_its_whole_size() {
+    let (mut network, relay, phones) = create_overloaded_relay(2);
+    claim_groups(&mut network, phones[0], 1, DemandClass::Newest);
+    let node = &mut network.nodes[phones[0]];
+    (node.router).set_later_bytes(*node.channels.values().next().unwrap(), 1 << 20);
+    claim_groups(&mut network, phones[1], 3, DemandClass::Backlog);
+    list_fetches(&mut network, relay, 1 << 20, seconds(1));
+    assert_eq!(
+        list_fetches(&mut network, relay, STEADY_BYTES, seconds(6)),
+        [1, 1, 1, 0].map(|index| phones[index])
+    );
 }
