@@ -1,9 +1,11 @@
-//! Measures the processor time of one relay's sync sessions and store during a rejoin.
+//! Measures the processor time of one relay's engine during a rejoin.
 //!
-//! The relay's neighbours run real sessions over a shared snapshot instead of stores, so thousands
-//! fit one process. Links, the router and groups' data are left out, so every LAN claim is granted.
+//! The relay's neighbours run real links, sessions and routers over a shared snapshot instead of stores,
+//! so thousands fit one process. They declare their groups, but those have no backlog. There is no LAN,
+//! so every device pulls all of its follows from the relay.
 
 mod network;
+mod peer;
 mod snapshot;
 
 use std::collections::BTreeMap;
@@ -13,15 +15,23 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use rayon::prelude::*;
-use shardfeed_core::{GroupId, Hash, Instant, Secret, Selection, Subscription, Topic};
+use shardfeed_core::{GroupId, Instant, Secret, Selection, Subscription, Topic};
+use shardfeed_node::engine::{Clock, Engine, EngineConfig};
 use shardfeed_store::Store;
 
-use self::network::{Endpoint, Network};
+use self::network::{Load, Neighbour, Network, format_address, read_thread_time};
+use self::peer::{Peer, PeerStorage};
 use self::snapshot::{Snapshot, SnapshotReplica};
-use crate::corpus::{Author, Corpus, Layer, copy_directory, get_node_directory};
-use crate::plan::{LinkClass, NodeIndex, Plan, derive_bytes, derive_rng};
+use crate::corpus::{
+    Author, Corpus, Layer, START_WALL_CLOCK_MS, copy_directory, get_node_directory,
+};
+use crate::plan::{NodeIndex, Plan, derive_bytes, derive_rng};
 use crate::scenario::Scenario;
 
+/// The cores of a relay box.
+const CORE_COUNT: usize = 4;
+/// The devices dial this long after the relay's start, when its first steps are over.
+const START_DURATION: Duration = Duration::from_secs(2);
 /// The page cache of a relay with default settings.
 const CACHE_SIZE_BYTES: u64 = 64 << 20;
 
@@ -36,6 +46,9 @@ pub struct RelayLoadArguments {
     /// Keep the generated stores here. Later runs of the same scenario reuse them.
     #[arg(long = "data-dir", value_name = "DIR")]
     data_directory: PathBuf,
+    /// How many devices dial per second.
+    #[arg(long, default_value = "2000")]
+    dial_rate: std::num::NonZeroU32,
 }
 
 /// Prints the relay's load when its neighbours first meet it, and when they return with a backlog.
@@ -56,37 +69,53 @@ pub fn measure_relay_load(arguments: &RelayLoadArguments) -> anyhow::Result<()> 
     copy_directory(&before, &store_directory)?;
 
     let workload = Workload::new(plan.clone(), relay);
-    let mut replicas: Vec<_> = workload
-        .list_peers()
-        .map(|node| (node, SnapshotReplica::new(&snapshot)))
-        .collect();
+    let pool = (rayon::ThreadPoolBuilder::new()
+        .num_threads(CORE_COUNT)
+        .thread_name(|_| "relay-core".into()))
+    .build()?;
+    let mut storages = Vec::from_iter(workload.list_peers().map(|node| {
+        let storage = PeerStorage {
+            replica: SnapshotReplica::new(&snapshot),
+            router_state: None,
+        };
+        (node, storage)
+    }));
     let mut now = Instant::ZERO;
     for (phase, has_backlog) in [("first connection", false), ("rejoin", true)] {
-        let peers = replicas.into_par_iter().map(|(node, mut replica)| {
-            if has_backlog && topology.relays.contains(&node) {
-                replica.add_all_backlog();
-            }
-            (node, (workload.create_endpoint(node), replica))
-        });
+        let spacing = Duration::from_secs(1) / arguments.dial_rate.get();
+        let neighbours =
+            storages
+                .into_par_iter()
+                .enumerate()
+                .map(|(index, (node, mut storage))| {
+                    if has_backlog && topology.relays.contains(&node) {
+                        storage.replica.add_all_backlog();
+                    }
+                    workload.create_neighbour(
+                        node,
+                        storage,
+                        now + START_DURATION + spacing * index as u32,
+                    )
+                });
         let mut network = Network {
-            relay: workload.create_endpoint(relay),
-            store: open_store(&store_directory)?,
-            peers: peers.collect(),
+            engine: workload.open_engine(&store_directory, now)?,
+            pool: &pool,
+            slowdown: plan.scenario.relay.slowdown.unwrap_or(1.0),
+            uplink_kbit_s: plan.scenario.links.relay_uplink_kbit_s,
+            neighbours: neighbours.collect(),
             now,
         };
-        let relay_time =
+        let load =
             network.run_until_synced(Duration::from_secs_f64(plan.scenario.run.duration_s))?;
-        print_load(phase, &network, now, relay_time);
-        if has_backlog {
-            workload.check_backlog(&snapshot, &mut network)?;
-            println!(
-                "device pulls per changed topic: {:.3}",
-                workload.compute_pulls_per_topic(&network)
-            );
-        }
+        print_load(phase, &network, now + START_DURATION, &load);
+        network.engine.shut_down()?;
         now = network.now;
-        let peers = network.peers.into_iter();
-        replicas = peers.map(|(node, (_, replica))| (node, replica)).collect();
+        let neighbours = network.neighbours.into_par_iter();
+        storages = (neighbours.map(|neighbour| (neighbour.node, neighbour.peer.disconnect(now))))
+            .collect();
+        if has_backlog {
+            workload.check_backlog(&snapshot, &mut network.engine.into_store()?, &storages)?;
+        }
     }
     Ok(())
 }
@@ -115,24 +144,46 @@ fn open_store(directory: &Path) -> anyhow::Result<Store> {
     Ok(store)
 }
 
-fn print_load(phase: &str, network: &Network<'_>, started_at: Instant, relay_time: Duration) {
-    let relay = &network.relay;
-    let counters = relay.replicator.get_counters();
+fn print_load(phase: &str, network: &Network<'_>, dialled_at: Instant, load: &Load) {
+    let peers = network.neighbours.iter().map(|neighbour| &neighbour.peer);
+    let devices = Vec::from_iter(peers.filter(|peer| !peer.is_relay));
+    let mut admissions = Vec::from_iter(devices.iter().filter_map(|device| device.admitted_at));
+    admissions.sort_unstable();
+    let compute_admission_s = |percent: usize| {
+        let admitted_at = admissions.get(admissions.len().saturating_sub(1) * percent / 100);
+        admitted_at.map_or(0.0, |admitted_at| (*admitted_at - dialled_at).as_secs_f64())
+    };
+    let compute_share_ms = |time: Duration| time.as_secs_f64() * 1e3 / devices.len() as f64;
+    let (traffic, counters) = (
+        network.engine.get_traffic(),
+        network.engine.get_traffic().sync,
+    );
     println!(
-        "{phase}: {:.2} CPU-seconds in {:.1} simulated seconds; sent {:.1} MB after a mean of {:.1} s; received {:.1} MB in {} messages; stored {} records and got {} duplicates",
-        relay_time.as_secs_f64(),
-        (network.now - started_at).as_secs_f64(),
-        relay.sent_bytes as f64 / 1e6,
-        relay.sent_byte_seconds / relay.sent_bytes as f64
-            - (started_at - Instant::ZERO).as_secs_f64(),
-        relay.received_bytes as f64 / 1e6,
-        relay.received_message_count,
+        "{phase}: {} devices synced in {:.1} simulated seconds; stored {} records and got {} duplicates",
+        devices.len(),
+        (network.now - dialled_at).as_secs_f64(),
         counters.stored_record_count,
         counters.duplicate_record_count,
     );
+    println!(
+        "  per device: {:.2} ms on the engine's thread, {:.2} ms on the storer's; {} reads, {} writes, {} kB sent",
+        compute_share_ms(load.serial_time),
+        compute_share_ms(load.storer_time),
+        load.read_count / devices.len() as u64,
+        load.write_count / devices.len() as u64,
+        traffic.bytes_sent / devices.len() as u64 / 1000,
+    );
+    println!(
+        "  admitted: half after {:.2} s, 99% after {:.2} s",
+        compute_admission_s(50),
+        compute_admission_s(99),
+    );
+    let seconds = (load.uplink_bytes.iter()).skip(START_DURATION.as_secs() as usize);
+    let rates = Vec::from_iter(seconds.map(|byte_count| (byte_count / 125_000).to_string()));
+    println!("  Mbit/s to devices in each second: {}", rates.join(" "));
 }
 
-/// The part of a plan that surrounds one relay: all devices, and the relays next to it.
+/// The part of a plan that surrounds one relay: its devices, and the relays next to it.
 struct Workload {
     plan: Arc<Plan>,
     relay: NodeIndex,
@@ -146,7 +197,9 @@ impl Workload {
             .into_par_iter()
             .map(|member| Topic::User(author.get_user_id(member)))
             .collect();
-        let follows = plan.topology.devices.clone().map(|device| {
+        let devices = (plan.topology.devices.clone())
+            .filter(|device| plan.topology.find_relay(*device) == Some(relay));
+        let follows = devices.map(|device| {
             let members = plan.list_subscribed_members(device).into_iter();
             let followed = members.map(|member| topics[member as usize]);
             (device, followed.collect())
@@ -158,74 +211,81 @@ impl Workload {
         }
     }
 
-    fn list_peers(&self) -> impl Iterator<Item = NodeIndex> {
+    fn list_relays(&self) -> impl Iterator<Item = NodeIndex> {
         let topology = &self.plan.topology;
         let neighbors = topology.get_node(self.relay).neighbors.iter().copied();
-        let relays = neighbors.filter(|node| topology.relays.contains(node));
-        topology.devices.clone().chain(relays)
+        neighbors.filter(|node| topology.relays.contains(node))
     }
 
-    fn create_endpoint(&self, node: NodeIndex) -> Endpoint {
-        let (topology, links) = (&self.plan.topology, &self.plan.scenario.links);
-        let mut endpoint = Endpoint::new(node, topology.relays.contains(&node));
-        for &peer in &topology.get_node(node).neighbors {
-            let profile = match topology.get_link_class(node, peer) {
-                _ if !topology.devices.contains(&peer) && !topology.relays.contains(&peer) => {
-                    continue;
-                }
-                LinkClass::Lan => links.lan,
-                _ if ![node, peer].contains(&self.relay) => continue,
-                LinkClass::Access => links.access,
-                LinkClass::Backhaul => links.backhaul,
-            };
-            endpoint.add_link(peer, topology.relays.contains(&peer), profile);
+    fn list_peers(&self) -> impl Iterator<Item = NodeIndex> {
+        self.follows.keys().copied().chain(self.list_relays())
+    }
+
+    fn open_engine(&self, directory: &Path, now: Instant) -> anyhow::Result<Engine> {
+        let mut config = EngineConfig::default();
+        config.app.is_relay = true;
+        for node in self.list_relays() {
+            config.peers.push(format_address(node).parse()?);
         }
-        let replicator = &mut endpoint.replicator;
+        let clock = Clock {
+            now,
+            wall_clock_ms: START_WALL_CLOCK_MS,
+        };
+        let rng = derive_rng((now - Instant::ZERO).as_millis() as u64, "relay", &[]);
+        let mut engine = Engine::open(config, open_store(directory)?, rng, clock)?;
+        engine.set_stopwatch(Arc::new(|| {
+            Instant::ZERO + read_thread_time().unwrap_or_default()
+        }));
+        Ok(engine)
+    }
+
+    fn create_neighbour<'a>(
+        &self,
+        node: NodeIndex,
+        storage: PeerStorage<'a>,
+        dials_at: Instant,
+    ) -> Neighbour<'a> {
+        let (is_relay, links) = (
+            self.plan.topology.relays.contains(&node),
+            &self.plan.scenario.links,
+        );
+        let mut peer = Peer::new(node, is_relay, storage);
         for &topic in self.follows.get(&node).into_iter().flatten() {
             let selection = Selection::AllPurposes;
-            replicator.subscribe(Instant::ZERO, Subscription { topic, selection }, None);
+            peer.follow_user(Subscription { topic, selection });
         }
         for group in self.plan.list_initial_groups(node) {
             let derive_key = |label| Secret::from_bytes(derive_bytes(0, label, &[group]));
             let topic = Topic::Group(GroupId(derive_bytes(0, "group", &[group])));
-            replicator.subscribe(Instant::ZERO, topic.into(), Some(derive_key("sync")));
-            replicator.set_service(Instant::ZERO, derive_key("control"), Hash::default());
+            peer.join_group(topic, derive_key("sync"), derive_key("control"));
         }
-        endpoint
+        let profile = if is_relay {
+            links.backhaul
+        } else {
+            links.access
+        };
+        Neighbour::new(node, peer, profile, dials_at)
     }
 
-    fn compute_pulls_per_topic(&self, network: &Network<'_>) -> f64 {
-        let devices = || self.follows.keys().map(|device| &network.peers[device]);
-        let pull_count: u64 = devices()
-            .map(|(device, _)| device.replicator.get_counters().pull_count)
-            .sum();
-        let topic_count: usize = devices()
-            .map(|(_, replica)| replica.count_updated_topics())
-            .sum();
-        pull_count as f64 / topic_count as f64
-    }
-
-    fn check_backlog(&self, snapshot: &Snapshot, network: &mut Network<'_>) -> anyhow::Result<()> {
-        let stale_count = snapshot.count_stale_topics(&mut network.store)?;
+    fn check_backlog(
+        &self,
+        snapshot: &Snapshot,
+        store: &mut Store,
+        storages: &[(NodeIndex, PeerStorage<'_>)],
+    ) -> anyhow::Result<()> {
+        let stale_count = snapshot.count_stale_topics(store)?;
         ensure!(
             stale_count == 0,
             "the relay lacks the backlog of {stale_count} topics"
         );
-        // A device without a relay link depends on the router.
-        let has_relay = |device| self.plan.topology.find_relay(device) == Some(self.relay);
-        for (device, topics) in self
-            .follows
-            .iter()
-            .filter(|(device, _)| has_relay(**device))
-        {
-            let (_, replica) = &network.peers[device];
+        for (node, storage) in storages {
+            let topics = self.follows.get(node).into_iter().flatten();
             let stale_count = topics
-                .iter()
-                .filter(|topic| replica.is_stale(topic))
+                .filter(|topic| storage.replica.is_stale(topic))
                 .count();
             ensure!(
                 stale_count == 0,
-                "device {device} lacks the backlog of {stale_count} topics"
+                "device {node} lacks the backlog of {stale_count} topics"
             );
         }
         Ok(())

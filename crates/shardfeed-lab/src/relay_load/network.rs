@@ -1,271 +1,266 @@
-//! Sync sessions joined in memory on a simulated clock. The measured relay has a real store and
-//! runs on the calling thread.
+//! The measured relay's engine and its neighbours, joined in memory on a simulated clock. The clock
+//! advances by the processor time of the relay's steps, so other load on the machine changes little.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use anyhow::{Context, bail, ensure};
 use nix::sys::time::TimeValLike;
 use nix::time::ClockId;
+use rayon::ThreadPool;
 use rayon::prelude::*;
-use shardfeed_core::replica::{Replica, TopicChange};
-use shardfeed_core::{Hash, Instant, PeerKey};
-use shardfeed_store::Store;
-use shardfeed_sync::session::{Replicator, ReplicatorConfig, ReplicatorEvent, SessionId};
-use shardfeed_sync::{LinkId, LinkKind, Locality, PeerInfo, Role};
+use shardfeed_core::Instant;
+use shardfeed_node::engine::{Clock, Engine, Input, LinkId, Output};
 
-use super::snapshot::SnapshotReplica;
-use crate::plan::{NodeIndex, derive_bytes, derive_rng};
+use super::peer::Peer;
+use crate::corpus::START_WALL_CLOCK_MS;
+use crate::plan::NodeIndex;
 use crate::scenario::LinkProfile;
 
-const STEP_INTERVAL: Duration = Duration::from_millis(25);
+/// The driver spaces the steps of a busy relay by this time.
+const STEP_INTERVAL: Duration = Duration::from_millis(8);
 
-/// One direction of a link.
-struct LinkEnd {
-    peer: NodeIndex,
-    is_peer_relay: bool,
-    profile: LinkProfile,
+/// Returns the address at which the measured relay dials the relay `node`.
+pub(super) fn format_address(node: NodeIndex) -> String {
+    format!("relay-{node}:1")
+}
+
+/// Returns the time for which `byte_count` bytes occupy a link of `kbit_s`.
+fn compute_transfer_time(byte_count: usize, kbit_s: Option<f64>) -> Duration {
+    Duration::from_secs_f64(kbit_s.map_or(0.0, |kbit_s| byte_count as f64 / (kbit_s * 125.0)))
+}
+
+/// One direction of a connection.
+#[derive(Default)]
+struct Stream {
     /// When the last queued byte leaves.
     idle_at: Instant,
+    segments: VecDeque<(Instant, Vec<u8>)>,
 }
 
-struct Message {
-    sender: NodeIndex,
-    receiver: NodeIndex,
-    arrives_at: Instant,
-    bytes: Vec<u8>,
+impl Stream {
+    fn send_bytes(&mut self, now: Instant, profile: &LinkProfile, bytes: Vec<u8>) {
+        self.idle_at = self.idle_at.max(now) + compute_transfer_time(bytes.len(), profile.kbit_s);
+        let arrives_at = self.idle_at + Duration::from_secs_f64(profile.rtt_ms / 2e3);
+        self.segments.push_back((arrives_at, bytes));
+    }
+
+    fn receive_bytes(&mut self, now: Instant) -> Option<(Instant, Vec<u8>)> {
+        self.segments
+            .pop_front_if(|(arrives_at, _)| *arrives_at <= now)
+    }
 }
 
-/// One node's sessions. A link has the index of the peer as its id.
-pub(super) struct Endpoint {
-    index: NodeIndex,
-    is_relay: bool,
-    pub(super) replicator: Replicator,
-    links: BTreeMap<NodeIndex, LinkEnd>,
-    /// The peers whose link had no room for backlog in the last step.
-    congested: BTreeSet<NodeIndex>,
-    inbox: BTreeMap<Instant, Vec<Message>>,
-    pub(super) sent_bytes: u64,
-    /// The sum over all sent bytes of the time in seconds at which each was sent.
-    pub(super) sent_byte_seconds: f64,
-    pub(super) received_bytes: u64,
-    pub(super) received_message_count: u64,
+pub(super) struct Neighbour<'a> {
+    pub(super) node: NodeIndex,
+    pub(super) peer: Peer<'a>,
+    profile: LinkProfile,
+    /// When a device dials.
+    dials_at: Instant,
+    link: Option<LinkId>,
+    to_relay: Stream,
+    from_relay: Stream,
 }
 
-fn derive_key(node: NodeIndex) -> PeerKey {
-    PeerKey(derive_bytes(0, "peer key", &[node]))
-}
-
-fn get_session(peer: NodeIndex) -> SessionId {
-    SessionId::Link(LinkId(peer.into()))
-}
-
-impl Endpoint {
-    pub(super) fn new(index: NodeIndex, is_relay: bool) -> Self {
-        let config = ReplicatorConfig {
-            local_key: derive_key(index),
-            is_relay,
-        };
+impl<'a> Neighbour<'a> {
+    pub(super) fn new(
+        node: NodeIndex,
+        peer: Peer<'a>,
+        profile: LinkProfile,
+        dials_at: Instant,
+    ) -> Self {
         Self {
-            index,
-            is_relay,
-            replicator: Replicator::new(
-                config,
-                Default::default(),
-                derive_rng(0, "replicator", &[index]),
-            ),
-            links: BTreeMap::new(),
-            congested: BTreeSet::new(),
-            inbox: BTreeMap::new(),
-            sent_bytes: 0,
-            sent_byte_seconds: 0.0,
-            received_bytes: 0,
-            received_message_count: 0,
-        }
-    }
-
-    pub(super) fn add_link(&mut self, peer: NodeIndex, is_peer_relay: bool, profile: LinkProfile) {
-        let end = LinkEnd {
+            node,
             peer,
-            is_peer_relay,
             profile,
-            idle_at: Instant::ZERO,
-        };
-        self.links.insert(peer, end);
+            dials_at,
+            link: None,
+            to_relay: Stream::default(),
+            from_relay: Stream::default(),
+        }
     }
 
-    fn open_sessions(&mut self, now: Instant, replica: &mut dyn Replica) {
-        let time_ms = (now - Instant::ZERO).as_millis() as u64;
-        for end in self.links.values() {
-            let ends = [self.index.min(end.peer), self.index.max(end.peer)];
-            let peer = PeerInfo {
-                key: derive_key(end.peer),
-                role: if self.index < end.peer {
-                    Role::Initiator
-                } else {
-                    Role::Responder
-                },
-                handshake_hash: Hash(derive_bytes(time_ms, "handshake", &ends)),
-                kind: LinkKind::from_roles(self.is_relay, end.is_peer_relay, true),
-                locality: Locality::Local,
-                is_relay: end.is_peer_relay,
-                is_pinned: end.is_peer_relay,
-                round_trip_time: Duration::from_secs_f64(end.profile.rtt_ms / 1e3),
+    fn run_step(&mut self, now: Instant) -> anyhow::Result<()> {
+        loop {
+            let timer = self.peer.poll_timeout().filter(|deadline| *deadline <= now);
+            let step_at = match self.from_relay.receive_bytes(now) {
+                Some((arrives_at, bytes)) => {
+                    self.peer.handle_bytes(arrives_at, &bytes)?;
+                    arrives_at
+                }
+                None if timer.is_some() && self.link.is_some() => return self.send_output(now),
+                None => return Ok(()),
             };
-            self.replicator
-                .open_link_session(now, replica, LinkId(end.peer.into()), &peer);
+            self.send_output(step_at)?;
         }
     }
 
-    fn close_sessions(&mut self, now: Instant, replica: &mut dyn Replica) {
-        for peer in self.links.keys() {
-            self.replicator
-                .close_session(now, replica, get_session(*peer));
+    fn send_output(&mut self, now: Instant) -> anyhow::Result<()> {
+        let bytes = self.peer.run_step(now)?;
+        if !bytes.is_empty() {
+            self.to_relay.send_bytes(now, &self.profile, bytes);
         }
-    }
-
-    fn is_synced(&self) -> bool {
-        let mut sessions = self.links.keys().copied().map(get_session);
-        self.inbox.is_empty() && sessions.all(|session| self.replicator.is_synced(session))
-    }
-
-    fn handle_input(&mut self, now: Instant, replica: &mut dyn Replica) -> anyhow::Result<()> {
-        let arrived = self.inbox.extract_if(..=now, |_, _| true);
-        for message in arrived.flat_map(|(_, messages)| messages) {
-            self.received_bytes += message.bytes.len() as u64;
-            self.received_message_count += 1;
-            let session = get_session(message.sender);
-            self.replicator
-                .handle_message(now, replica, session, &message.bytes)?;
-        }
-        self.replicator.handle_timeout(now, replica);
         Ok(())
     }
-
-    fn poll_output(
-        &mut self,
-        now: Instant,
-        replica: &mut dyn Replica,
-        changes: &[TopicChange],
-    ) -> anyhow::Result<Vec<Message>> {
-        if !changes.is_empty() {
-            self.replicator.handle_commit(now, replica, changes);
-        }
-        let (mut messages, mut retried) = (Vec::new(), std::mem::take(&mut self.congested));
-        while let Some(session @ SessionId::Link(link)) = self
-            .replicator
-            .poll_ready()
-            .or_else(|| retried.pop_first().map(get_session))
-            && let Some(end) = self.links.get_mut(&(link.0 as NodeIndex))
-        {
-            let has_capacity = |end: &LinkEnd| end.idle_at <= now + STEP_INTERVAL;
-            while let Some((_, bytes)) =
-                self.replicator
-                    .poll_transmit(now, replica, session, has_capacity(end))
-            {
-                let bit_rate = end.profile.kbit_s.unwrap_or(f64::INFINITY) * 1e3;
-                end.idle_at = end.idle_at.max(now)
-                    + Duration::from_secs_f64(bytes.len() as f64 * 8.0 / bit_rate);
-                self.sent_byte_seconds += bytes.len() as f64 * (now - Instant::ZERO).as_secs_f64();
-                self.sent_bytes += bytes.len() as u64;
-                messages.push(Message {
-                    sender: self.index,
-                    receiver: end.peer,
-                    arrives_at: end.idle_at + Duration::from_secs_f64(end.profile.rtt_ms / 2e3),
-                    bytes,
-                });
-            }
-            if !has_capacity(end) {
-                self.congested.insert(end.peer);
-            }
-        }
-        while let Some(event) = self.replicator.poll_event() {
-            // Without a router, no neighbour holds a claim.
-            if let ReplicatorEvent::FetchLeaseRequested { session, topic, .. } = &event {
-                self.replicator
-                    .handle_fetch_lease_answer(now, *session, topic, true);
-            }
-            if let ReplicatorEvent::SessionFailed { error, .. } = event {
-                return Err(error.into());
-            }
-        }
-        Ok(messages)
-    }
 }
 
-/// The measured relay and all nodes around it.
+/// What the relay has done.
+#[derive(Default)]
+pub(super) struct Load {
+    /// The processor time of the engine's thread, with its share of parallel work.
+    pub(super) serial_time: Duration,
+    /// The processor time of the thread that handles session messages and commits.
+    pub(super) storer_time: Duration,
+    /// The bytes that left for devices in each second.
+    pub(super) uplink_bytes: Vec<u64>,
+    pub(super) read_count: u64,
+    pub(super) write_count: u64,
+}
+
 pub(super) struct Network<'a> {
-    pub(super) relay: Endpoint,
-    pub(super) store: Store,
-    pub(super) peers: BTreeMap<NodeIndex, (Endpoint, SnapshotReplica<'a>)>,
+    pub(super) engine: Engine,
+    /// The relay's cores.
+    pub(super) pool: &'a ThreadPool,
+    /// How many times slower the relay is than this machine.
+    pub(super) slowdown: f64,
+    pub(super) uplink_kbit_s: Option<f64>,
+    pub(super) neighbours: Vec<Neighbour<'a>>,
     pub(super) now: Instant,
 }
 
 impl Network<'_> {
-    /// Opens every session, runs until all are synced and closes them. Returns the processor time
-    /// of the calling thread in the relay's steps.
-    pub(super) fn run_until_synced(&mut self, timeout: Duration) -> anyhow::Result<Duration> {
-        let (started_at, mut relay_time) = (self.now, Duration::ZERO);
-        self.peers
-            .par_iter_mut()
-            .for_each(|(_, (peer, replica))| peer.open_sessions(started_at, replica));
-        measure_thread_time(&mut relay_time, || {
-            self.relay.open_sessions(started_at, &mut self.store)
-        })?;
-        while !(self.relay.is_synced() && self.peers.values().all(|(peer, _)| peer.is_synced())) {
-            anyhow::ensure!(
+    /// Connects every neighbour, and runs until all are synced.
+    pub(super) fn run_until_synced(&mut self, timeout: Duration) -> anyhow::Result<Load> {
+        let (started_at, mut load) = (self.now, Load::default());
+        let (mut indexes, mut uplink_idle_at) = (BTreeMap::new(), self.now);
+        while !(self.neighbours.iter()).all(|neighbour| neighbour.peer.is_synced()) {
+            ensure!(
                 self.now - started_at < timeout,
                 "sessions are not synced after {timeout:?}"
             );
-            self.now = self.now + STEP_INTERVAL;
-            let mut messages = measure_thread_time(&mut relay_time, || self.run_relay_step())??;
-            messages.extend(self.run_peer_steps()?.into_iter().flatten());
-            for message in messages {
-                let peer = self.peers.get_mut(&message.receiver);
-                let inbox = &mut peer.map_or(&mut self.relay, |(peer, _)| peer).inbox;
-                inbox.entry(message.arrives_at).or_default().push(message);
+            let (now, mut inputs) = (self.now, Vec::new());
+            let mut dialler_indexes = Vec::new();
+            for (index, neighbour) in self.neighbours.iter_mut().enumerate() {
+                match neighbour.link {
+                    None if !neighbour.peer.is_relay && neighbour.dials_at <= now => {
+                        dialler_indexes.push(index)
+                    }
+                    None => {}
+                    Some(link) => inputs.extend(
+                        std::iter::from_fn(|| neighbour.to_relay.receive_bytes(now))
+                            .map(|(received_at, bytes)| (link, received_at, bytes)),
+                    ),
+                }
             }
+            load.read_count += inputs.len() as u64;
+            let (engine, dial_count) = (&mut self.engine, dialler_indexes.len());
+            let step = (self.pool).install(|| run_relay_step(engine, now, dial_count, inputs))?;
+            load.serial_time += step.serial_time;
+            load.storer_time += step.storer_time;
+            // The driver forwards while it stores, so adding the two overstates the step.
+            let duration = (step.serial_time + step.storer_time).mul_f64(self.slowdown);
+            let sent_at = now + duration;
+            let mut connected =
+                Vec::from_iter(step.accepted_links.into_iter().zip(dialler_indexes));
+            indexes.extend(connected.iter().copied());
+            while let Some(output) = self.engine.poll_output() {
+                match output {
+                    Output::Dial(link, address) => {
+                        let is_dialled =
+                            |other: &Neighbour<'_>| format_address(other.node) == *address;
+                        let index = (self.neighbours.iter().position(is_dialled))
+                            .with_context(|| format!("no relay has the address {address}"))?;
+                        connected.push((link, index));
+                        indexes.insert(link, index);
+                        self.engine.push_input(link, Input::Connected);
+                    }
+                    Output::Transmit(link, bytes) => {
+                        let neighbour = &mut self.neighbours[indexes[&link]];
+                        let mut leaves_at = sent_at;
+                        if !neighbour.peer.is_relay {
+                            let transfer_time =
+                                compute_transfer_time(bytes.len(), self.uplink_kbit_s);
+                            uplink_idle_at = uplink_idle_at.max(sent_at) + transfer_time;
+                            leaves_at = uplink_idle_at;
+                            let second = (leaves_at - started_at).as_secs() as usize;
+                            let second_count = load.uplink_bytes.len().max(second + 1);
+                            load.uplink_bytes.resize(second_count, 0);
+                            load.uplink_bytes[second] += bytes.len() as u64;
+                        }
+                        load.write_count += 1;
+                        (neighbour.from_relay).send_bytes(leaves_at, &neighbour.profile, bytes);
+                    }
+                    Output::Close(link) => {
+                        bail!(
+                            "the relay closed its link to node {}",
+                            self.neighbours[indexes[&link]].node
+                        )
+                    }
+                    Output::Committed(_) | Output::Event(_) => {}
+                }
+            }
+            for (link, index) in connected {
+                let neighbour = &mut self.neighbours[index];
+                neighbour.link = Some(link);
+                neighbour.peer.connect(now)?;
+                neighbour.send_output(now)?;
+            }
+            self.now = now + duration.max(STEP_INTERVAL);
+            let now = self.now;
+            (self.neighbours.par_iter_mut().with_min_len(64))
+                .try_for_each(|neighbour| neighbour.run_step(now))?;
         }
-        self.relay.close_sessions(self.now, &mut self.store);
-        self.store.commit()?;
-        self.peers
-            .par_iter_mut()
-            .for_each(|(_, (peer, replica))| peer.close_sessions(self.now, replica));
-        Ok(relay_time)
-    }
-
-    /// Not inlined, so that a profile can separate the relay from the rest.
-    #[inline(never)]
-    fn run_relay_step(&mut self) -> anyhow::Result<Vec<Message>> {
-        self.relay.handle_input(self.now, &mut self.store)?;
-        let changes = self.store.commit()?;
-        self.relay.poll_output(self.now, &mut self.store, &changes)
-    }
-
-    fn run_peer_steps(&mut self) -> anyhow::Result<Vec<Vec<Message>>> {
-        let now = self.now;
-        let outputs = self.peers.par_iter_mut().map(|(_, (peer, replica))| {
-            peer.handle_input(now, replica)?;
-            let changes =
-                Vec::from_iter(
-                    replica
-                        .imported
-                        .drain(..)
-                        .map(|(topic, origin)| TopicChange {
-                            topic,
-                            origin,
-                            heads: Vec::new(),
-                        }),
-                );
-            peer.poll_output(now, replica, &changes)
-        });
-        outputs.collect()
+        Ok(load)
     }
 }
 
-fn measure_thread_time<T>(total: &mut Duration, operation: impl FnOnce() -> T) -> nix::Result<T> {
-    let start = ClockId::CLOCK_THREAD_CPUTIME_ID.now()?;
-    let result = operation();
-    let elapsed = ClockId::CLOCK_THREAD_CPUTIME_ID.now()? - start;
-    *total += Duration::from_nanos(elapsed.num_nanoseconds() as u64);
-    Ok(result)
+struct Step {
+    accepted_links: Vec<LinkId>,
+    serial_time: Duration,
+    storer_time: Duration,
+}
+
+/// Not inlined, so that a profile can separate the relay from the rest.
+#[inline(never)]
+fn run_relay_step(
+    engine: &mut Engine,
+    now: Instant,
+    dial_count: usize,
+    inputs: Vec<(LinkId, Instant, Vec<u8>)>,
+) -> anyhow::Result<Step> {
+    let started_at = read_thread_time()?;
+    engine.set_clock(Clock {
+        now,
+        wall_clock_ms: START_WALL_CLOCK_MS + (now - Instant::ZERO).as_millis() as u64,
+    });
+    let mut forwarder = engine.get_forwarder();
+    let accepted_links = Vec::from_iter((0..dial_count).map(|_| forwarder.accept_link("device:1")));
+    for (link, received_at, bytes) in inputs {
+        let permit = None;
+        forwarder.push_input(
+            link,
+            Input::Bytes {
+                bytes,
+                received_at,
+                permit,
+            },
+        );
+    }
+    let mut storer_time = Duration::ZERO;
+    if let Some((_, storer)) = engine.start_step() {
+        let storer_started_at = read_thread_time()?;
+        storer.store_and_commit();
+        storer_time = read_thread_time()? - storer_started_at;
+    }
+    engine.finish_step()?;
+    Ok(Step {
+        accepted_links,
+        serial_time: read_thread_time()? - started_at - storer_time,
+        storer_time,
+    })
+}
+
+pub(super) fn read_thread_time() -> nix::Result<Duration> {
+    let time = ClockId::CLOCK_THREAD_CPUTIME_ID.now()?;
+    Ok(Duration::from_nanos(time.num_nanoseconds() as u64))
 }

@@ -128,10 +128,6 @@ impl<'a> SnapshotReplica<'a> {
         !self.snapshot.get_topic(topic).changes.is_empty() && !self.positions.contains_key(topic)
     }
 
-    pub(super) fn count_updated_topics(&self) -> usize {
-        self.positions.len()
-    }
-
     fn add_backlog(&mut self, topic: Topic) {
         self.positions.insert(topic, self.get_cursor().position + 1);
     }
