@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
 
 use hashlink::{LinkedHashMap, LruCache};
+use shardfeed_core::replica::{Head, Replica, ReplicaError};
 use shardfeed_core::{Hash, Instant, Secret, SeededRng, Selection, Subscription, Topic};
 
 use super::fragment::PartialBatch;
@@ -56,6 +57,7 @@ pub(super) struct NodeState {
     pub(super) first_fetch: Option<FirstFetch>,
     pub(super) first_fetch_allowed_at: Instant,
     pub(super) response_cache: ResponseCache,
+    cached_row_count: usize,
     pub(super) refusals: LocalRefusals,
     /// The incomplete topics whose excerpts were requested by a pull that made progress.
     pub(super) excerpted_topics: BTreeSet<Topic>,
@@ -91,6 +93,7 @@ impl NodeState {
             first_fetch: None,
             first_fetch_allowed_at: Instant::ZERO,
             response_cache: ResponseCache::default(),
+            cached_row_count: 0,
             refusals: LocalRefusals::default(),
             excerpted_topics: BTreeSet::new(),
             urgent_topics: BTreeSet::new(),
@@ -131,6 +134,31 @@ impl NodeState {
         share_bytes
             .min(tuning.pull_window_bytes)
             .max(tuning.slow_message_bytes)
+    }
+
+    /// Lists the heads of `subscription`. A relay reads them once for all of its devices.
+    pub(super) fn list_heads(
+        &mut self,
+        replica: &mut dyn Replica,
+        kind: SessionKind,
+        subscription: &Subscription,
+    ) -> Result<Arc<[Head]>, ReplicaError> {
+        if kind != SessionKind::Downlink {
+            return Ok(replica.list_heads(subscription)?.into());
+        }
+        let (topic, fingerprint) = (subscription.topic, replica.get_fingerprint(subscription)?);
+        if let Some(heads) = self.response_cache.find_heads(&topic, fingerprint) {
+            self.cached_row_count = self.cached_row_count.wrapping_add(heads.len());
+            return Ok(heads);
+        }
+        let heads: Arc<[Head]> = replica.list_heads(subscription)?.into();
+        (self.response_cache).insert_heads(topic, fingerprint, heads.clone());
+        Ok(heads)
+    }
+
+    /// Returns a wrapping count of the rows read so far, from the replica or from the cache.
+    pub(super) fn count_read_rows(&self, replica: &dyn Replica) -> usize {
+        (replica.get_read_row_count()).wrapping_add(self.cached_row_count)
     }
 
     /// Whether this node replicates `topic` without subscribing to it.

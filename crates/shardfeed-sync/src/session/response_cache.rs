@@ -1,10 +1,11 @@
 //! A relay's encoded responses to its devices' pulls. After an outage, all followers of a user and all
-//! members of a mirrored group request the same entries.
+//! members of a mirrored group request the same entries. It also keeps the heads of topics,
+//! with which every pull with a summary is compared.
 
 use std::sync::Arc;
 
 use hashlink::LruCache;
-use shardfeed_core::replica::LogRequest;
+use shardfeed_core::replica::{Head, LogRequest};
 use shardfeed_core::{Hash, Topic};
 
 use super::limits::MAX_RESPONSE_CACHE_BYTES;
@@ -59,9 +60,26 @@ struct Response {
     batches: EncodedBatches,
 }
 
+#[derive(Default)]
+struct CachedTopic {
+    /// The most recently used one is last.
+    responses: Vec<Response>,
+    /// With their fingerprint.
+    heads: Option<(Hash, Arc<[Head]>)>,
+}
+
+impl CachedTopic {
+    fn compute_size(&self) -> usize {
+        let responses = self.responses.iter();
+        let head_bytes = (self.heads.as_ref()).map_or(0, |(_, heads)| size_of_val(&**heads));
+        responses.fold(head_bytes, |sum, response| {
+            sum + compute_size(&response.batches)
+        })
+    }
+}
+
 pub(super) struct ResponseCache {
-    /// The most recently used response of a topic is last.
-    topics: LruCache<Topic, Vec<Response>>,
+    topics: LruCache<Topic, CachedTopic>,
     size_bytes: usize,
 }
 
@@ -83,7 +101,7 @@ impl ResponseCache {
         range: Range,
         alias: Option<Range>,
     ) -> Option<EncodedBatches> {
-        let responses = self.topics.get_mut(topic)?;
+        let responses = &mut self.topics.get_mut(topic)?.responses;
         let index = responses.iter().rposition(|response| {
             // The excerpts of a response of one batch would arrive no sooner than the rest.
             let has_excerpts = variant.has_excerpts
@@ -101,7 +119,6 @@ impl ResponseCache {
         Some(response.batches.clone())
     }
 
-    /// Evicts the least recently used topics beyond [`MAX_RESPONSE_CACHE_BYTES`].
     pub(super) fn insert_response(
         &mut self,
         topic: Topic,
@@ -109,36 +126,47 @@ impl ResponseCache {
         (requests, alias): (Range, Option<Range>),
         batches: EncodedBatches,
     ) {
-        self.size_bytes += compute_size(&batches);
-        let mut responses = self.topics.remove(&topic).unwrap_or_default();
-        if responses.len() == MAX_RESPONSES_PER_TOPIC {
-            self.size_bytes -= compute_size(&responses.remove(0).batches);
-        }
-        responses.reserve_exact(1);
-        responses.push(Response {
-            variant,
-            requests,
-            alias,
-            batches,
+        self.modify_topic(topic, |CachedTopic { responses, .. }| {
+            if responses.len() == MAX_RESPONSES_PER_TOPIC {
+                responses.remove(0);
+            }
+            responses.reserve_exact(1);
+            responses.push(Response {
+                variant,
+                requests,
+                alias,
+                batches,
+            });
         });
-        self.topics.insert(topic, responses);
+    }
+
+    pub(super) fn find_heads(&mut self, topic: &Topic, fingerprint: Hash) -> Option<Arc<[Head]>> {
+        let (cached_fingerprint, heads) = self.topics.get(topic)?.heads.as_ref()?;
+        (*cached_fingerprint == fingerprint).then(|| heads.clone())
+    }
+
+    pub(super) fn insert_heads(&mut self, topic: Topic, fingerprint: Hash, heads: Arc<[Head]>) {
+        self.modify_topic(topic, |cached| cached.heads = Some((fingerprint, heads)));
+    }
+
+    /// Evicts the least recently used topics beyond [`MAX_RESPONSE_CACHE_BYTES`] afterwards.
+    fn modify_topic(&mut self, topic: Topic, modify: impl FnOnce(&mut CachedTopic)) {
+        let mut cached = self.topics.remove(&topic).unwrap_or_default();
+        self.size_bytes -= cached.compute_size();
+        modify(&mut cached);
+        self.size_bytes += cached.compute_size();
+        self.topics.insert(topic, cached);
         while self.size_bytes > MAX_RESPONSE_CACHE_BYTES
             && let Some((_, evicted)) = self.topics.remove_lru()
         {
-            self.release_responses(&evicted);
+            self.size_bytes -= evicted.compute_size();
         }
     }
 
     /// Drops the responses of `topic`, which may hold a deleted entry or be sealed under a replaced key.
     pub(super) fn remove_topic(&mut self, topic: &Topic) {
-        if let Some(responses) = self.topics.remove(topic) {
-            self.release_responses(&responses);
-        }
-    }
-
-    fn release_responses(&mut self, responses: &[Response]) {
-        for response in responses {
-            self.size_bytes -= compute_size(&response.batches);
+        if let Some(cached) = self.topics.remove(topic) {
+            self.size_bytes -= cached.compute_size();
         }
     }
 }

@@ -247,7 +247,7 @@ impl Session {
         let requester = match &mut active.requester {
             Some(requester) => requester,
             absent => {
-                let heads = replica.list_heads(&shared.subscription)?;
+                let heads = node.list_heads(replica, self.kind, &shared.subscription)?;
                 active.unproductive_head_count = heads.len();
                 absent.insert(Requester::new(
                     &heads,

@@ -263,7 +263,7 @@ impl Session {
             return Ok(());
         }
 
-        let initial_row_count = replica.get_read_row_count();
+        let initial_row_count = node.count_read_rows(replica);
         let Some((mut requests, mut difference)) =
             self.plan_response(node, replica, shared, responder, basis)?
         else {
@@ -278,7 +278,9 @@ impl Session {
         {
             transfer.is_requester_ahead =
                 difference.is_some_and(|difference| difference.is_requester_ahead());
-            transfer.read_row_count = replica.get_read_row_count().wrapping_sub(initial_row_count);
+            transfer.read_row_count = node
+                .count_read_rows(replica)
+                .wrapping_sub(initial_row_count);
             self.responses.push_cached(node, transfer, batches);
             return Ok(());
         }
@@ -335,7 +337,9 @@ impl Session {
                     batches,
                 );
             }
-            transfer.read_row_count = replica.get_read_row_count().wrapping_sub(initial_row_count);
+            transfer.read_row_count = node
+                .count_read_rows(replica)
+                .wrapping_sub(initial_row_count);
             self.responses.push_transfer(transfer);
         }
         Ok(())
@@ -361,7 +365,7 @@ impl Session {
     /// Returns what to send and the difference that a summary shows, or `None` if `basis` is not sufficient.
     fn plan_response(
         &mut self,
-        node: &NodeState,
+        node: &mut NodeState,
         replica: &mut dyn Replica,
         shared: &SharedTopic,
         responder: Responder,
@@ -373,7 +377,7 @@ impl Session {
                 .plan_from_cursor(replica, shared, weight_difference)?
                 .map(|requests| (requests, None)),
             PullBasis::Summary(summary) => {
-                let heads = replica.list_heads(&shared.subscription)?;
+                let heads = node.list_heads(replica, self.kind, &shared.subscription)?;
                 head_count = heads.len();
                 self.plan_from_summary(
                     replica,
