@@ -133,7 +133,13 @@ impl Network<'_> {
     pub(super) fn run_until_synced(&mut self, timeout: Duration) -> anyhow::Result<Load> {
         let (started_at, mut load) = (self.now, Load::default());
         let (mut indexes, mut uplink_idle_at) = (BTreeMap::new(), self.now);
-        while !(self.neighbours.iter()).all(|neighbour| neighbour.peer.is_synced()) {
+        let mut stepped_at = self.now;
+        while !(self.neighbours.iter()).all(|neighbour| neighbour.peer.is_synced())
+            || self
+                .engine
+                .poll_timeout()
+                .is_some_and(|deadline| deadline <= stepped_at)
+        {
             ensure!(
                 self.now - started_at < timeout,
                 "sessions are not synced after {timeout:?}"
@@ -205,6 +211,7 @@ impl Network<'_> {
                 neighbour.peer.connect(now)?;
                 neighbour.send_output(now)?;
             }
+            stepped_at = now;
             self.now = now + duration.max(STEP_INTERVAL);
             let now = self.now;
             (self.neighbours.par_iter_mut().with_min_len(64))

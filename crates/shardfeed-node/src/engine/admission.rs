@@ -78,6 +78,13 @@ impl AdmissionQueue {
         waiting.byte_count <= MAX_LINK_BYTES && self.byte_count <= MAX_TOTAL_BYTES
     }
 
+    /// Returns the next `link_count` links of the order, and their messages.
+    pub(super) fn list_next_links(&self, link_count: usize) -> Vec<(LinkId, &[Vec<u8>])> {
+        let links = self.order.iter().take(link_count);
+        let waiting = links.filter_map(|link| Some((*link, &self.links.get(link)?.messages[..])));
+        waiting.collect()
+    }
+
     pub(super) fn pop_link(&mut self) -> Option<LinkId> {
         self.order.pop_front()
     }

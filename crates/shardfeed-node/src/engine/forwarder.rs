@@ -6,6 +6,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::fmt::Display;
 
+use rayon::prelude::*;
 use shardfeed_core::{Instant, Secret};
 use shardfeed_sync::link::{BacklogGuard, EgressScheduler, Link, LinkEvent, Protocol};
 use shardfeed_sync::router::Router;
@@ -18,6 +19,13 @@ use super::input::{Input, InputBudget, InputPermit, InputQueue};
 use super::step::Steps;
 use super::storer::SessionMessages;
 use super::{MessageFilter, TrafficCounters};
+
+/// Links are admitted this many at a time.
+const ADMISSION_BATCH_SIZE: usize = 16;
+/// A shorter router message declares too few channels for its proof to be worth another thread.
+const MIN_DECLARATION_BYTES: usize = 256;
+/// Fewer handshakes or proofs than this are left to the engine's thread.
+const MIN_PARALLEL_TASK_COUNT: usize = 3;
 
 /// While an input waits, its link does not time out.
 pub(super) type QueuedInput = (Input, Option<BacklogGuard>);
@@ -146,10 +154,38 @@ impl Forwarder<'_> {
         });
         self.inputs = Some(inputs);
         let mut budget = self.steps.create_budget();
-        while !budget.is_exhausted()
-            && let Some(link) = self.deferred.admissions.pop_link()
-        {
-            budget.consume_input(self.admit_link(link));
+        while !budget.is_exhausted() && self.deferred.admissions.count_links() > 0 {
+            self.verify_next_declarations();
+            for _ in 0..ADMISSION_BATCH_SIZE {
+                if let Some(link) = self.deferred.admissions.pop_link() {
+                    budget.consume_input(self.admit_link(link));
+                }
+            }
+        }
+    }
+
+    /// Verifies the proofs of the links that are admitted next, on all cores.
+    fn verify_next_declarations(&mut self) {
+        let links = self
+            .deferred
+            .admissions
+            .list_next_links(ADMISSION_BATCH_SIZE);
+        // A link that resumes its table, or that was admitted earlier, sends no proof and few bytes.
+        let tasks = Vec::from_iter(links.into_iter().filter_map(|(link, messages)| {
+            let verify = self.router.create_declaration_verifier(link)?;
+            (messages
+                .iter()
+                .any(|message| message.len() >= MIN_DECLARATION_BYTES))
+            .then_some((link, verify, messages))
+        }));
+        if tasks.len() < MIN_PARALLEL_TASK_COUNT {
+            return;
+        }
+        let results: Vec<_> = (tasks.par_iter())
+            .map(|(link, verify, messages)| (*link, verify(messages)))
+            .collect();
+        for (link, declaration) in results {
+            self.router.set_verified_declaration(link, declaration);
         }
     }
 

@@ -1,7 +1,8 @@
 //! The channels that children declare.
 
-use shardfeed_core::Subscription;
 use shardfeed_core::codec::encode_value;
+use shardfeed_core::crypto::compute_hash;
+use shardfeed_core::{Hash, Subscription};
 
 use super::channel::PortId;
 use super::keys::{ChannelName, Possession, Tag};
@@ -10,11 +11,51 @@ use super::limits::{
     MAX_SUBSCRIPTION_BYTES, SUBSCRIPTION_BYTES_PER_CHANNEL,
 };
 use super::resume::TableChange;
-use super::wire::Alias;
+use super::wire::{Alias, Frame};
 use super::{ChannelId, Router, RouterError};
 use crate::LinkId;
 
+fn hash_declaration(binding: &Hash, tags: &[Tag], proof: &Possession) -> Hash {
+    compute_hash(
+        "verified declaration",
+        &[&binding.0, &encode_value(proof), tags.as_flattened()],
+    )
+}
+
+/// Returns the hash of the first declaration in `messages`, if its proof is valid for `binding`.
+fn verify_first_declaration(binding: &Hash, messages: &[Vec<u8>]) -> Option<Hash> {
+    for mut bytes in messages.iter().map(Vec::as_slice) {
+        while !bytes.is_empty() {
+            let (frame, remaining) = Frame::decode(bytes).ok()?;
+            if let Frame::DeclarePrivate { channels, proof } = frame {
+                let tags = Vec::from_iter(channels.iter().map(|(_, tag)| *tag));
+                let proof = proof.filter(|proof| proof.is_valid(binding, &tags))?;
+                return Some(hash_declaration(binding, &tags, &proof));
+            }
+            bytes = remaining;
+        }
+    }
+    None
+}
+
 impl Router {
+    /// Returns a function that any thread may run on the unhandled messages of `link`. It verifies the
+    /// proof of their first declaration. Pass its result to [`Self::set_verified_declaration`].
+    pub fn create_declaration_verifier(
+        &self,
+        link: LinkId,
+    ) -> Option<impl Fn(&[Vec<u8>]) -> Option<Hash> + Send + Sync + use<>> {
+        let binding = self.neighbours.get(&link)?.binding;
+        Some(move |messages: &[Vec<u8>]| verify_first_declaration(&binding, messages))
+    }
+
+    /// Spares [`Self::handle_message`] the verification of that declaration.
+    pub fn set_verified_declaration(&mut self, link: LinkId, declaration: Option<Hash>) {
+        if let Some(neighbour) = self.neighbours.get_mut(&link) {
+            neighbour.verified_declaration = declaration;
+        }
+    }
+
     pub(super) fn handle_private_declaration(
         &mut self,
         link: LinkId,
@@ -24,7 +65,12 @@ impl Router {
         let neighbour = &self.neighbours[&link];
         if !neighbour.is_trusted() {
             let tags: Vec<Tag> = channels.iter().map(|(_, tag)| *tag).collect();
-            if !proof.is_some_and(|proof| proof.is_valid(&neighbour.binding, &tags)) {
+            let binding = &neighbour.binding;
+            let is_valid = |proof: Possession| {
+                neighbour.verified_declaration == Some(hash_declaration(binding, &tags, &proof))
+                    || proof.is_valid(binding, &tags)
+            };
+            if !proof.is_some_and(is_valid) {
                 return Err(RouterError::InvalidProof);
             }
         }

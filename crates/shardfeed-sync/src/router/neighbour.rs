@@ -28,6 +28,8 @@ pub(super) struct Neighbour {
     pub(super) round_trip_time: Duration,
     /// Names this link in proofs of possession.
     pub(super) binding: Hash,
+    /// The hash of a declaration whose proof was verified ahead of its message.
+    pub(super) verified_declaration: Option<Hash>,
     /// The channels that the neighbour declared as a child.
     pub(super) aliases: BTreeMap<Alias, ChannelId>,
     /// Where this node's aliases continue when the neighbour becomes its parent again. Frames with
@@ -64,6 +66,7 @@ impl Neighbour {
             binding: compute_hash("link binding", &[&peer.handshake_hash.0]),
             responsiveness: Responsiveness::new(peer.round_trip_time),
             round_trip_time: peer.round_trip_time,
+            verified_declaration: None,
             aliases: BTreeMap::new(),
             next_uplink_alias: 0,
             channel_charge: 0,
