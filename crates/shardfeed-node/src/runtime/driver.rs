@@ -168,6 +168,7 @@ impl Driver {
         while let Some(output) = self.engine.poll_output() {
             self.handle_output(output);
         }
+        self.streams.flush_output();
         replies.send_replies(&result);
         (self.observe_step)(StepEvent::Finished(StepPart::Engine));
         if let Some(observer) = &self.load_observer {
@@ -258,6 +259,7 @@ fn store_while_forwarding(
             while let Some((link, bytes)) = forwarder.poll_transmit() {
                 streams.transmit_bytes(&mut forwarder, link, bytes);
             }
+            streams.flush_output();
             observe_step(StepEvent::Finished(StepPart::Engine));
             let idle_at = clock.read_time();
             let result = completion.recv_timeout(BUSY_STEP_INTERVAL);

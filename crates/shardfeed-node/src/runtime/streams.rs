@@ -2,6 +2,7 @@
 
 use std::collections::{BinaryHeap, HashMap};
 use std::io;
+use std::sync::Arc;
 
 use shardfeed_sync::LinkId;
 use tokio::sync::mpsc;
@@ -9,11 +10,14 @@ use tokio::sync::mpsc;
 use super::BoxedStream;
 use super::clock::SystemClock;
 use super::connection::{Connection, InputSender, StreamEvent};
+use super::write_queue::WriteQueue;
 use crate::engine::Forwarder;
 
 /// The most bytes that wait for all streams together. The stream with the most is closed first.
 const MAX_UNWRITTEN_BYTES: usize = 64 << 20;
 const UNWRITTEN_CHECK_INTERVAL_BYTES: usize = 1 << 20;
+/// Waking a writer from the engine's thread can take a system call. From this many on, a task wakes them.
+const MIN_DELEGATED_WAKE_COUNT: usize = 4;
 
 pub(super) struct Streams {
     connections: HashMap<LinkId, Connection>,
@@ -25,6 +29,8 @@ pub(super) struct Streams {
     pub(super) discovered: Option<super::discovery::DiscoveredPeers>,
     /// The output since [`MAX_UNWRITTEN_BYTES`] was last checked.
     unchecked_output_bytes: usize,
+    /// The queues whose writers wait for [`Self::flush_output`].
+    unflushed_queues: Vec<Arc<WriteQueue>>,
 }
 
 impl Streams {
@@ -37,6 +43,7 @@ impl Streams {
             first_input: None,
             discovered: None,
             unchecked_output_bytes: 0,
+            unflushed_queues: Vec::new(),
         }
     }
 
@@ -91,7 +98,7 @@ impl Streams {
         }
     }
 
-    /// Queues `bytes` for the link's stream, and rejects the links that are over a limit.
+    /// Queues `bytes` for the link's stream, and rejects the links that are over a limit. [`Self::flush_output`] must follow.
     pub(super) fn transmit_bytes(
         &mut self,
         forwarder: &mut Forwarder<'_>,
@@ -99,15 +106,31 @@ impl Streams {
         bytes: Vec<u8>,
     ) {
         self.unchecked_output_bytes += bytes.len();
-        if let Some(connection) = self.connections.get(&link)
-            && let Err(reason) = connection.write_queue.push_bytes(bytes)
-        {
-            self.close_connection(link);
-            forwarder.reject_link(link, &reason);
+        if let Some(Connection { write_queue, .. }) = self.connections.get(&link) {
+            match write_queue.push_bytes(bytes) {
+                Ok(true) => self.unflushed_queues.push(write_queue.clone()),
+                Ok(false) => {}
+                Err(reason) => {
+                    self.close_connection(link);
+                    forwarder.reject_link(link, &reason);
+                }
+            }
         }
         if self.unchecked_output_bytes >= UNWRITTEN_CHECK_INTERVAL_BYTES {
+            self.flush_output();
             self.unchecked_output_bytes = 0;
             self.enforce_unwritten_limit(forwarder);
+        }
+    }
+
+    /// Starts writing the queued bytes.
+    pub(super) fn flush_output(&mut self) {
+        let queues = std::mem::take(&mut self.unflushed_queues);
+        let is_delegated = queues.len() >= MIN_DELEGATED_WAKE_COUNT;
+        let wake_writers = move || queues.iter().for_each(|queue| queue.wake_writer());
+        match is_delegated {
+            true => drop(tokio::spawn(async move { wake_writers() })),
+            false => wake_writers(),
         }
     }
 

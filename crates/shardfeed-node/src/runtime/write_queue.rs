@@ -32,9 +32,11 @@ impl WriteQueue {
         self.lock_state().unwritten_bytes
     }
 
-    /// Queues `bytes`. It fails only for a peer that acknowledges bytes without reading them.
-    pub(super) fn push_bytes(&self, mut bytes: Vec<u8>) -> Result<(), &'static str> {
+    /// Queues `bytes`, and returns whether [`Self::wake_writer`] must follow. It fails only for a peer that
+    /// acknowledges bytes without reading them.
+    pub(super) fn push_bytes(&self, mut bytes: Vec<u8>) -> Result<bool, &'static str> {
         let mut state = self.lock_state();
+        let was_empty = state.chunks.is_empty();
         if state.unwritten_bytes + bytes.len() > MAX_QUEUED_BYTES {
             return Err("the peer does not read its stream");
         }
@@ -47,9 +49,11 @@ impl WriteQueue {
         }
         state.unwritten_bytes += bytes.len() + CHUNK_OVERHEAD_BYTES;
         state.chunks.push(bytes);
-        drop(state);
+        Ok(was_empty)
+    }
+
+    pub(super) fn wake_writer(&self) {
         self.has_chunks.notify_one();
-        Ok(())
     }
 
     /// Writes the queue's bytes to `writer` until that fails.
@@ -96,6 +100,7 @@ mod tests {
         }
         assert!((MAX_QUEUED_BYTES / 2..=MAX_QUEUED_BYTES).contains(&expected.len()));
 
+        queue.wake_writer();
         let (writer, mut reader) = tokio::io::duplex(4096);
         let mut received = vec![0; expected.len()];
         tokio::select! {
