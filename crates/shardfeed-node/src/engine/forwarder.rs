@@ -3,7 +3,7 @@
 //! Between steps, the router holds only forwarded data and data of committed writes. A [`Forwarder`]
 //! may therefore keep sending while the [`Storer`](super::Storer) imports and commits on another thread.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt::Display;
 
 use rayon::prelude::*;
@@ -57,6 +57,8 @@ pub(super) struct DeferredWork {
     pub(super) session_turns: BTreeSet<LinkId>,
     pub(super) admissions: AdmissionQueue,
     pub(super) returns: ReturnSchedule,
+    /// The reads that continue a relay's handshakes. Each has left an empty one in its link's queue.
+    handshake_reads: BTreeMap<LinkId, (Instant, Vec<u8>)>,
 }
 
 /// Consumes and produces the bytes of links.
@@ -78,7 +80,16 @@ pub struct Forwarder<'a> {
 
 impl Forwarder<'_> {
     /// Queues an input for the next step or round.
-    pub fn push_input(&mut self, link: LinkId, input: Input) {
+    pub fn push_input(&mut self, link: LinkId, mut input: Input) {
+        if let Input::Bytes {
+            bytes, received_at, ..
+        } = &mut input
+            && self.is_relay
+            && (self.links.get_link(link)).is_some_and(|state| state.get_peer_version().is_none())
+            && (self.inputs.as_ref()).is_some_and(|inputs| !inputs.contains(link))
+        {
+            (self.deferred.handshake_reads).insert(link, (*received_at, std::mem::take(bytes)));
+        }
         let byte_count = match &input {
             Input::Bytes { bytes, .. } => bytes.len(),
             _ => 0,
@@ -131,6 +142,7 @@ impl Forwarder<'_> {
         let Some(inputs) = self.inputs.take() else {
             return;
         };
+        self.advance_handshakes();
         inputs.serve_items(budget, |link, (input, _guard)| {
             match input {
                 Input::Connected => self.start_handshake(link),
@@ -162,6 +174,37 @@ impl Forwarder<'_> {
                 }
             }
         }
+    }
+
+    /// Runs the key exchanges of the waiting handshakes, on all cores. Their events follow with the links' turns.
+    fn advance_handshakes(&mut self) {
+        let reads = std::mem::take(&mut self.deferred.handshake_reads);
+        let handle_read = |(link, state): (LinkId, &mut Link)| {
+            let (received_at, bytes) = &reads[&link];
+            (link, state.handle_bytes(*received_at, bytes))
+        };
+        let results: Vec<_> = if reads.len() < MIN_PARALLEL_TASK_COUNT {
+            (reads.keys())
+                .filter_map(|link| Some(handle_read((*link, self.links.get_link_mut(*link)?))))
+                .collect()
+        } else {
+            let states = self.links.list_links_mut(&reads.keys().copied().collect());
+            states.into_par_iter().map(handle_read).collect()
+        };
+        for (link, result) in results {
+            self.count_received_bytes(link, reads[&link].1.len());
+            if let Err(error) = result {
+                self.push_forwarder_event(link, ForwarderEvent::Rejected(error.into()));
+            }
+        }
+    }
+
+    fn count_received_bytes(&mut self, link: LinkId, byte_count: usize) {
+        if let Some(connection) = self.connections.by_link.get_mut(&link) {
+            connection.bytes_received += byte_count as u64;
+        }
+        self.traffic.bytes_received += byte_count as u64;
+        *self.input_bytes_until_check = self.input_bytes_until_check.saturating_sub(byte_count);
     }
 
     /// Verifies the proofs of the links that are admitted next, on all cores.
@@ -209,7 +252,7 @@ impl Forwarder<'_> {
     ) -> SessionMessages {
         let mut messages = SessionMessages::default();
         let (Some(connection), Some(state)) = (
-            self.connections.by_link.get_mut(&link),
+            self.connections.by_link.get(&link),
             self.links.get_link_mut(link),
         ) else {
             return messages;
@@ -222,10 +265,9 @@ impl Forwarder<'_> {
             .is_some_and(|(peer, established_at)| {
                 peer.kind == LinkKind::Downlink && received_at < *established_at + OPENING_DURATION
             });
-        connection.bytes_received += bytes.len() as u64;
-        self.traffic.bytes_received += bytes.len() as u64;
-        *self.input_bytes_until_check = self.input_bytes_until_check.saturating_sub(bytes.len());
-        if let Err(error) = state.handle_bytes(received_at, bytes) {
+        let result = state.handle_bytes(received_at, bytes);
+        self.count_received_bytes(link, bytes.len());
+        if let Err(error) = result {
             self.push_forwarder_event(link, ForwarderEvent::Rejected(error.into()));
         }
         while let Some(event) = self.links.get_link_mut(link).and_then(Link::poll_event) {

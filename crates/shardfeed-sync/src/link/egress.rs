@@ -182,6 +182,15 @@ impl EgressScheduler {
         self.modify_link(id).map(|scheduled| &mut scheduled.link)
     }
 
+    /// Returns the links among `ids` in the order of their ids, to pass them input at the same time.
+    pub fn list_links_mut(&mut self, ids: &BTreeSet<LinkId>) -> Vec<(LinkId, &mut Link)> {
+        ids.iter().for_each(|id| _ = self.modify_link(*id));
+        let modified = (self.links.iter_mut()).filter(|(id, _)| ids.contains(id));
+        let mut links = Vec::from_iter(modified.map(|(id, scheduled)| (*id, &mut scheduled.link)));
+        links.sort_unstable_by_key(|(id, _)| *id);
+        links
+    }
+
     /// Exempts a link between two relays from the uplink window, and gives it a heartbeat.
     pub fn mark_backhaul(&mut self, id: LinkId) {
         let min_window_bytes = self.config.min_backhaul_window_bytes;
