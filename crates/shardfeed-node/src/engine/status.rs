@@ -192,7 +192,7 @@ impl Engine {
         {
             let session = shardfeed_sync::session::SessionId::Link(link);
             let is_session_synced = self.replicator.is_synced(session);
-            state.set_heartbeat(!is_session_synced || self.router.is_metered());
+            state.set_heartbeat(!is_session_synced || self.router.is_waiting_for_parent());
             self.app.set_relay_synced(link, is_session_synced);
         }
     }

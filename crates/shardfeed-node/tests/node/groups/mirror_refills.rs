@@ -142,7 +142,6 @@ fn members_ask_once_after_a_rollback_of_the_mirror_and_not_after_a_restart() {
             fixture.network.start_node(member, store).unwrap();
         }
         assert_eq!(count_audits(fixture, members, |_| {}), [0; 24]);
-        let backup = copy_store(fixture, mirror);
         for _ in 0..2 {
             fixture.send_message(members[0], "no audit covers this");
             let counts = count_audits(fixture, members, |fixture| {
@@ -151,6 +150,7 @@ fn members_ask_once_after_a_rollback_of_the_mirror_and_not_after_a_restart() {
             assert_eq!(counts, [0; 24]);
         }
 
+        let backup = copy_store(fixture, mirror);
         // Listing the members asks the mirror, so the backup lacks these answers.
         for member in members {
             fixture.call(member, |app, group_id| app.list_members(group_id));
