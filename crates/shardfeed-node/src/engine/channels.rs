@@ -438,6 +438,9 @@ impl Engine {
             .services_by_key
             .insert(hash_service_key(&key), channel);
         self.router.set_state(self.app.now, channel, digest.into());
+        if let Service::GroupControl(group_id) = service {
+            (self.router).set_applicant(self.app.now, channel, self.app.is_joining(group_id));
+        }
         self.replicator.set_service(self.app.now, key, digest);
     }
 

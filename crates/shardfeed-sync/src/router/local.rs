@@ -102,6 +102,12 @@ impl Router {
         self.modify_channel(channel, |channel, _| channel.set_local_base(base));
     }
 
+    /// Says whether this node waits for admission to a service. Forwarders then connect it to a subscriber
+    /// that does not, and avoid it as a partner of others.
+    pub fn set_applicant(&mut self, now: Instant, channel: ChannelId, is_applicant: bool) {
+        self.modify_report(now, channel, |report| report.is_applicant = is_applicant);
+    }
+
     /// Says how soon this node needs what it lacks.
     pub fn set_demand(&mut self, now: Instant, channel: ChannelId, demand: Demand) {
         self.modify_report(now, channel, |report| report.demand = demand);

@@ -54,6 +54,9 @@ pub(in crate::router) struct Report {
     pub(in crate::router) weight: u8,
     pub(in crate::router) demand: Demand,
     pub(in crate::router) format: BatchFormat,
+    /// Whether they all wait for admission to a service, and so have nothing to give. It implies
+    /// [`BatchFormat::Unsupported`].
+    pub(in crate::router) is_applicant: bool,
 }
 
 impl Report {
@@ -72,6 +75,9 @@ impl Report {
         }
     }
 }
+
+/// Stands for [`Report::is_applicant`] in the bits of the format.
+const APPLICANT_FORMAT: u8 = 3;
 
 /// The digest, the base if it differs, the update count and the flags.
 type EncodedReport = (Digest, Option<Digest>, u16, u8);
@@ -95,16 +101,21 @@ impl From<EncodedReport> for Report {
                 2 => BatchFormat::Packed,
                 _ => BatchFormat::Unsupported,
             },
+            is_applicant: flags >> 6 == APPLICANT_FORMAT,
         }
     }
 }
 
 impl From<Report> for EncodedReport {
     fn from(report: Report) -> Self {
+        let format = match report.is_applicant {
+            true => APPLICANT_FORMAT,
+            false => report.format as u8,
+        };
         let flags = report.weight
             | u8::from(report.loss_parity) << 3
             | (report.demand as u8) << 4
-            | (report.format as u8) << 6;
+            | format << 6;
         let base = (report.base != report.digest).then_some(report.base);
         (report.digest, base, report.update_count, flags)
     }

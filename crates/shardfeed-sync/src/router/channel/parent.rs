@@ -317,6 +317,7 @@ impl Channel {
         let subscriber_count: u64 = self.ports.iter().map(|port| 1 << port.report.weight).sum();
         let report = &mut parent.report;
         report.weight = (subscriber_count.ilog2() as u8).min(Report::MAX_WEIGHT);
+        report.is_applicant = self.ports.iter().all(|port| port.report.is_applicant);
         report.format = ports
             .map(|port| port.report.format)
             .min()

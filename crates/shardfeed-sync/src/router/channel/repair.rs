@@ -27,6 +27,9 @@ pub(super) const MAX_SMALL_PORT_COUNT: usize = 8;
 /// How often a repair that waits for capacity is reconsidered, and the pause between urgent rounds.
 const RECHECK_INTERVAL: Duration = Duration::from_millis(250);
 
+/// A joiner gets a second partner after this time without progress.
+const JOIN_STALL_TIMEOUT: Duration = Duration::from_secs(2);
+
 /// The pause between other rounds, in which the port reports what the last one brought.
 pub(super) const ROUND_INTERVAL: Duration = Duration::from_millis(1500);
 
@@ -244,7 +247,10 @@ impl Channel {
         // The local port has no link whose activity would show progress.
         let partner = repair.partner.filter(|_| port.id == PortId::Local);
         let activity = host.get_activity(partner.unwrap_or(port.id));
-        let timeout = config.stall_timeout + 4 * activity.round_trip_time;
+        let timeout = match port.report.is_applicant && port.is_urgent() && repair.round == 0 {
+            true => JOIN_STALL_TIMEOUT,
+            false => config.stall_timeout,
+        } + 4 * activity.round_trip_time;
         let speedup = repair.compute_speedup(config.max_round_circuits);
         let repaired_at = match self.is_round_remote(index) {
             true => activity.active_at,
@@ -385,7 +391,7 @@ impl Channel {
         let has_parent = can_forward && matches!(host.get_declaration(), Declaration::Declared(_));
         let partners: Vec<Option<PortId>> = if round == 0
             && has_parent
-            && self.is_parent_ahead(target.id)
+            && (self.is_parent_ahead(target.id) || self.has_only_applicants())
         {
             vec![None]
         } else if round == 0 {
@@ -399,7 +405,7 @@ impl Channel {
             let best = others.filter(is_free).min_by_key(|port| {
                 let is_behind = port.report.digest != self.head.digest;
                 (
-                    port.kind == PortKind::Partial,
+                    port.kind == PortKind::Partial || port.report.is_applicant,
                     port.id != PortId::Local,
                     has_stalls && !host.get_activity(port.id).has_sent_burst,
                     is_behind,
@@ -589,6 +595,11 @@ impl Channel {
         }
     }
 
+    /// Whether no subscriber here can admit another.
+    fn has_only_applicants(&self) -> bool {
+        self.ports.iter().all(|port| port.report.is_applicant)
+    }
+
     /// Whether the parent has sent updates that no port other than `excluded` has stored.
     fn is_parent_ahead(&self, excluded: PortId) -> bool {
         let version = self.parent.get_received_version();
@@ -658,11 +669,13 @@ impl Channel {
                     )
                 })
             }
-            Some(origin) if self.is_parent_ahead(origin) => None,
+            Some(origin) if self.is_parent_ahead(origin) || self.has_only_applicants() => None,
             _ => others.min_by_key(|port| {
                 let is_behind = port.report.digest != self.head.digest;
                 (
-                    port.kind == PortKind::Partial,
+                    port.kind == PortKind::Partial || port.report.is_applicant,
+                    // Among applicants, the circuit is for the one whose user waits.
+                    port.report.is_applicant && !port.is_urgent(),
                     port.id != PortId::Local,
                     port.is_silent,
                     is_behind,
