@@ -56,6 +56,11 @@ impl Channel {
         self.ports.len() <= MAX_SMALL_PORT_COUNT && !host.is_congested()
     }
 
+    pub(super) fn may_retain_backlog(&self, now: Instant) -> bool {
+        self.ports.len() <= MAX_SMALL_PORT_COUNT
+            && self.backlog_hold.get_retention_deadline(now).is_some()
+    }
+
     /// Returns until when repairs and fills wait for a backlog, if they do.
     pub(super) fn get_hold_deadline(&self, host: &impl Host) -> Option<Instant> {
         (self.backlog_hold.get_deadline(host.get_time()))

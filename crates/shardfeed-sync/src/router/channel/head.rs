@@ -1,6 +1,7 @@
 //! Derives each port's version and the channel's head from the reported digests.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use shardfeed_core::Instant;
 
@@ -8,6 +9,8 @@ use super::message::{BatchFormat, Digest};
 use super::port::{Port, PortId, PortKind, Refill, Standing};
 use super::repair::ROUND_INTERVAL;
 use super::{Channel, Head, Host};
+
+const MAX_REFILL_DELAY: Duration = Duration::from_secs(4);
 
 impl Channel {
     pub(super) fn update_head(&mut self, host: &mut impl Host) {
@@ -218,7 +221,7 @@ impl Channel {
         // the other ports off from the updates.
         let is_newest = version == self.log.get_version()
             && (self.get_hold_deadline(host)).is_none_or(|deadline| host.has_passed(deadline));
-        let mut successor = None;
+        let (mut successor, has_source) = (None, self.has_refill_source(now));
         for (index, port) in self.ports.iter_mut().enumerate() {
             if port.report.digest == digest {
                 let is_in_step = match &port.standing {
@@ -228,13 +231,21 @@ impl Channel {
                 };
                 if is_in_step {
                     (port.standing, port.is_base_ahead) = (Standing::Following, false);
-                    port.refill = Refill::Unused;
+                    if port.refill == Refill::Stored {
+                        port.refill = Refill::Unused;
+                    }
                 }
                 continue;
             }
             if !is_compared(port) {
                 continue;
             }
+            // A needless fill costs little, so congestion does not postpone it.
+            let diverged_timeout = match has_source && port.can_refill() && !host.is_inbound_busy()
+            {
+                true => timeout.min(MAX_REFILL_DELAY),
+                false => timeout,
+            };
             if let Standing::Following = port.standing {
                 port.standing = match port.report.base == digest || port.is_base_ahead {
                     true => Standing::Ahead(now),
@@ -243,8 +254,8 @@ impl Channel {
                 host.schedule_evaluation(now + timeout);
             }
             match port.standing {
-                Standing::Diverged(since) if host.has_passed(since + timeout) => {
-                    port.start_refill(now, "its digest differs")
+                Standing::Diverged(since) if host.has_passed(since + diverged_timeout) => {
+                    port.start_refill(now, has_source, "its digest differs")
                 }
                 Standing::Ahead(since)
                     if is_unanimous

@@ -33,7 +33,7 @@ pub(super) use self::message::{
     ChildMessage, Chunk, Digest, FillMessage, Label, ParentMessage, Report, Update,
 };
 use self::parent::Parent;
-use self::port::{Delivery, Port, Standing};
+use self::port::{Delivery, Port, Refill, Standing};
 pub(super) use self::port::{PortId, PortKind};
 pub(super) use self::repair::{Pairing, PartnerChoice};
 use self::stalls::Stalls;
@@ -297,7 +297,8 @@ impl Channel {
     }
 
     fn handle_report(&mut self, now: Instant, index: usize, report: Report) {
-        let has_other_port = self.ports.len() > 1;
+        let is_loss = self.ports[index].report.loss_parity != report.loss_parity;
+        let has_source = is_loss && self.has_refill_source(now);
         let port = &mut self.ports[index];
         tracing::trace!(port = ?port.id, ?report, "a port reported");
         let previous = std::mem::replace(&mut port.report, report);
@@ -318,6 +319,9 @@ impl Channel {
         if previous.digest != report.digest {
             self.auditor.record_digest(port.id, report.digest);
             port.fill_count = 0;
+            if port.refill == Refill::Sent {
+                port.refill = Refill::Stored;
+            }
             let was_at_head = previous.digest == self.head.digest
                 && port.version == Some(self.head.version)
                 && port.acknowledged_version == port.version
@@ -335,12 +339,8 @@ impl Channel {
         }
         let mut has_declined =
             previous.demand == Demand::Deferred && report.demand != previous.demand;
-        if previous.loss_parity != report.loss_parity {
-            // Without another port, only the parent can help.
-            match has_other_port {
-                true => port.start_refill(now, "it lost an update"),
-                false => port.start_repair(now, "it lost an update"),
-            }
+        if is_loss {
+            port.start_refill(now, has_source, "it lost an update");
             // Without updates, a loss means that earlier circuits were refused. Any ancestor may
             // have spliced them.
             if report.format == BatchFormat::Unsupported {
@@ -356,6 +356,12 @@ impl Channel {
             (port.inserted_at, self.last_inserted_at) = (now, now);
         }
         self.record_acknowledgement(index);
+    }
+
+    /// Whether a port that loses its version leaves a source, and is not sent a retained backlog again.
+    fn has_refill_source(&self, now: Instant) -> bool {
+        let is_source = |port: &&Port| port.is_reliable() && port.acknowledged_version.is_some();
+        self.ports.iter().filter(is_source).nth(1).is_some() && !self.may_retain_backlog(now)
     }
 
     fn record_acknowledgement(&mut self, index: usize) {

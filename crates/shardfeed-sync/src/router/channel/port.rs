@@ -69,6 +69,8 @@ pub(super) enum Refill {
     /// Its digest says nothing about its version until the fill has been sent.
     Pending,
     Sent,
+    /// Its digest has changed since.
+    Stored,
 }
 
 pub(super) struct Port {
@@ -206,20 +208,22 @@ impl Port {
         self.is_base_ahead && (!is_congested || self.kind == PortKind::Backhaul)
     }
 
-    /// Starts a fill for what the port lacks unexpectedly, or a repair if it has had one.
-    pub(super) fn start_refill(&mut self, now: Instant, cause: &str) {
-        match self.refill {
-            _ if self.report.format == BatchFormat::Unsupported || self.is_repairing() => {
-                self.start_repair(now, cause)
-            }
-            Refill::Unused if self.version.is_some() => {
-                tracing::debug!(port = ?self.id, cause, "refilling a port");
-                (self.version, self.acknowledged_version) = (None, None);
-                (self.refill, self.standing) = (Refill::Pending, Standing::Following);
-                self.counted_at = now;
-            }
-            _ => self.start_repair(now, cause),
+    pub(super) fn can_refill(&self) -> bool {
+        self.refill == Refill::Unused
+            && self.version.is_some()
+            && self.report.format != BatchFormat::Unsupported
+            && !self.is_repairing()
+    }
+
+    /// Starts a fill for what the port lacks unexpectedly, or a repair if it has had one or has no source.
+    pub(super) fn start_refill(&mut self, now: Instant, has_source: bool, cause: &str) {
+        if !has_source || !self.can_refill() {
+            return self.start_repair(now, cause);
         }
+        tracing::debug!(port = ?self.id, cause, "refilling a port");
+        (self.version, self.acknowledged_version) = (None, None);
+        (self.refill, self.standing) = (Refill::Pending, Standing::Following);
+        self.counted_at = now;
     }
 
     pub(super) fn count_update(&mut self, now: Instant) {

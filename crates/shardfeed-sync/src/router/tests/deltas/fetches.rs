@@ -179,6 +179,29 @@ fn a_congested_relay_takes_the_backlog_of_a_relay_that_connects_later_at_once() 
 }
 
 #[test]
+fn an_update_that_nobody_can_store_is_sent_a_bounded_number_of_times() {
+    let mut network = Network::new(1);
+    let relay = network.add_relay(&[]);
+    let [sender, receiver] = [(); 2].map(|()| network.add_member(&[relay], &[0]));
+    // The receiver has a second port, which is no source.
+    let neighbour = network.add_member(&[receiver], &[0]);
+    let (link, node) = (
+        network.list_links(neighbour)[0],
+        &mut network.nodes[receiver],
+    );
+    (node.router).set_shared(network.now, link, node.channels[&0], true);
+    network.run_for(seconds(5));
+    let node = &mut network.nodes[sender];
+    let kind = crate::router::UpdateKind::Backlog;
+    (node.router).publish_update(network.now, node.channels[&0], kind, &[0xff; 5000], &[]);
+    network.run_for(seconds(60));
+    assert!(network.sent_bytes.values().sum::<usize>() < 30_000);
+    network.publish_entry(sender, 0, 1);
+    network.run_for(seconds(5));
+    assert_eq!(network.count_entries(receiver), 2);
+}
+
+#[test]
 fn false_labels_short_fills_and_false_summaries_cost_only_time() {
     let behaviours = [
         Behaviour::Mislabelling,
