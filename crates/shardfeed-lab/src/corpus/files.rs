@@ -56,7 +56,8 @@ impl Corpus {
             }
             let parts = plan.list_file_parts(entry);
             let group = planned.target.as_group().filter(|_| !parts.is_empty());
-            let mirror = group.and_then(|group| plan.find_mirror(group));
+            let mirror = (group.and_then(|group| plan.find_mirror(group)))
+                .filter(|&mirror| planned.time_s < plan.faults.get_node(mirror).synced_until_s);
             if parts.is_empty() || mirror.or(planned.source) != Some(node) {
                 continue;
             }

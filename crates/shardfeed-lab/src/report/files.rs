@@ -20,7 +20,8 @@ pub struct HeldFiles {
 /// The file traffic on the relays' uplinks. It includes queries, and transfers that had not ended.
 #[derive(Debug, Clone, Default, Serialize)]
 pub struct FilesReport {
-    /// The files that each LAN component with a rejoining device holds and did not write, each counted once.
+    /// The files that each LAN component with a rejoining device has fetched, each counted once. One that was
+    /// written on the same LAN need not cross an uplink.
     pub fetched_bytes: u64,
     /// What the relays sent to devices.
     pub downlink_bytes: u64,
@@ -36,8 +37,15 @@ pub(super) fn summarize_files(plan: &Plan, record: &Record) -> FilesReport {
     if record.held_files.is_empty() {
         return FilesReport::default();
     }
+    // The other relays serve only stand-ins.
+    let has_devices = |relay| {
+        let mut neighbors = plan.topology.get_node(relay).neighbors.iter();
+        neighbors.any(|node| plan.topology.devices.contains(node))
+    };
     let sum_causes = |direction| {
-        (record.uplink_causes).sum_bytes(ByteCause::Files, |(_, other)| other == direction)
+        (record.uplink_causes).sum_bytes(ByteCause::Files, |(relay, other)| {
+            other == direction && has_devices(relay)
+        })
     };
     let mut report = FilesReport {
         downlink_bytes: sum_causes(Direction::Outbound),
@@ -50,13 +58,16 @@ pub(super) fn summarize_files(plan: &Plan, record: &Record) -> FilesReport {
         ..FilesReport::default()
     };
     for component in plan.list_component_demands() {
-        let held = (component.devices.iter()).filter_map(|node| record.held_files.get(node));
-        for &(entry, (_, size)) in BTreeSet::from_iter(held.flat_map(|held| &held.files)) {
-            let planned = plan.traffic.get_entry(entry);
-            if !(planned.source).is_some_and(|source| component.devices.contains(&source)) {
-                report.fetched_bytes += u64::from(size);
-            } else if planned.delivery == Delivery::Published {
-                report.written_bytes += u64::from(size);
+        let mut fetched = BTreeSet::new();
+        for node in &component.devices {
+            for file in (record.held_files.get(node).into_iter()).flat_map(|held| &held.files) {
+                let &(entry, (_, size)) = file;
+                let planned = plan.traffic.get_entry(entry);
+                if planned.source != Some(*node) {
+                    report.fetched_bytes += u64::from(size) * u64::from(fetched.insert(file));
+                } else if planned.delivery == Delivery::Published {
+                    report.written_bytes += u64::from(size);
+                }
             }
         }
     }

@@ -418,10 +418,10 @@ fn devices_prefetch_and_open_the_files_of_every_member() {
     assert_complete_run(&output, &report);
     assert!(report["blob_fetches"]["count"].as_u64() >= Some(6));
     assert_eq!(report["unfinished_blob_count"], 0);
+    assert_eq!(report["files"]["pending_count"], 0);
     let get_bytes = |name: &str| report["files"][name].as_u64().unwrap();
     let (fetched_bytes, written_bytes) = (get_bytes("fetched_bytes"), get_bytes("written_bytes"));
     assert!(fetched_bytes > 100_000 && written_bytes > 100_000);
-    // A file of the LAN's own members may come back from its mirror.
-    let expected = fetched_bytes..(fetched_bytes + written_bytes) * 3 / 2;
+    let expected = fetched_bytes - written_bytes..fetched_bytes * 13 / 10;
     assert!(expected.contains(&get_bytes("downlink_bytes")));
 }

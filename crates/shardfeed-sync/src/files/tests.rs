@@ -196,6 +196,7 @@ const MERGEABLE: QueryHeader = QueryHeader {
     reach: Reach::All,
     is_mergeable: true,
     is_urgent: false,
+    is_deferrable: false,
 };
 const SEARCH: RouteId = RouteId([9; 16]);
 

@@ -60,6 +60,8 @@ pub struct QueryHeader {
     pub is_mergeable: bool,
     /// Whether a user waits for the file. Its first responses then precede backlog.
     pub is_urgent: bool,
+    /// Whether the file can wait. A relay with a backlog of uploads does not ask its devices for it.
+    pub is_deferrable: bool,
 }
 
 impl From<Scope> for QueryHeader {
@@ -69,6 +71,7 @@ impl From<Scope> for QueryHeader {
             reach: Reach::All,
             is_mergeable: false,
             is_urgent: false,
+            is_deferrable: false,
         }
     }
 }

@@ -1,16 +1,15 @@
-//! The file transfers that wait for credit from an overloaded relay.
+//! The downloads that wait for credit from an overloaded relay.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use shardfeed_core::Instant;
 use shardfeed_sync::LinkId;
 use shardfeed_sync::router::{DemandClass, Direction, Router};
 
 /// A grant is used in the step in which it arrives. The end of metering shows only in the next one.
 pub(super) const RECHECK_INTERVAL: Duration = Duration::from_millis(500);
 
-/// The bytes that wait for credit in one direction.
+/// The bytes that wait for credit.
 #[derive(Default, PartialEq)]
 pub(super) struct Demands(BTreeMap<(LinkId, DemandClass), u64>);
 
@@ -20,29 +19,23 @@ impl Demands {
     }
 
     /// Replaces these demands with `next`, here and in `router`.
-    pub(super) fn replace(&mut self, router: &mut Router, direction: Direction, next: Self) {
+    pub(super) fn replace(&mut self, router: &mut Router, next: Self) {
         if *self != next {
             for (link, class) in std::mem::replace(self, next).0.into_keys() {
-                router.set_file_demand(link, direction, class, 0);
+                router.set_file_demand(link, Direction::Down, class, 0);
             }
             for (&(link, class), &byte_count) in &self.0 {
                 let byte_count = u32::try_from(byte_count).unwrap_or(u32::MAX);
-                router.set_file_demand(link, direction, class, byte_count);
+                router.set_file_demand(link, Direction::Down, class, byte_count);
             }
         }
     }
 
-    pub(super) fn is_empty(&self) -> bool {
-        self.0.is_empty()
+    pub(super) fn contains(&self, link: LinkId, class: DemandClass) -> bool {
+        self.0.contains_key(&(link, class))
     }
 
-    /// Whether one of the transfers may start now.
-    pub(super) fn has_credit(
-        &self,
-        router: &mut Router,
-        now: Instant,
-        direction: Direction,
-    ) -> bool {
-        (self.0.keys()).any(|&(link, class)| router.consume_credit(now, link, direction, class, 0))
+    pub(super) fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 }

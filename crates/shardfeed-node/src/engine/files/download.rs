@@ -88,7 +88,8 @@ pub(super) struct Download {
     pub(super) failed_links: Vec<LinkId>,
     /// How often a mirror has answered without the valid block, since the last valid one from a mirror.
     pub(super) mirror_failure_count: u32,
-    /// The bytes of the responses from outside the LAN.
+    /// The bytes of all responses, and of those from outside the LAN.
+    pub(super) received_bytes: u64,
     pub(super) remote_bytes: u64,
     /// The failures of merged routes since the last valid block from one: without a seal, and with one.
     merged_failure_counts: [u32; 2],
@@ -120,6 +121,7 @@ impl Download {
             holder: Holder::Unneeded,
             failed_links: Vec::new(),
             mirror_failure_count: 0,
+            received_bytes: 0,
             remote_bytes: 0,
             range,
             buffer: Vec::new(),

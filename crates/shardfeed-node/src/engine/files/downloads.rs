@@ -12,6 +12,7 @@ use shardfeed_core::{BlobId, GroupId, Instant, Topic, UserId};
 use shardfeed_store::BlobArea;
 use shardfeed_sync::LinkId;
 use shardfeed_sync::files::{MAX_WINDOW, RouteEvent, RouteId, Scope};
+use shardfeed_sync::link::Link;
 use shardfeed_sync::router::{DemandClass, Direction};
 
 use super::credit::Demands;
@@ -19,6 +20,7 @@ use super::download::{Download, Holder, SEARCH_TIMEOUT, Source};
 use super::message::Audience;
 use super::prefetch::PrefetchResult;
 use super::search::{Purpose, QUERY_INTERVAL_MIN};
+use super::uploads::UploadWindow;
 use crate::app::attachments::{EntryAddress, LocalCopy};
 use crate::engine::Engine;
 use crate::{Error, Reason, Result};
@@ -30,6 +32,10 @@ const LINK_WINDOW_MAX: usize = 2 * MAX_WINDOW;
 /// Below this many pending requests on its link, a download that has none may send one. A slow
 /// holder then cannot take the whole window.
 const LINK_DOWNLOAD_COUNT: usize = 4;
+/// This much of an opened file needs no credit. A relay grants none until the backlog that it has accepted has left.
+const UNMETERED_BYTES: u64 = 512 * 1024;
+/// What is assumed between another relay and its devices.
+const ACCESS_ROUND_TRIP_TIME: Duration = Duration::from_millis(150);
 
 /// Where to look for a file. Both fields are optional.
 #[derive(Debug, Clone, Copy, Default, Deserialize, utoipa::IntoParams)]
@@ -85,6 +91,8 @@ struct Job {
     requested_at: Instant,
     /// Whether it has work that needs no input.
     is_runnable: bool,
+    /// Whether another node has asked for it, and it has yet to pass a relay's [`UploadWindow`].
+    is_unadmitted: bool,
 }
 
 impl Job {
@@ -107,6 +115,7 @@ impl Job {
 #[derive(Default)]
 pub(super) struct Downloads {
     pub(super) demands: Demands,
+    pub(super) uploads: UploadWindow,
     jobs: BTreeMap<DownloadId, Job>,
     pub(super) routes: BTreeMap<RouteId, DownloadId>,
     link_windows: BTreeMap<LinkId, usize>,
@@ -138,7 +147,9 @@ impl Downloads {
             Holder::Searching(search) => Some(search.next_query_at.min(search.expires_at)),
             _ => job.download.get_response_deadline(),
         };
-        self.jobs.values().filter_map(get_deadline).min()
+        (self.jobs.values().filter_map(get_deadline))
+            .chain(self.uploads.poll_timeout())
+            .min()
     }
 
     /// Iterates over the downloads into durable storage, each with the entry that names its file.
@@ -193,6 +204,7 @@ impl Downloads {
     fn insert_job(&mut self, download: Download, consumer: Consumer) {
         self.last_id += 1;
         let job = Job {
+            is_unadmitted: download.source.keep_route.is_some(),
             download,
             consumer,
             requested_at: Instant::ZERO,
@@ -371,7 +383,18 @@ impl Engine {
 
     pub(super) fn advance_downloads(&mut self) {
         let oldest_request_time = self.files.downloads.get_oldest_request_time();
-        for id in Vec::from_iter(self.files.downloads.jobs.keys().copied()) {
+        let Downloads { uploads, jobs, .. } = &mut self.files.downloads;
+        uploads.start_round(self.app.now, |id| jobs.contains_key(&id));
+        let link_count = self.connections.by_link.len();
+        let mut ids = Vec::new();
+        for (id, job) in jobs {
+            job.is_unadmitted = job.is_unadmitted
+                && self.app.config.is_relay
+                && !uploads.admit_download(self.app.now, *id, link_count);
+            job.is_runnable &= !job.is_unadmitted;
+            ids.extend((!job.is_unadmitted).then_some(*id));
+        }
+        for id in ids {
             self.update_job(id, |engine, job| {
                 engine.advance_job(id, job, oldest_request_time)
             });
@@ -392,10 +415,13 @@ impl Engine {
                     if let Some(offered) = offered {
                         engine.release_holder(download);
                         download.connect_holder(now, offered, link);
+                        let round_trip_time = engine.estimate_round_trip_time(link);
+                        (engine.files.downloads.uploads).record_offer(now, id, round_trip_time);
                     }
                 }
                 (RouteEvent::Message(body), Holder::Connected(transfer)) => {
                     let link = transfer.link;
+                    download.received_bytes += body.len() as u64;
                     if !engine.is_lan_link(link) {
                         download.remote_bytes += body.len() as u64;
                     }
@@ -440,7 +466,23 @@ impl Engine {
             self.files.downloads.jobs.insert(id, job);
         } else {
             self.release_holder(&mut job.download);
+            self.files.downloads.uploads.finish_download(id);
+            tracing::debug!(
+                purpose = ?job.get_purpose(),
+                is_requested = job.download.source.keep_route.is_some(),
+                is_relay = self.app.config.is_relay,
+                remote_bytes = job.download.remote_bytes,
+                "a download has ended"
+            );
         }
+    }
+
+    /// Returns the round-trip time to a device on or behind `link`, on an idle path.
+    fn estimate_round_trip_time(&self, link: LinkId) -> Duration {
+        let is_relay =
+            (self.connections.get_peer(link)).is_some_and(|peer| peer.kind.is_peer_relay());
+        let link_time = self.links.get_link(link).map(Link::get_round_trip_time);
+        link_time.unwrap_or_default() + ACCESS_ROUND_TRIP_TIME * u32::from(is_relay)
     }
 
     fn fail_job(&mut self, job: &mut Job, error: Error) {
@@ -579,6 +621,8 @@ impl Engine {
                         _ => link,
                     };
                     if let Some((block_bytes, total_bytes)) = job.download.measure_content(block)
+                        && (class != DemandClass::Urgent
+                            || job.download.received_bytes >= UNMETERED_BYTES)
                         && !self.router.consume_credit(
                             now,
                             credit_link,
@@ -587,7 +631,14 @@ impl Engine {
                             block_bytes as u32,
                         )
                     {
-                        demands.add_bytes(credit_link, class, total_bytes);
+                        // Some grants go to the oldest request, and a small one takes less from text.
+                        match class {
+                            DemandClass::Urgent => {
+                                demands.add_bytes(credit_link, class, total_bytes)
+                            }
+                            _ if demands.contains(credit_link, class) => {}
+                            _ => demands.add_bytes(credit_link, class, block_bytes),
+                        }
                         jobs.swap_remove(index);
                     } else if let Holder::Connected(transfer) = &mut job.download.holder {
                         transfer.pending.push_back((block, now));
@@ -598,7 +649,7 @@ impl Engine {
                 }
             }
         }
-        (downloads.demands).replace(&mut self.router, Direction::Down, demands);
+        (downloads.demands).replace(&mut self.router, demands);
     }
 
     fn replace_holder(&mut self, download: &mut Download, is_route_lost: bool) -> Result<()> {

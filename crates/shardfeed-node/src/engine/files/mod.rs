@@ -13,6 +13,7 @@ mod search;
 mod serve;
 mod tasks;
 mod topic_sizes;
+mod uploads;
 
 use std::collections::BTreeMap;
 
@@ -103,13 +104,9 @@ impl Engine {
     }
 
     pub(super) fn poll_file_timeout(&self) -> Option<Instant> {
-        let demands = [
-            &self.files.downloads.demands,
-            &self.files.replication.demands,
-        ];
+        let is_waiting = !self.files.downloads.demands.is_empty();
         let deadlines = [
-            (demands.iter().any(|demands| !demands.is_empty()))
-                .then(|| self.app.now + credit::RECHECK_INTERVAL),
+            is_waiting.then(|| self.app.now + credit::RECHECK_INTERVAL),
             self.files.routes.router.poll_timeout(),
             self.files.downloads.poll_timeout(),
             self.files.prefetcher.check_at,

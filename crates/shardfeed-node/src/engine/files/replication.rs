@@ -10,10 +10,8 @@ use shardfeed_core::blob::BlobSeal;
 use shardfeed_core::{BlobId, GroupId, Instant, Topic};
 use shardfeed_store::BlobArea;
 use shardfeed_sync::files::{QueryHeader, Reach, RouteEvent, RouteId, Scope};
-use shardfeed_sync::router::{DemandClass, Direction};
 use shardfeed_sync::{LinkId, LinkKind, PeerInfo};
 
-use super::credit::Demands;
 use super::download::Source;
 use super::message::{Audience, Codec, KeepQuery, KeepTarget, Query};
 use super::tasks::{RETRY_DELAY_MIN, Task, TaskKey, Tasks};
@@ -23,8 +21,6 @@ use crate::{Error, Result};
 
 /// The most fetches at one time, and the most uploads.
 const ACTIVE_TASK_COUNT_MAX: usize = 4;
-/// The credit that an upload requests. It is charged its size.
-const UPLOAD_DEMAND_BYTES: u64 = 64 * 1024;
 /// The wait for an offer. It doubles with each failure up to the maximum.
 const OFFER_TIMEOUT_MIN: Duration = Duration::from_secs(1);
 const OFFER_TIMEOUT_MAX: Duration = Duration::from_secs(8);
@@ -47,7 +43,6 @@ enum Attempt {
 
 #[derive(Default)]
 pub(super) struct Replication {
-    pub(super) demands: Demands,
     tasks: Tasks,
     attempts: BTreeMap<TaskKey, Attempt>,
     /// The fetches that ended since the last step, and whether each succeeded.
@@ -172,7 +167,7 @@ impl Replication {
         self.schedule_start(now);
     }
 
-    fn select_due_task(&mut self, now: Instant, may_upload: bool) -> Option<TaskKey> {
+    fn select_due_task(&mut self, now: Instant, has_links: bool) -> Option<TaskKey> {
         if self.next_due_at? > now {
             return None;
         }
@@ -181,7 +176,7 @@ impl Replication {
         let fetch_count = fetches.count();
         // A fetch needs no link if the file is in the cache.
         let can_fetch = fetch_count < ACTIVE_TASK_COUNT_MAX;
-        let can_upload = may_upload && self.attempts.len() - fetch_count < ACTIVE_TASK_COUNT_MAX;
+        let can_upload = has_links && self.attempts.len() - fetch_count < ACTIVE_TASK_COUNT_MAX;
         let can_start = |is_fetch| if is_fetch { can_fetch } else { can_upload };
         (self.tasks.select_due_task(now, can_start))
             .map_err(|due_at| self.next_due_at = due_at)
@@ -227,23 +222,8 @@ impl Engine {
         for key in Vec::from_iter(expired.map(|(key, _)| key.clone())) {
             self.end_keep_attempt(&key, false);
         }
-        let replication = &mut self.files.replication;
-        if (replication.demands).has_credit(&mut self.router, now, Direction::Up) {
-            (replication.demands).replace(&mut self.router, Direction::Up, Demands::default());
-            replication.schedule_start(now);
-        }
-        let mut may_upload = !self.connections.by_link.is_empty();
-        while let Some(key) = self.files.replication.select_due_task(now, may_upload) {
-            if !self.files.replication.tasks.get_all()[&key].is_fetch
-                && let Some(link) = self.router.get_scope_parent(Scope::Broadcast)
-                && !(self.router).consume_credit(now, link, Direction::Up, DemandClass::File, 0)
-            {
-                let mut demands = Demands::default();
-                demands.add_bytes(link, DemandClass::File, UPLOAD_DEMAND_BYTES);
-                (self.files.replication.demands).replace(&mut self.router, Direction::Up, demands);
-                may_upload = false;
-                continue;
-            }
+        let has_links = !self.connections.by_link.is_empty();
+        while let Some(key) = self.files.replication.select_due_task(now, has_links) {
             match self.start_attempt(&key) {
                 Ok(Some(attempt)) => {
                     (self.files.replication.tasks).update_task(&key, |task| task.is_active = true);
@@ -504,6 +484,7 @@ impl Engine {
                 KeepTarget::SecondRelay => Reach::Neighbour,
                 _ => Reach::All,
             },
+            is_deferrable: true,
             ..Scope::Author(author).into()
         };
         let query = self.encode_query(
@@ -522,16 +503,6 @@ impl Engine {
             self.pass_query(query.route, header, &query.body, link.as_slice(), false);
         } else {
             self.send_query(&query, &[]);
-        }
-        if let Some(link) = self.router.get_scope_parent(Scope::Broadcast) {
-            let byte_count = u32::try_from(size).unwrap_or(u32::MAX);
-            (self.router).consume_credit(
-                self.app.now,
-                link,
-                Direction::Up,
-                DemandClass::File,
-                byte_count,
-            );
         }
         let timeout =
             (OFFER_TIMEOUT_MIN * 2_u32.saturating_pow(failure_count)).min(OFFER_TIMEOUT_MAX);

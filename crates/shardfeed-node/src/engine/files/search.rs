@@ -172,6 +172,8 @@ impl Engine {
                 },
                 is_mergeable,
                 is_urgent: purpose == Purpose::Opened,
+                is_deferrable: purpose != Purpose::Opened
+                    && (source.keep_route.is_none() || attempt > 0),
             };
             let suffix = source.masked_id.as_slice().as_flattened();
             if is_mergeable {

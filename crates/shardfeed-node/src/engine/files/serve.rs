@@ -19,7 +19,7 @@ use crate::{App, Result};
 /// A download that has lost its holder counts only toward the last two.
 const LOG_RETENTION_COUNT_MAX: usize = 4;
 const TOPIC_RETENTION_COUNT_MAX: usize = 64;
-const RETENTION_COUNT_MAX: usize = 512;
+const RETENTION_COUNT_MAX: usize = 2048;
 
 pub(super) struct ServedRoute {
     codec: Codec,
@@ -234,7 +234,12 @@ impl Engine {
             }
             Some((_, Query::TopicSize { .. }, _)) | None => {}
         }
-        let links = self.select_query_links(header, body, false);
+        let mut links = self.select_query_links(header, body, false);
+        if header.is_deferrable && self.files.downloads.uploads.has_backlog() {
+            links.retain(|link| {
+                (self.connections.get_peer(*link)).is_some_and(|peer| peer.kind.is_peer_relay())
+            });
+        }
         let onward_route = self.pass_query(route, header, body, &links, intercepted.is_some());
         self.files.served.extend(onward_route.zip(intercepted));
         None

@@ -10,7 +10,9 @@ use shardfeed_node::app::groups::GroupState;
 use shardfeed_node::testing::NodeIndex;
 use shardfeed_store::BlobArea;
 
+use super::files::Visibility;
 use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY};
+use super::turns::saturate_uplink;
 
 const DAY: Duration = Duration::from_secs(86_400);
 const VOICE: (&str, usize) = ("audio/mpeg", 15_000);
@@ -215,4 +217,61 @@ fn an_unavailable_file_is_retried_until_its_message_is_deleted() {
     fixture.call(FOUNDER, |app, _| app.delete_entry(entry_id));
     fixture.network.run_for(Duration::from_secs(10));
     assert_eq!(count_query_bytes(&mut fixture, 60 * DELIVERY_TIMEOUT), 0);
+}
+
+#[test]
+fn during_a_catch_up_an_opened_photo_precedes_text_and_prefetched_files_follow_it() {
+    let (mut fixture, opener) = create_fixture();
+    let readers = [(); 8].map(|()| add_reader(&mut fixture));
+    let photo = fixture.attach_file(FOUNDER, Visibility::Group, PHOTO.1);
+    fixture.wait_until_stored(FOUNDER, &photo);
+    let set_limit = |fixture: &mut Fixture, node, byte_count| {
+        let settings = PrefetchSettings {
+            daily_bytes_max: Some(byte_count),
+            ..PrefetchSettings::default()
+        };
+        fixture.call(node, |app, _| app.set_prefetch_settings(settings));
+    };
+    for node in readers.into_iter().chain([opener]) {
+        set_limit(&mut fixture, node, 0);
+    }
+    let blob_ids = [VOICE; 20].map(|file| send_file(&mut fixture, file));
+    // An upload limit builds no queue, from which the relay would learn the window of its uplink.
+    let config = fixture.network.get_config_mut(LEFT_RELAY);
+    config.transport.initial_uplink_window_bytes = 48 * 1024;
+    config.transport.max_window_bytes = 48 * 1024;
+    saturate_uplink(&mut fixture);
+    for reader in readers {
+        set_limit(&mut fixture, reader, 1_000_000);
+    }
+    let (started_at, initial_bytes) = (
+        fixture.network.get_elapsed_time(),
+        fixture.get_sent_bytes(LEFT_RELAY),
+    );
+    fixture.assert_readable(opener, &photo);
+    let duration = fixture.network.get_elapsed_time() - started_at;
+    fixture
+        .network
+        .run_for(Duration::from_secs(25).saturating_sub(duration));
+    let file_bytes: u64 = readers
+        .map(|reader| {
+            fixture
+                .network
+                .get_engine(reader)
+                .get_traffic()
+                .access_file_bytes_received
+        })
+        .iter()
+        .sum();
+    let sent_bytes = fixture.get_sent_bytes(LEFT_RELAY) - initial_bytes;
+    println!("opened after {duration:?}; {file_bytes} of {sent_bytes} bytes were prefetched");
+    assert!(duration < Duration::from_secs(5));
+    assert!(sent_bytes > 2_300_000 && file_bytes < sent_bytes / 10);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    for (reader, blob_id) in readers
+        .into_iter()
+        .flat_map(|reader| blob_ids.map(|id| (reader, id)))
+    {
+        assert!(is_cached(&mut fixture, reader, blob_id));
+    }
 }

@@ -13,7 +13,7 @@ use super::mirrors::create_mirrored_group;
 use super::new_device::publish_entries;
 
 /// Fills the left relay's uplink with public backlog for about 50 s.
-fn saturate_uplink(fixture: &mut Fixture) {
+pub(super) fn saturate_uplink(fixture: &mut Fixture) {
     let followers = [(); 24].map(|()| fixture.add_device(LEFT_RELAY, IdentitySource::NewUser));
     publish_entries(fixture, FOUNDER, Audience::Public("posts".into()), 200);
     let store = fixture.network.stop_node(LEFT_RELAY);
