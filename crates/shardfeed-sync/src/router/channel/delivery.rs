@@ -1,5 +1,7 @@
 //! Sending updates and fills to the ports.
 
+use std::time::Duration;
+
 use super::fetch::add_labels;
 use super::log::HeldChunk;
 use super::message::{BatchFormat, Demand, ParentMessage, Update, UpdateKind};
@@ -355,7 +357,11 @@ impl Channel {
         let port = &mut self.ports[index];
         // No report follows, so nothing else would compare its digest with the head's.
         if port.version != previous_version && port.is_acknowledged() {
-            host.schedule_evaluation(host.get_time() + super::repair::ROUND_INTERVAL);
+            let delay = match port.is_base_ahead {
+                true => Duration::from_millis(1),
+                false => super::repair::ROUND_INTERVAL,
+            };
+            host.schedule_evaluation(host.get_time() + delay);
         }
         port.delivery = Delivery::Unconfirmed;
         if port.version == Some(self.log.get_version()) {

@@ -182,13 +182,10 @@ fn a_congested_relay_takes_the_backlog_of_a_relay_that_connects_later_at_once() 
 fn an_update_that_nobody_can_store_is_sent_a_bounded_number_of_times() {
     let mut network = Network::new(1);
     let relay = network.add_relay(&[]);
-    let [sender, receiver] = [(); 2].map(|()| network.add_member(&[relay], &[0]));
-    // The receiver has a second port, which is no source.
-    let neighbour = network.add_member(&[receiver], &[0]);
-    let (link, node) = (
-        network.list_links(neighbour)[0],
-        &mut network.nodes[receiver],
-    );
+    network.add_entries(relay, 0, &[0]);
+    // The session with the relay covers the channel, so the sender is no source.
+    let sender = network.add_member(&[relay], &[0]);
+    let (link, node) = (network.list_links(sender)[0], &mut network.nodes[relay]);
     (node.router).set_shared(network.now, link, node.channels[&0], true);
     network.run_for(seconds(5));
     let node = &mut network.nodes[sender];
@@ -198,7 +195,7 @@ fn an_update_that_nobody_can_store_is_sent_a_bounded_number_of_times() {
     assert!(network.sent_bytes.values().sum::<usize>() < 30_000);
     network.publish_entry(sender, 0, 1);
     network.run_for(seconds(5));
-    assert_eq!(network.count_entries(receiver), 2);
+    assert_eq!(network.count_entries(relay), 2);
 }
 
 #[test]
