@@ -27,7 +27,7 @@ export const SMALL_PHONE_VIEWPORT = { width: 360, height: 640 };
 const FETCH_SCRIPT = `const [url, options] = JSON.parse(fs.readFileSync(0));
   fetch(url, options).then(async (response) => {
     process.exitCode = Number(!response.ok);
-    console.log(await response.text());
+    console[response.ok ? "log" : "error"](await response.text());
   });`;
 
 /** @param {string} script */
