@@ -33,3 +33,9 @@ The first version had one ICE password for all nodes. Unlike a TCP port, that is
 linked to a native device, and tested whom its user follows. Enabling the port only on relays would keep browsers from a laptop or an Android node.
 A device's credentials are therefore a prefix of its peer key, which its printed address already holds. A relay accepts any, so that a browser still learns
 of a replaced box's new key.
+
+## A stall that looked like packet loss
+
+With 2% loss, a file of 2 MB took 1.5 to 22 s in either direction, and some fetches failed. The first guess was SCTP's retransmission timeout, but five of nine
+downloads without loss took 12 s too. The session read its SCTP stream before it had passed the last datagram through DTLS, so the end of a burst waited for
+the next packet, up to the link's keep-alive. With the order corrected, 32 transfers with loss took 0.4 to 1.7 s.

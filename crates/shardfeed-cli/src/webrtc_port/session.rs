@@ -104,6 +104,8 @@ impl Session {
         let (mut outgoing, mut incoming) = (vec![0; MAX_MESSAGE_BYTES], Vec::new());
         let mut blocked_deadline = Instant::now();
         loop {
+            // The last datagram reaches SCTP only here, and no further input may follow it.
+            self.drain_dtls().await?;
             let mut stream = self.get_stream()?;
             while incoming.is_empty()
                 && let Some(message) = stream.read()?

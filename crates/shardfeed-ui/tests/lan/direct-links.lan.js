@@ -250,7 +250,10 @@ test("a browser syncs with a native box whose uplink is down, and remembers it",
       const content = { text, sender: sender.userId };
       const { blob_id } = await sender.callApi("POST", "/v1/blobs", content);
       const path = `/v1/blobs/${blob_id}?author=${sender.userId}`;
+      const startTime = performance.now();
       expect((await receiver.callApi("GET", path)).text === text).toBe(true);
+      // It takes about a second. A message that waits for the link's next keep-alive adds ten.
+      expect(performance.now() - startTime).toBeLessThan(9000);
     }
   });
   await test.step("at its IPv6 address, the box restarts and the page reloads", async () => {
