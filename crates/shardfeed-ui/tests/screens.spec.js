@@ -415,3 +415,26 @@ test("the network screen names the user of an unverified head", async ({ cluster
   await page.goto("/#/network");
   await expect(page.locator(".card", { hasText: "Unverified:" })).toContainText("Mei");
 });
+
+test("a catch-up shows its progress and marks the incomplete chats", async ({ cluster }) => {
+  const node = await cluster.startMember("Mei");
+  const createGroup = (/** @type {string} */ name) => node.callApi("POST", "/v1/groups", { name });
+  const [{ group_id }] = [await createGroup("Harvest"), await createGroup("Market")];
+  const peerNode = await cluster.startNode();
+  await node.callApi("POST", "/v1/peers", { address: peerNode.endpoint.listen });
+  const page = await cluster.openApp(node);
+  await page.route("**/v1/status*", async (route) => {
+    const catch_up = {
+      fetched_bytes: 100_000,
+      remaining_bytes: 300_000,
+      remaining_s: 180,
+      incomplete_group_ids: [group_id],
+    };
+    await route.fulfill({ json: { ...(await (await route.fetch()).json()), catch_up } });
+  });
+  await page.goto("/#/chats");
+  await page.reload();
+  await expect(page.getByText("Syncing: 25%, about 3 min")).toBeVisible();
+  await expect(page.locator("a.card", { hasText: "Incomplete" })).toHaveText(/Harvest/);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+});
