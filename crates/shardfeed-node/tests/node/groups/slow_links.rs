@@ -1,6 +1,7 @@
 //! Backlogs that a slow path carries within the delivery timeout only if they cross it once.
 
 mod long_backlogs;
+mod mass_return;
 
 use std::time::Duration;
 
