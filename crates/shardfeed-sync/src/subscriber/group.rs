@@ -207,8 +207,9 @@ impl GroupSubscriber {
         if is_part && fetch.claim == Some(Claim::Requested) && !fetch.is_join {
             self.end_part(context);
         }
-        if can_request {
-            self.request_fetch(context, 0);
+        match can_request {
+            true => self.request_fetch(context, 0),
+            false => self.update_open_request(context),
         }
     }
 
@@ -289,11 +290,22 @@ impl GroupSubscriber {
         }
     }
 
+    /// Adds what a session or a neighbour has brought to the open request, whose chunks may be long in coming.
+    pub(super) fn update_open_request(&self, context: &mut Context<'_>) {
+        if (self.fetch.as_ref()).is_some_and(|fetch| fetch.requested_bytes > Some(0)) {
+            self.send_request(context, 0);
+        }
+    }
+
     fn request_fetch(&mut self, context: &mut Context<'_>, max_bytes: usize) {
+        self.fetch.get_or_insert_default().requested_bytes = Some(max_bytes);
+        self.send_request(context, max_bytes);
+    }
+
+    fn send_request(&self, context: &mut Context<'_>, max_bytes: usize) {
         let position = self.progress.base.position;
         let held = list_held_sequences(context.store, &self.subscription, position);
         let held = log_failure("list the entries beyond a base", held).unwrap_or_default();
-        self.fetch.get_or_insert_default().requested_bytes = Some(max_bytes);
         (context.router).request_fetch(context.now, self.channel, max_bytes as u32, &held);
     }
 

@@ -99,6 +99,7 @@ enum Deferred {
         remaining_bytes: usize,
     },
     Confirm,
+    Pulled,
     Synced,
     Summary {
         is_retry: bool,
@@ -277,6 +278,12 @@ impl Subscribers {
     ) -> Result<(), ReplicaError> {
         let (now, is_public) = (context.now, change.topic.is_public());
         let is_audit = matches!(change.origin, Origin::Circuit(id) if context.router.is_audit_circuit(channel, CircuitId(id)));
+        if matches!(change.origin, Origin::Link(_) | Origin::Circuit(_))
+            && change.origin != Origin::BACKLOG
+            && self.is_fetching(channel)
+        {
+            self.deferred.push((channel, Deferred::Pulled));
+        }
         // Only its author publishes a private entry, unless an audit has found it missing. Each subscriber
         // passes on a public one if it is live.
         let source = match change.origin {
@@ -483,6 +490,7 @@ impl Subscribers {
                     group.handle_fetch_end(context, remaining_bytes);
                     self.meter.set_backlog(now, channel, remaining_bytes);
                 }
+                (Deferred::Pulled, Some(group)) => group.update_open_request(context),
                 (Deferred::Synced, Some(group)) => group.handle_synced(context),
                 (Deferred::Save, Some(group)) => group.save_progress(context, true),
                 (Deferred::Summary { is_retry }, Some(group)) => {

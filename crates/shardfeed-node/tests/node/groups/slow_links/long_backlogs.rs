@@ -7,6 +7,7 @@ use rand::distr::{Alphanumeric, SampleString};
 use shardfeed_core::{GroupId, SeededRng, Topic};
 use shardfeed_node::app::feed::PageRequest;
 use shardfeed_node::app::groups::NewGroup;
+use shardfeed_node::engine::Engine;
 use shardfeed_node::testing::{NodeIndex, PathConditions};
 use shardfeed_node::{App, Event};
 
@@ -67,6 +68,9 @@ fn a_live_message_waits_only_for_the_gap_in_its_own_log() {
         fixture.add_member(LEFT_RELAY),
         fixture.add_member(RIGHT_RELAY),
     );
+    for node in [FOUNDER, author] {
+        fixture.send_message(node, "known log");
+    }
     start_outage(&mut fixture, reader);
     // It is the oldest message, so a fill has it last.
     fixture.send_message(author, "early");
@@ -107,15 +111,21 @@ fn short_wakes_keep_what_they_fetch_and_each_brings_the_direct_chat() {
     // The backlog occupies the link for 110 s.
     let mut received_bytes = 0;
     for _ in 0..5 {
+        // A pause saves the base, so the next wake names what it holds beyond that.
+        let save_bases = |engine: &mut Engine| {
+            engine.save_checkpoints();
+            Ok(())
+        };
+        fixture.network.call_engine(reader, save_bases).unwrap();
         let store = fixture.network.crash_node(reader);
         fixture.group_id = direct_id;
         send_random_messages(&mut fixture, FOUNDER, 5);
         fixture.network.run_for(Duration::from_secs(870));
         fixture.network.start_node(reader, store).unwrap();
-        fixture.network.run_for(Duration::from_secs(10));
+        fixture.network.run_for(Duration::from_secs(4));
         let [expected_count, count] = [FOUNDER, reader].map(|node| fixture.count_ciphertexts(node));
         assert_eq!(count, expected_count);
-        fixture.network.run_for(Duration::from_secs(20));
+        fixture.network.run_for(Duration::from_secs(26));
         received_bytes += get_received_bytes(&fixture, reader);
     }
     for group_id in group_ids {

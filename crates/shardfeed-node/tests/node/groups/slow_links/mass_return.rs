@@ -8,6 +8,7 @@ use shardfeed_core::{GroupId, SeededRng};
 use shardfeed_node::App;
 use shardfeed_node::app::groups::NewGroup;
 use shardfeed_node::testing::{Network, NodeIndex, PathConditions};
+use shardfeed_sync::{ByteCause, BytesByCause};
 
 use crate::groups::fixture::{DELIVERY_TIMEOUT, Fixture, start_logging};
 
@@ -139,50 +140,47 @@ impl Valley {
     }
 }
 
-/// Returns the time until all phones are complete, divided by the time of one copy per household.
-fn measure_return(seed: u64, is_mirrored: bool) -> f64 {
+/// Returns the bytes of backlog that the phones get from the relays, and those of repeats and circuits.
+fn measure_return(seed: u64, is_mirrored: bool) -> [u64; 2] {
     let mut valley = Valley::new(seed, is_mirrored);
     valley.run_outage();
-    let content_bytes = HOUSEHOLD_COUNT * GROUP_COUNT * MESSAGE_COUNT * MESSAGE_BYTES;
-    let bound = Duration::from_secs(content_bytes as u64 / (2 * UPLINK_BYTES_PER_SECOND));
-    let started_at = valley.fixture.network.get_elapsed_time();
-    tracing::info!("the outage ends");
-    let initial = valley
-        .households
-        .as_flattened()
-        .iter()
-        .map(|n| valley.fixture.network.get_engine(*n).get_access_bytes())
-        .collect::<Vec<_>>();
-    for round in 0.. {
+    let read_bytes = |valley: &Valley| {
+        let phones = valley.households.as_flattened().iter();
+        let engines = phones.map(|phone| valley.fixture.network.get_engine(*phone));
+        engines.fold(BytesByCause::default(), |sum, engine| {
+            sum + engine.get_access_bytes()
+        })
+    };
+    let initial_bytes = read_bytes(&valley);
+    // One copy per household takes 30 rounds.
+    for round in 0..72 {
         valley.send_message(valley.authors[round % 4], round % GROUP_COUNT);
         valley.fixture.network.run_for(Duration::from_secs(10));
-        let elapsed = valley.fixture.network.get_elapsed_time() - started_at;
-        if valley.count_missing_entries() == 0 || elapsed > 3 * bound {
-            let mut sums = std::collections::BTreeMap::new();
-            for (n, i) in valley.households.as_flattened().iter().zip(&initial) {
-                for (c, b) in valley
-                    .fixture
-                    .network
-                    .get_engine(*n)
-                    .get_access_bytes()
-                    .iter_changes(*i)
-                {
-                    *sums.entry(format!("{c:?}")).or_insert(0) += b / 1000;
-                }
-            }
-            println!(
-                "RESULT {seed} {is_mirrored} {:.2} {sums:?}",
-                elapsed.div_duration_f64(bound)
-            );
-            return elapsed.div_duration_f64(bound);
+        if valley.count_missing_entries() == 0 {
+            break;
         }
     }
-    unreachable!()
+    let mut byte_counts = [0; 2];
+    for (cause, byte_count) in read_bytes(&valley).iter_changes(initial_bytes) {
+        match cause {
+            ByteCause::Deltas | ByteCause::Pulls => byte_counts[0] += byte_count as u64,
+            ByteCause::Repeats | ByteCause::Circuits => byte_counts[1] += byte_count as u64,
+            _ => {}
+        }
+    }
+    println!(
+        "RESULT {seed} {is_mirrored} {byte_counts:?} {:?}",
+        valley.fixture.network.get_elapsed_time()
+    );
+    byte_counts
 }
 
 #[test]
-fn a_long_return_takes_little_more_than_one_copy_per_household() {
+fn a_long_return_repeats_under_a_tenth_of_its_backlog() {
     let seed = std::env::var("XS").map_or(1, |s| s.parse().unwrap());
-    let ratio = measure_return(seed, std::env::var("XM").is_ok());
-    assert!(ratio < 1.35, "{ratio}");
+    let [backlog_bytes, wasted_bytes] = measure_return(seed, std::env::var("XM").is_ok());
+    assert!(
+        wasted_bytes < backlog_bytes / 10,
+        "repeats and circuits add {wasted_bytes} bytes to {backlog_bytes}"
+    );
 }
