@@ -57,6 +57,21 @@ Live entries and the tails of chunks now cost about 2 bytes more. A live entry b
 A relay acknowledges updates once one of its ports has them, which on credit takes minutes. Its parent then started a repair: 737 times in the first 190 s of `valley-150-long-outage`.
 A relay whose ports have offers now changes its count every 10 s, which restarts that timeout. In the simulated return, those repairs fell from 5 to 12 a run to 0 to 3.
 
+## A long return
+
+`a_long_return_repeats_under_a_tenth_of_its_backlog` is that simulated return, and an expected failure. One copy of the text per household takes 240 s. The relays' upload limit also
+covers their links to each other, which the lab shapes separately. Three seeds each:
+
+| | Unmirrored: time; repeats and circuits | Mirrored |
+|---|--:|--:|
+| Fills as first written | Over 720 s; 4.9 to 6.5 MB | 660 s to over 720 s; 3.1 to 4.1 MB |
+| Short gaps only, and postponed acknowledgements | Over 720 s; 5.2 to 6.9 MB | 490 to 670 s; 1.3 to 3.0 MB |
+| A port that differs gets a fill before any circuit | 630 s to over 720 s; 3.6 to 5.3 MB | 530 to 680 s; 1.6 to 2.6 MB |
+| An open fetch names what the LAN has brought since, with further changes to refills | 530 to 690 s; 1.9 to 4.2 MB | 475 to 505 s; 0.9 to 1.1 MB |
+
+In one traced run, the sibling relay moved its head 32 times, probably to phones that their LAN had served before the sibling had the same entries. Fetches then stayed open for up to 20 s,
+and their chunks arrived after the LAN's copy. The remaining lost updates were not traced.
+
 ## The open chat
 
 Listing a group's messages marks it as open, so no client needs another call. Its parts need no room in the claim window, and other groups continue one part at a time.
