@@ -86,7 +86,7 @@ that sentence was not read in the paper itself.
 ## In the lab
 
 These are single runs of `valley-300-real` with the held-out Chinese SMS, on a machine with several times more load than cores. Trust the bytes, not the seconds.
-The router still exchanged deltas by digest.
+The first four rows precede the router's labelled chunks.
 
 | Contents | Compression | Bound, MB | From relays, MB | Of that, to LANs of 2 to 4 devices | Bound | p99 |
 |---|---|--:|--:|--:|--:|--:|
@@ -94,7 +94,9 @@ The router still exchanged deltas by digest.
 | | On | 5.36 | 12.4 | 3.81 | 8.2 s | 30.9 s |
 | The scenario's lengths, no replies, no mirrors | Off | 22.31 | 28.3 | 11.36 | 43.0 s | 60.3 s |
 | | On | 9.49 | 20.1 | 5.76 | 16.2 s | 44.5 s |
+| Natural lengths again, at 1b664b84 | Off | 8.86 | 14.2 | 5.27 | 15.0 s | 30.9 s |
+| | On | 5.36 | 11.9 | 3.62 | 8.2 s | 29.7 s |
 
-At natural lengths the bound fell by 40%, but the uplinks carried only 18% less, against a target of 30%. Small LANs received 29% less. The two LANs of about 110 devices
-received 2.5 times their bound with compression, and 1.3 to 1.7 times without. The probable cause is that more backlogs are now under `max_unoffered_bytes`, and so go to
-every device without a claim; that was not tested.
+At natural lengths the bound fell by 40%, but the uplinks carried only 16 to 18% less, against a target of 30%. Small LANs received 29 to 31% less. The two LANs of about 110 devices
+received 2.3 to 2.5 times their bound with compression, and 1.3 to 1.7 times without. The cause was not traced. More backlogs are now under `max_unoffered_bytes`, and go to
+every device without a claim; but pulls did not shrink either, so second copies may simply fill the uplink while a large LAN on a saturated machine is slow to share.
