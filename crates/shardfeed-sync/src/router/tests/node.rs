@@ -82,6 +82,7 @@ pub(super) struct Node {
     pub(super) dropped_offer_count: usize,
     /// The entries that updates and fills have delivered, duplicates included.
     pub(super) received_entry_count: usize,
+    pub(super) invalid_update_count: usize,
     pub(super) config: RouterConfig,
     pub(super) router: Router,
     pub(super) behaviour: Behaviour,
@@ -112,6 +113,7 @@ impl Node {
             offer_count: 0,
             dropped_offer_count: 0,
             received_entry_count: 0,
+            invalid_update_count: 0,
             channels: BTreeMap::new(),
             opened_circuit_count: 0,
             claim_answers: Vec::new(),
@@ -289,6 +291,7 @@ impl Node {
                 update: crate::router::ReceivedUpdate { kind, batch, .. },
             } => {
                 let entries = decode_value::<Vec<u32>>(&batch).ok();
+                self.invalid_update_count += usize::from(entries.is_none());
                 self.received_entry_count += entries.as_ref().map_or(0, Vec::len);
                 if entries.is_some()
                     && !matches!(self.behaviour, Behaviour::Declining | Behaviour::Lying)

@@ -190,9 +190,9 @@ fn an_update_that_nobody_can_store_is_sent_a_bounded_number_of_times() {
     network.run_for(seconds(5));
     let node = &mut network.nodes[sender];
     let kind = crate::router::UpdateKind::Backlog;
-    (node.router).publish_update(network.now, node.channels[&0], kind, &[0xff; 5000], &[]);
+    (node.router).publish_update(network.now, node.channels[&0], kind, &[0xff; 50], &[]);
     network.run_for(seconds(60));
-    assert!(network.sent_bytes.values().sum::<usize>() < 30_000);
+    assert_eq!(network.nodes[relay].invalid_update_count, 1);
     network.publish_entry(sender, 0, 1);
     network.run_for(seconds(5));
     assert_eq!(network.count_entries(relay), 2);
