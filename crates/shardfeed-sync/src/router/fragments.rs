@@ -99,11 +99,11 @@ impl Reassembler {
         fragment: Fragment,
     ) -> Reassembly {
         let key = (channel, fragment.batch_id);
-        let has_room = self.fragment_count < MAX_HELD_BYTES / FRAGMENT_BYTES;
+        let has_capacity = self.fragment_count < MAX_HELD_BYTES / FRAGMENT_BYTES;
         let mut batch = self.remove_batch(key).unwrap_or_default();
         batch
             .fragments
-            .extend(has_room.then_some((fragment.index, fragment.bytes)));
+            .extend(has_capacity.then_some((fragment.index, fragment.bytes)));
         let mut acknowledged_count = u16::from(batch.has_unacknowledged_update);
         if batch.fragments.len() == usize::from(fragment.count) {
             return Reassembly {
@@ -111,9 +111,9 @@ impl Reassembler {
                 batch: Some(Vec::from_iter(batch.fragments.into_values()).concat()),
             };
         }
-        batch.has_unacknowledged_update = has_room && fragment.index + 1 < fragment.count;
+        batch.has_unacknowledged_update = has_capacity && fragment.index + 1 < fragment.count;
         acknowledged_count += u16::from(!batch.has_unacknowledged_update);
-        if has_room {
+        if has_capacity {
             self.insert_batch(now, key, batch);
         }
         Reassembly {

@@ -3,7 +3,7 @@
 use shardfeed_core::Instant;
 
 use super::channel::{Pairing, PartnerChoice, PortId};
-use super::circuit::{CircuitIo, CircuitNotice, Circuits, Purpose, Repair, Side};
+use super::circuit::{CircuitEvent, CircuitIo, Circuits, Purpose, Repair, Side};
 use super::keys::{ChannelKey, ChannelName, Tag};
 use super::limits::{MAX_DIRECT_CIRCUITS_PER_LINK, MAX_HOP_COUNT};
 use super::wire::{Alias, CircuitNumber, Destination, Frame, OpenRequest, Signal};
@@ -48,7 +48,7 @@ impl Router {
         self.run_circuits(|circuits, io| circuits.close_circuit(io, circuit, reason));
     }
 
-    /// Applies `operation` to the circuits, and acts on their notices.
+    /// Applies `operation` to the circuits, and acts on their events.
     pub(super) fn run_circuits<T>(
         &mut self,
         operation: impl FnOnce(&mut Circuits, &mut CircuitIo<'_>) -> T,
@@ -60,9 +60,9 @@ impl Router {
             events: &mut self.events,
         };
         let result = operation(&mut self.circuits, &mut io);
-        while let Some(notice) = self.circuits.poll_notice() {
-            match notice {
-                CircuitNotice::Removed {
+        while let Some(event) = self.circuits.poll_event() {
+            match event {
+                CircuitEvent::Removed {
                     id,
                     repair,
                     is_finished,
@@ -75,12 +75,12 @@ impl Router {
                     self.handle_lan_circuit_removed(id, is_finished);
                 }
                 // The splicing node judges a repair by the digests that it has when the circuit ends.
-                CircuitNotice::Finishing(link) => {
+                CircuitEvent::Finishing(link) => {
                     if let Some(uplink) = self.uplinks.get_mut(link) {
                         uplink.schedule_flush(self.now);
                     }
                 }
-                CircuitNotice::ProbeAnswered(answer) => {
+                CircuitEvent::ProbeAnswered(answer) => {
                     self.topology.handle_probe_answer(self.now, &answer)
                 }
             }

@@ -3,7 +3,7 @@
 use shardfeed_core::{Secret, SeededRng};
 
 use super::endpoint::{Endpoint, EphemeralKey, Received};
-use super::{Circuit, CircuitIo, CircuitNotice, Circuits, Side};
+use super::{Circuit, CircuitEvent, CircuitIo, Circuits, Side};
 use crate::router::topology::Nonce;
 use crate::router::tunnel::describe_tunnel_peer;
 use crate::router::wire::Signal;
@@ -213,8 +213,7 @@ impl Circuits {
                     }),
                     Purpose::Probe => {
                         end.is_closed = true;
-                        self.notices
-                            .push_back(CircuitNotice::ProbeAnswered(payload));
+                        self.events.push_back(CircuitEvent::ProbeAnswered(payload));
                     }
                     Purpose::ProbeAnswer(_) => end.is_closed = true,
                 },

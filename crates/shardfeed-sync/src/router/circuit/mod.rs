@@ -169,7 +169,7 @@ pub(super) struct CircuitIo<'a> {
 }
 
 /// Something that concerns the rest of the router.
-pub(super) enum CircuitNotice {
+pub(super) enum CircuitEvent {
     Removed {
         id: CircuitId,
         repair: Option<Repair>,
@@ -193,7 +193,7 @@ pub(super) struct Circuits {
     /// Circuits whose local end may have something to send.
     unflushed_circuits: BTreeSet<CircuitId>,
     sweep_at: Option<Instant>,
-    notices: VecDeque<CircuitNotice>,
+    events: VecDeque<CircuitEvent>,
 }
 
 impl Circuits {
@@ -213,8 +213,8 @@ impl Circuits {
         self.sweep_at
     }
 
-    pub(super) fn poll_notice(&mut self) -> Option<CircuitNotice> {
-        self.notices.pop_front()
+    pub(super) fn poll_event(&mut self) -> Option<CircuitEvent> {
+        self.events.pop_front()
     }
 
     pub(super) fn add_link(&mut self, link: LinkId, role: Role) {
@@ -433,7 +433,7 @@ impl Circuits {
             return true;
         }
         if signal == Signal::Finish {
-            self.notices.push_back(CircuitNotice::Finishing(link));
+            self.events.push_back(CircuitEvent::Finishing(link));
         }
         let frame = encode_value(&Frame::Circuit { number, signal });
         let offset = leg.sent_bytes;
@@ -514,7 +514,7 @@ impl Circuits {
             circuits.ids.remove(&leg.number);
             circuits.count_circuit(&circuit, leg, -1);
         }
-        self.notices.push_back(CircuitNotice::Removed {
+        self.events.push_back(CircuitEvent::Removed {
             id,
             repair: circuit.repair,
             is_finished,

@@ -1,9 +1,9 @@
 //! Tests of routers joined in memory. A replica is a set of numbers, and a session swaps two sets.
 
 mod credit;
-mod deltas;
 mod dishonest_root;
 mod failover;
+mod fills;
 mod flapping;
 mod islands;
 mod lan;
