@@ -1,5 +1,7 @@
 # Updates and shared deltas in place of one circuit per member
 
+[Fills](labelled-chunks.md) have since replaced deltas.
+
 At aebb704 a relay repaired each returning member of a group over a circuit of its own. It waited for digests to settle, admitted circuits by a byte
 budget, and moved records over detours. Short outages were bound by those timers, and the 8,000-device rejoin sent 651 MB up from the devices.
 [forwarding.md](forwarding.md), [repair-admission.md](repair-admission.md) and [joins.md](joins.md) describe that code.

@@ -16,7 +16,7 @@ At full size, [relays started 32,894 repairs](time-breakdown.md), and a third of
 | A sealed summary of the base's heads | Chosen. Any holder answers exactly, without clocks or checkpoints, with the version vector that sessions already use. |
 
 The costs: one more round trip before a fill, a summary for each base on the relay's links, and no sharing between bases that are merely close.
-A vector fails if the source lacks one of its logs; in `valley-storm-400` about one request in ten ended that way and was repeated.
+A vector fails if the source lacks one of its logs; in `valley-storm-400` under a tenth of the requests ended that way and were repeated.
 
 The table from digests to versions stayed, against the first design. With it, a device that its LAN has served costs one message and no fill.
 
@@ -25,14 +25,15 @@ Labels have 4 bytes, not 6. A chunk is skipped only if all of its labels match, 
 ## Measurements
 
 `valley-storm-400`, seed 2, one run each on a machine with a load average of 80 to 240 on 32 cores, so bytes and counts say more than seconds.
-Every row includes [credit](../docs/protocol/claims.md). Repairs are those of channels with fills, at relays.
+Every row includes [credit](../docs/protocol/credit.md). Repairs are those of channels with fills, at relays.
 
 | Build | Long p99 | Short p50; p99 | Sent by the two relays | Circuits in that | Repairs | Late deliveries |
 |---|--:|--:|--:|--:|--:|--:|
 | First version, debug build | 100 s | 36 s; 61 s | 49.1 MB | 10.0 MB | 1,069 | 3 |
 | The same, on a less busy machine | 78 s | 32 s; 53 s | 39.6 MB | 3.4 MB | 510 | 0 |
 | With longer timeouts on a busy inbound link, and a fill before any circuit; release build | 75 s | 29 s; 57 s | 39.0 MB | 1.0 MB | 53 | 1 |
-ROWS
+
+On a quiet machine and with seed 901, 6a41506c took 77 to 87 s for long backlogs and 61 to 63 s for short ones, with 2 to 8 late deliveries.
 
 ## What failed
 
@@ -60,5 +61,5 @@ ROWS
 ## What remains
 
 - Short backlogs are far from their bound of 9 s. Their fills are complete within a second; they then wait for credit and for the failed relay.
-- `backlog.rs` stays. BACKLOG
+- `backlog.rs` stays. Without it, a [large write during removals](bugs/large_write_during_concurrent_removals.md) takes 38.0 s on average instead of 32.8 s, and 22 of 100 seeds take 45 s or more instead of 7. The test allows 8.
 - [Members that stall](bugs/stalling_members_delay_repair.md) still delay a repair.

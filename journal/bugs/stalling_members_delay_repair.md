@@ -19,6 +19,9 @@ After one pass a repair tries one pair per 40 s, and does not see a new port beh
 | Under congestion, end a round after 4 s if its link has no queue and is not sending | Of 24 seeds, 0 fail with 3 members, 4 with 12 (19 before) and 7 with 48 (20 before). A relay whose input is queued sees the same, which is the case that [the longer timeouts](../saturation.md#valley-storm) are for. |
 | Give three of four circuits to the ports that have sent a record beyond a handshake | Of 24 seeds, 0 fail with 48 members (3 without the change) and 0 with 96 (16). If each stalling member first sends one empty message, 2 and 14 fail. Under congestion, 4 still fail with 3 members. It would also concentrate the circuits of a mass return on few ports. |
 
-Not tried: asking every port for a delta from the empty base, which takes n + m requests.
+[Fills](../labelled-chunks.md) did not change this: of 24 seeds, 4 fail with 48 members and 18 with 96, and under congestion 2 with 3 members, 20 with 12 and 22 with 48.
+A fill has one source at a time, and a port under repair gets none.
+
+Not tried: during a persistent repair, asking every port for a summary and then for the fill, which takes n + m requests. Members that answer with an empty fill would defeat it.
 
 **Test:** `router::tests::stalling_members::stalling_members_delay_repair` and `stalling_members_delay_repair_under_congestion`, both expected to fail.
