@@ -12,8 +12,6 @@ pub struct RepairConfig {
     pub stall_timeout: Duration,
     /// How long progress on other channels of the same link may extend `stall_timeout`.
     pub max_stall_extension: Duration,
-    /// What the three timeouts above gain while a relay is congested.
-    pub congestion_extension: Duration,
     /// The longest pause between the repairs of a port that has been paired with every other one. The
     /// pauses double from `stall_timeout`.
     pub retry_interval: Duration,
@@ -44,7 +42,6 @@ impl Default for RepairConfig {
             stall_timeout: Duration::from_secs(4),
 
             max_stall_extension: Duration::from_secs(16),
-            congestion_extension: Duration::from_secs(20),
             retry_interval: Duration::from_secs(40),
             answer_timeout: Duration::from_secs(60),
             max_held_bytes: 384 << 20,

@@ -79,8 +79,10 @@ impl Router {
         id: ChannelId,
         operation: impl FnOnce(&mut Channel, &mut ChannelHost<'_>),
     ) {
-        let config = self.get_repair_config();
-        let is_congested = self.is_congested();
+        let (mut config, is_congested) = (self.config.repair, self.is_congested());
+        if is_congested {
+            config.max_unoffered_bytes = 0;
+        }
         let Some((entry, fill_budget)) = self.channels.get_with_budget(id) else {
             return;
         };

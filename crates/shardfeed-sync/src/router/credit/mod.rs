@@ -20,7 +20,7 @@ use self::queue::DemandQueue;
 use super::outbox::Outbox;
 use super::topology::FAILOVER_DELAY;
 use super::wire::Frame;
-use super::{RepairConfig, Router, RouterEvent};
+use super::{Router, RouterEvent};
 use crate::LinkId;
 use crate::link::UplinkLoad;
 
@@ -275,17 +275,6 @@ impl Router {
     /// Whether this node is a relay that meters. Updates and answers are then late.
     pub(super) fn is_congested(&self) -> bool {
         self.config.is_relay && self.is_metered()
-    }
-
-    pub(super) fn get_repair_config(&self) -> RepairConfig {
-        let mut config = self.config.repair;
-        if self.is_congested() {
-            config.divergence_timeout += config.congestion_extension;
-            config.max_unoffered_bytes = 0;
-            config.stall_timeout += config.congestion_extension;
-            config.max_stall_extension += config.congestion_extension;
-        }
-        config
     }
 
     /// Sets the file bytes of `class` that wait for credit on `link`. [`RouterEvent::CreditGranted`] follows.

@@ -43,7 +43,6 @@ fn stalling_members_delay_repair() {
 }
 
 #[test]
-#[should_panic(expected = "the honest members did not converge")]
-fn stalling_members_delay_repair_under_congestion() {
+fn members_of_two_congested_relays_converge_beside_3_that_stall() {
     (0..24).for_each(|seed| assert_repair(seed, 3, true));
 }
