@@ -34,4 +34,6 @@ direction was about 70% used, while the devices uploaded 31 MB in all.
 None of the attempts was kept. Sharing the downstream direction differently only moves bytes into circuits. Not tried: resuming a delta at the sibling from the chunks that a device
 holds, and pacing circuits by the upstream queue.
 
+**Since then:** [credit](../credit.md) serves short backlogs first. `valley-storm-400` had no late delivery in three runs, but its slowest join still takes about 20 s.
+
 **Test:** `tests/reproductions/open/short_backlog_waits_behind_long_ones.py`, which is expected to fail.
