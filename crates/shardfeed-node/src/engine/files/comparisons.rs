@@ -671,6 +671,7 @@ impl Engine {
                 blob_id,
                 masked_id: None,
                 keep_route: None,
+                is_brief: false,
                 author: None,
             };
             self.files.comparisons.active_fetches.insert(blob_id);

@@ -33,6 +33,8 @@ pub(super) struct Source {
     /// Set if `blob_id` is an alias that a member has asked this mirror to keep.
     pub(super) masked_id: Option<MaskedId>,
     pub(super) author: Option<UserId>,
+    /// Whether the search stops after its merged queries, because another search will follow.
+    pub(super) is_brief: bool,
     /// The route on which a holder has asked this node to keep the file.
     pub(super) keep_route: Option<RouteId>,
 }

@@ -285,6 +285,7 @@ impl Engine {
             blob_id,
             masked_id: None,
             keep_route: None,
+            is_brief: false,
             author: location.author,
         };
         let download = Download::new(self.open_copy(blob_id, group_id), source, 0..0);

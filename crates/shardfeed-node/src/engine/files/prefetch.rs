@@ -8,7 +8,7 @@ use shardfeed_core::{BlobId, Instant};
 
 use super::download::{Download, Source};
 use super::message::Audience;
-use super::search::Purpose;
+use super::search::{BRIEF_SEARCH_COUNT, Purpose};
 use crate::app::attachments::prefetch::{PrefetchQueue, QueuedFile};
 use crate::engine::{Engine, Output, log_failure};
 use crate::{Event, Result};
@@ -37,6 +37,8 @@ pub(super) struct Prefetcher {
     reserved_bytes: BTreeMap<BlobId, u64>,
     /// When the next attempt for each queued file is due.
     due_times: BTreeMap<BlobId, Instant>,
+    /// Whether the last download from any holder failed. The next files are then likely to be unavailable too.
+    has_failed: bool,
     /// When a download could next start.
     pub(super) check_at: Option<Instant>,
     /// The pending files of the last [`Event::Prefetch`].
@@ -93,6 +95,11 @@ impl Engine {
         let mut unreserved_bytes = (queue.get_allowance(wall_clock_ms))
             .saturating_sub(prefetcher.reserved_bytes.values().sum());
         prefetcher.check_at = None;
+        let active_count_max = if prefetcher.has_failed {
+            1
+        } else {
+            ACTIVE_COUNT_MAX
+        };
         for (blob_id, file) in files {
             let prefetcher = &mut self.files.prefetcher;
             let remote_bytes = if file.is_lan_only { 0 } else { file.size };
@@ -108,7 +115,7 @@ impl Engine {
             };
             if due_at > now {
                 prefetcher.check_at = Some(prefetcher.check_at.map_or(due_at, |at| at.min(due_at)));
-            } else if prefetcher.reserved_bytes.len() < ACTIVE_COUNT_MAX {
+            } else if prefetcher.reserved_bytes.len() < active_count_max {
                 unreserved_bytes -= remote_bytes;
                 self.start_prefetch(blob_id, file, remote_bytes)?;
             }
@@ -129,6 +136,9 @@ impl Engine {
         prefetcher.check_at = Some(now);
         let queued = self.app.get_prefetch_queue().get_files().get(&blob_id);
         let retry = queued.copied().and_then(|mut file| {
+            if !file.is_lan_only {
+                prefetcher.has_failed = matches!(result, PrefetchResult::Failed);
+            }
             let delay = match result {
                 PrefetchResult::Finished => return None,
                 PrefetchResult::Cancelled => RETRY_DELAY_MIN,
@@ -167,6 +177,7 @@ impl Engine {
             blob_id,
             masked_id: None,
             keep_route: None,
+            is_brief: file.failure_count < BRIEF_SEARCH_COUNT,
             author: None,
         };
         let purpose = match file.is_lan_only {

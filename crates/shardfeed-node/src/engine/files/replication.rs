@@ -14,6 +14,7 @@ use shardfeed_sync::{LinkId, LinkKind, PeerInfo};
 
 use super::download::Source;
 use super::message::{Audience, Codec, KeepQuery, KeepTarget, Query};
+use super::search::BRIEF_SEARCH_COUNT;
 use super::tasks::{RETRY_DELAY_MIN, Task, TaskKey, Tasks};
 use crate::app::attachments::{Keeper, MAX_REPLICA_BYTES, Reference, second_copies};
 use crate::engine::Engine;
@@ -426,6 +427,8 @@ impl Engine {
                 blob_id,
                 masked_id: None,
                 keep_route: None,
+                is_brief: self.files.replication.tasks.get_all()[key].total_failure_count
+                    < BRIEF_SEARCH_COUNT,
                 author: Some(author),
             };
             copy.set_damaged_block(self.app.get_damaged_block(blob_id)?);

@@ -184,7 +184,8 @@ impl Engine {
         (self.files.routes.router).open_route(self.app.now, route, header);
         let mut links = self.select_query_links(header, &query.body, true);
         links.retain(|link| !excluded_links.contains(link));
-        if header.is_mergeable && !self.app.config.is_relay {
+        let is_tree_only = header.is_deferrable && header.reach == Reach::All;
+        if (header.is_mergeable || is_tree_only) && !self.app.config.is_relay {
             // A neighbour that lacks the file would only repeat the query that this device sends to its relay.
             let reach = Reach::Neighbour;
             let neighbour_header = QueryHeader { reach, ..header };
@@ -308,6 +309,14 @@ impl Engine {
     ) -> Vec<LinkId> {
         let scope = header.scope;
         let links = match header.reach {
+            // The tree reaches every subscriber. Each further phone on the LAN would repeat the query to its relay.
+            Reach::All
+                if header.is_deferrable
+                    && scope != Scope::Broadcast
+                    && self.has_relay_parent(scope) =>
+            {
+                BTreeSet::from_iter(self.router.iter_scope_links(scope))
+            }
             Reach::All => self.select_scope_links(scope, is_own_query),
             Reach::Relays if !matches!(scope, Scope::Channel(_)) => {
                 self.select_scope_links(scope, false)
@@ -329,7 +338,10 @@ impl Engine {
                     Some(topic) => BTreeSet::from_iter(self.replicator.list_sharing_links(&topic)),
                     None => BTreeSet::from_iter(self.connections.list_links()),
                 };
-                links.retain(|link| self.is_lan_link(*link));
+                links.retain(|link| match header.is_mergeable {
+                    true => self.is_lan_link(*link),
+                    false => !self.files.routes.relay_links.contains_key(link),
+                });
                 links
             }
             Reach::Neighbour => BTreeSet::new(),
@@ -346,6 +358,13 @@ impl Engine {
             .into_iter()
             .filter(|link| self.has_file_queue_capacity(*link, Priority::Interactive))
             .collect()
+    }
+
+    /// Whether this node is a device whose tree for `scope` has a relay as its parent.
+    fn has_relay_parent(&self, scope: Scope) -> bool {
+        !self.app.config.is_relay
+            && (self.router.get_scope_parent(scope))
+                .is_some_and(|link| self.files.routes.relay_links.contains_key(&link))
     }
 
     pub(super) fn is_lan_link(&self, link: LinkId) -> bool {

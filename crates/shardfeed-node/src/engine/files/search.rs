@@ -23,6 +23,9 @@ const CLAIMANT_TIMEOUT: Duration = Duration::from_secs(2);
 /// From this attempt on, an unmerged query follows the merged ones, which another node could have suppressed.
 const FIRST_UNMERGED_ATTEMPT: u32 = 2;
 
+/// A file that no user waits for gets this many searches that end before that attempt.
+pub(super) const BRIEF_SEARCH_COUNT: u32 = 2;
+
 /// Why a file is downloaded.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Purpose {
@@ -69,6 +72,12 @@ impl Engine {
             && !matches!(claim, Claim::Sent(tag) if self.router.is_file_claim_answered(tag))
         {
             return Ok(());
+        }
+        if download.source.is_brief
+            && attempt >= FIRST_UNMERGED_ATTEMPT
+            && !download.has_lost_holder()
+        {
+            return Err(create_unreachable_error(download.source.blob_id));
         }
         let mut queries = self.encode_fetch_queries(download, purpose, attempt, block)?;
         if purpose == Purpose::PrefetchedFromLan
@@ -147,6 +156,7 @@ impl Engine {
                 blob_id: alias,
                 masked_id: self.mask_id(group_id, alias, source.blob_id.0),
                 keep_route: None,
+                is_brief: false,
                 author: None,
             };
             (sealed_source, Some(seal))

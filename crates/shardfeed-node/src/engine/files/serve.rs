@@ -397,6 +397,7 @@ impl Engine {
             blob_id: query.blob_id,
             masked_id,
             keep_route: Some(route),
+            is_brief: false,
             author,
         };
         let area = if reference.is_own {
