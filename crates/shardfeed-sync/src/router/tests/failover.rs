@@ -132,3 +132,18 @@ fn a_relay_whose_update_count_differs_is_still_repaired() {
         assert!(network.is_converged(0), "seed {seed}");
     }
 }
+
+#[test]
+fn an_unacknowledged_update_delays_the_repairs_of_a_service_by_under_15_s() {
+    let mut network = Network::new(1);
+    network.format = crate::router::BatchFormat::Unsupported;
+    let relay = network.add_relay(&[]);
+    let members = [(); 2].map(|()| network.add_member(&[relay], &[0]));
+    network.run_for(seconds(10));
+    network.silent_links.extend(network.list_links(members[1]));
+    network.publish_entry(members[0], 0, 1);
+    network.run_for(Duration::from_millis(200));
+    network.silent_links.clear();
+    network.run_for(seconds(15));
+    assert!(network.is_converged(0));
+}
