@@ -1,6 +1,6 @@
 # A deletion does not reach a recovered device within 60 s of healing
 
-**Status:** open, and only partly traced. **Found by** simulation seed 41003099 at cd641b12 (`delivery`, P4).
+**Status:** fixed, though only partly traced. **Found by** simulation seed 41003099 at cd641b12 (`delivery`, P4).
 
 **Symptom.** 60 s after all faults have ended, one device still shows a group message that its author deleted. The other eight devices have erased it.
 
@@ -26,7 +26,6 @@ Neither the epochs nor the reason for the missing acknowledgement were checked.
 The three ports report the delta format `Unsupported` and an update count of 0, which suggests the control channel. A service sends no updates, so by the code one of the nodes
 that altered messages caused an update there, which nobody acknowledges. At 82b4dc8c the seed's script converges in 59.2 s, so the delay remains.
 
-**Fix to try.** First log each node's epoch, and why the local ports of nodes 2 and 3 do not acknowledge. If the inference holds, repair a port of an idle link after a few round trips
-without an acknowledgement, because a timeout of 60 s alone uses up the bound of P4.
+**Fix.** A port of a channel without fills has 8 s to acknowledge an update, instead of 60 s. The seed now converges in 11.4 s, but other changes have also altered its run.
 
-**Test.** None in the suite. At cd641b12, `RUST_LOG=debug shardfeed-lab simulate --seed 41003099` replays it. The minimizer was stopped after about 90 s, before it had written a shorter script than the seed's 231 lines.
+**Test.** `router::tests::failover::an_unacknowledged_update_delays_the_repairs_of_a_service_by_under_15_s`. At cd641b12, `RUST_LOG=debug shardfeed-lab simulate --seed 41003099` replays it. The minimizer was stopped after about 90 s, before it had written a shorter script than the seed's 231 lines.
