@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use shardfeed_node::App;
 use shardfeed_node::app::feed::Audience;
+use shardfeed_node::app::groups::GroupState;
 use shardfeed_node::app::identity::IdentitySource;
 
-use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY};
+use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY, RIGHT_RELAY};
 use super::new_device::{SLOW_PATH, publish_entries};
 
 #[test]
@@ -71,5 +72,71 @@ fn a_joiner_that_is_excluded_during_its_first_copy_gets_no_later_entry() {
         logs.unwrap()
             .iter()
             .all(|log| log.head.sequence <= ENTRY_COUNT)
+    );
+}
+
+/// Returns how long 8 users with 3 devices each take to be admitted by a member behind another relay,
+/// and how many control sessions their devices have had by then.
+fn measure_admissions(seed: u64) -> (Duration, u64) {
+    let fixture = &mut Fixture::new(seed);
+    let users = [(); 8].map(|()| {
+        let primary = fixture.add_device(RIGHT_RELAY, IdentitySource::NewUser);
+        let [second, third] = [(); 2].map(|()| {
+            let code = fixture.call(primary, |app, _| app.create_link_code());
+            let device = fixture.add_device(RIGHT_RELAY, IdentitySource::Link(code));
+            fixture.network.run_for(Duration::from_secs(5));
+            device
+        });
+        fixture.call_with_user(FOUNDER, App::invite_member, primary);
+        [second, third, primary]
+    });
+    fixture.network.run_for(Duration::from_secs(5));
+    // The users accept at home, so that all of their devices ask for admission.
+    for devices @ [second, third, primary] in users {
+        for device in devices {
+            fixture.network.disconnect(device, RIGHT_RELAY);
+            (fixture.network).set_conditions(device, RIGHT_RELAY, SLOW_PATH);
+        }
+        fixture.network.connect(second, primary);
+        fixture.network.connect(third, primary);
+        fixture.call(primary, App::join_group);
+    }
+    fixture.network.run_for(Duration::from_secs(5));
+
+    for [second, third, primary] in users {
+        fixture.network.disconnect(second, primary);
+        fixture.network.disconnect(third, primary);
+    }
+    let count_sessions = |fixture: &Fixture| -> u64 {
+        (users.iter().flatten())
+            .map(|device| {
+                fixture
+                    .network
+                    .get_engine(*device)
+                    .get_traffic()
+                    .service_circuit_count
+            })
+            .sum()
+    };
+    let (started_at, initial_count) = (fixture.network.get_elapsed_time(), count_sessions(fixture));
+    for device in users.into_iter().flatten() {
+        fixture.network.connect(device, RIGHT_RELAY);
+    }
+    for [.., primary] in users {
+        fixture.wait_for_state(primary, GroupState::Member);
+    }
+    (
+        fixture.network.get_elapsed_time() - started_at,
+        count_sessions(fixture) - initial_count,
+    )
+}
+
+#[test]
+fn joiners_go_straight_to_a_member_that_holds_the_keys() {
+    let results = [1, 2, 3, 4].map(measure_admissions);
+    assert!(
+        (results.iter())
+            .all(|(duration, count)| *duration < Duration::from_millis(1500) && *count <= 30),
+        "{results:?}"
     );
 }

@@ -361,6 +361,15 @@ impl Channel {
         let Standing::Repairing(repair) = &target.standing else {
             return false;
         };
+        // The parent is about to learn of the channel, and may lead to a member.
+        if repair.round == 0
+            && host.get_declaration() == Declaration::Pending
+            && now < repair.changed_at + JOIN_STALL_TIMEOUT
+            && self.has_only_applicants()
+        {
+            host.schedule_evaluation(now + RECHECK_INTERVAL);
+            return false;
+        }
         let Repair {
             round,
             mut next_partner,
