@@ -73,11 +73,7 @@ impl App {
             if self.is_reader(group_id) {
                 for mirror_id in self.list_mirror_ids(group_id)?.to_vec() {
                     let record = self.load_audit_record(group_id, mirror_id)?;
-                    // An admin may be the only member who knows of a new mirror.
-                    let is_awaited = !record.has_seen_copy()
-                        && self.get_stored_group(group_id)?.role == Role::Admin
-                        || record.unchecked_partitions != 0;
-                    match record.verified_start_id.is_some() || is_awaited {
+                    match record.verified_start_id.is_some() || record.is_awaited() {
                         true => self.track_mirror(group_id, mirror_id, &record),
                         false => self.get_contact_mut(mirror_id).insert_group(group_id, None),
                     }
@@ -138,6 +134,9 @@ impl App {
         group_id: GroupId,
         mirror_id: UserId,
     ) -> Result<()> {
+        let mut record = self.load_audit_record(group_id, mirror_id)?;
+        record.mark_modified();
+        self.save_audit_record(group_id, mirror_id, &record)?;
         self.schedule_immediate_request(group_id, mirror_id);
         self.save_decryption_key()
     }

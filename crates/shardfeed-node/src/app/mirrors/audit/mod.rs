@@ -110,14 +110,19 @@ pub(super) struct AuditRecord {
     /// The mirror's file digest minus this device's at the last audit. A change is a sign of a loss.
     /// Releases up to 0.3.0 stored other numbers in this field and the next, which costs one comparison.
     digest_difference: u64,
-    /// Changes when this device gets a file that the audits in progress do not cover.
+    /// Changes when this device adds the mirror, or gets a file that the audits in progress do not cover.
     generation: u64,
 }
 
 impl AuditRecord {
-    /// Whether the mirror has ever shown this device a copy of the group.
-    pub(super) fn has_seen_copy(&self) -> bool {
-        self.copy_id.is_some()
+    /// Records that this device has something that the audits in progress do not cover.
+    pub(super) fn mark_modified(&mut self) {
+        self.generation = self.generation.wrapping_add(1);
+    }
+
+    /// Whether the mirror may wait for this device in particular, which has added it or sealed keys.
+    pub(super) fn is_awaited(&self) -> bool {
+        self.copy_id.is_none() && self.generation != 0 || self.unchecked_partitions != 0
     }
 }
 
@@ -420,7 +425,7 @@ impl App {
         for mirror_id in self.list_mirror_ids(group_id)?.to_vec() {
             let mut record = self.load_audit_record(group_id, mirror_id)?;
             (record.are_files_compared, record.verified_start_id) = (false, None);
-            record.generation = record.generation.wrapping_add(1);
+            record.mark_modified();
             self.save_audit_record(group_id, mirror_id, &record)?;
             self.get_contact_mut(mirror_id)
                 .set_audit_progress(group_id, AuditProgress::default());
