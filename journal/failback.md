@@ -2,7 +2,7 @@
 
 ## Problem
 
-Credit limits what a failover loses to the open grants. By reading, three things remained, and a simulated test shows each:
+Credit limits what a failover loses to the open grants. By reading, three things remained:
 
 | Case | What happened |
 |---|---|
@@ -26,10 +26,10 @@ The failback delay doubles after each return whose link lasted under 60 s. A dev
 
 ## Results
 
-| Simulated test | Result |
-|---|---|
-| 40 devices, 250 ms per dial | At most 8 return per second, and each always has a relay |
-| A relay that fails every 20 s for 10 minutes | At most 6 returns |
-| A metering relay hangs | The device has the sibling within 5 s |
+| Simulated test | Without the change | With it |
+|---|---|---|
+| 40 devices, 250 ms per dial | 31 return in one second | At most 8 per second, and each always has a relay |
+| A relay that fails every 20 s for 10 minutes | 28 returns | At most 6 |
+| A metering relay hangs | The device has the sibling within 5 s | The same, so the test does not show the first case |
 
 The lab's failovers were not timed with and without this change: 200 devices per relay are too few for a delay of 1 s.

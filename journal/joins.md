@@ -59,3 +59,18 @@ but not its correction, 45cdb61. With only that reverted, 4c7759a took 3.9 s and
 - Seed 2 was not run without LAN links. A joiner then adds one source instead of three, so the chains are longer.
 - In the 9.9 s run, two devices of one user sometimes fetched the same history. A claim that is renewed before a neighbour has applied
   the previous release appears to be lost.
+
+## Joiners that meet joiners
+
+A trace of three joins during a mirrored rejoin of 300 devices showed that the first control session of two of four devices was with another joiner, and ended in a refusal. One of them was admitted after 6.3 s.
+A forwarder knows only digests, and a joiner's own devices subscribe at the same time.
+
+| Option | Outcome |
+|---|---|
+| The user's other devices declare the channel late | Not built. Other users who join at once would still be partners. |
+| A bit of the digest marks a joiner | Not built. A forwarder reports its head, which may be a joiner's although it has a member. |
+| **The unused fourth value of a report's format says that all subscribers are applicants** | Chosen. It costs no byte, and a forwarder combines it like the format. |
+
+The flag alone changed nothing in the simulated test. The relay paired the applicants before it had declared the channel to its parent, so it now waits up to 2 s for that.
+Eight users with three devices each, and the only member behind the parent, then took 0.9 s and 24 sessions instead of 2.6 s and 116. The other three seeds took 0.9 s either way.
+A join's claim already needed no credit. The effect at 8,000 devices was not measured.

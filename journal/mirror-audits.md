@@ -61,3 +61,15 @@ With `mirror_share=0` the earlier build took 61.6 s and 29.3 MB. A scenario of 3
 A mirror still cannot pack batches, which costs 18 bytes per entry.
 
 Two mirrors of a group already exchanged messages, key packages and files, so nothing was added for that.
+
+## What `valley-mirror-800` measures
+
+Three alternating runs on a quiet machine showed almost no gain from all of this: p99 68 to 75 s before and 66 to 68 s after, against 53 s without mirrors, and 80 MB from the relays against 66 MB.
+
+In half of that scenario, 9.3 of 44 MB were pushes, and few audits ran during the catch-up. The first guess was that pulls which a live entry causes count as live, and are pushed on. Limiting that
+to four entries gained nothing (12.7 MB of pushes), and was dropped. A trace of every import then showed that 12 MB of the 12.4 MB pushed to devices were envelopes, nearly all in six inboxes.
+
+The scenario has six stand-ins, which are on every roster. By reading, they have no log after a warm-up of 2 s, so a founder's other devices repeat their invitations in every group once a mirror's answer makes them
+recompute it. Every inviter subscribes to the invitee's inbox and gets all other inviters' envelopes. The runs with a full warm-up show none of this.
+
+Admins asked an unaudited mirror at once, even under load. Now only the device that added it does. That moves these invitations behind the catch-up; it does not make many invitations of one user cheaper.
