@@ -68,9 +68,10 @@ covers their links to each other, which the lab shapes separately. Three seeds e
 | Short gaps only, and postponed acknowledgements | Over 720 s; 5.2 to 6.9 MB | 490 to 670 s; 1.3 to 3.0 MB |
 | A port that differs gets a fill before any circuit | 630 s to over 720 s; 3.6 to 5.3 MB | 530 to 680 s; 1.6 to 2.6 MB |
 | An open fetch names what the LAN has brought since, with further changes to refills | 530 to 690 s; 1.9 to 4.2 MB | 475 to 505 s; 0.9 to 1.1 MB |
+| A device reports at most one lost update per group and minute | 510 to 640 s; 1.9 to 3.7 MB | 475 to 505 s; 0.9 to 1.1 MB |
 
 In one traced run, the sibling relay moved its head 32 times, probably to phones that their LAN had served before the sibling had the same entries. Fetches then stayed open for up to 20 s,
-and their chunks arrived after the LAN's copy. The remaining lost updates were not traced.
+and their chunks arrived after the LAN's copy. In another, a relay sent live entries in order to ports that it had confirmed before the distant relay's backlog arrived. Each counted as a loss, and a second loss starts circuits.
 
 ## The open chat
 

@@ -1,8 +1,10 @@
 //! The subscription to one group: its base, and the claims and fetches of its backlog.
 
-use shardfeed_core::Subscription;
+use std::time::Duration;
+
 use shardfeed_core::codec::{decode_value, encode_value};
 use shardfeed_core::replica::{ReplicaError, TopicChange};
+use shardfeed_core::{Instant, Subscription};
 
 use super::base::{Progress, Snapshot};
 use super::changes::{CHUNK_BYTES, Encoding, MAX_PUBLISHED_BYTES};
@@ -23,6 +25,10 @@ const JOIN_BYTES: usize = 128 * 1024;
 const LONG_OUTAGE_MS: u64 = 12 * 3_600_000;
 /// The expected size of that entry with its announcement.
 const NEWEST_ENTRY_BYTES: usize = 512;
+
+/// The parent answers a first loss with a fill, and a second with circuits. Further updates follow the
+/// same gap until that fill arrives, and a gap that remains shows in the digest.
+const LOSS_INTERVAL: Duration = Duration::from_secs(60);
 
 /// Whether this node or a neighbour on the LAN fetches the next part.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -56,6 +62,8 @@ pub(super) struct GroupSubscriber {
     backlog_bytes: usize,
     /// Whether the history must come through a circuit, whose session puts the newest logs of all groups first.
     needs_circuit: bool,
+    /// When an update that did not attach was last reported as lost.
+    lost_at: Option<Instant>,
     pub(super) is_prioritized: bool,
     pub(super) is_viewed: bool,
 }
@@ -79,6 +87,7 @@ impl GroupSubscriber {
             fetch: None,
             backlog_bytes: 0,
             needs_circuit: false,
+            lost_at: None,
             is_prioritized: false,
             is_viewed: false,
         };
@@ -138,6 +147,15 @@ impl GroupSubscriber {
             .filter(|head| self.progress.add_write(head))
             .count()
             > 0
+    }
+
+    /// Returns whether an update that does not attach is to be reported as lost.
+    pub(super) fn admit_loss(&mut self, now: Instant) -> bool {
+        let is_due = (self.lost_at).is_none_or(|lost_at| lost_at + LOSS_INTERVAL <= now);
+        if is_due {
+            self.lost_at = Some(now);
+        }
+        is_due
     }
 
     pub(super) fn add_backlog_bytes(&mut self, byte_count: usize) {

@@ -377,6 +377,11 @@ impl Subscribers {
         let outcome = result.unwrap_or_default();
         self.counters.duplicate_update_record_count += outcome.duplicate_count as u64;
         if *kind != UpdateKind::Preview {
+            let is_stored = is_stored
+                || outcome.unlinked_count > 0
+                    && outcome.refused_count == 0
+                    && (self.groups.get_mut(&channel))
+                        .is_some_and(|group| !group.admit_loss(context.now));
             self.deferred
                 .push((channel, Deferred::Acknowledge { is_stored }));
         }
