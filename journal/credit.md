@@ -37,7 +37,8 @@ backlogs, 61 to 63 s for short ones and 48 to 49 s for live entries, and 2 to 8 
 |---|--:|--:|--:|--:|--:|
 | 533bf752, credit alone | 60.7 / 69.2 s | 42.3 / 56.3 s | 27.4 s | 21.4 s | 35.9 MB |
 | Watches and one timeout, with fills in place of deltas | 61.2 / 77.1 s | 22.6 / 51.9 s | 24.3 s | 19.9 s | 38.3 MB |
-| With whole demands, no credit in a failover, no longer timeouts, and small claims first | 53.7 / 69.9 s | 11.1 / 39.0 s | 22.9 s | 24.8 s | 35.3 MB |
+| With whole demands, no credit in a failover, and without the longer timeouts | 54.3 / 70.5 s | 9.3 / 46.7 s | 23.9 s | 16.2 s | 36.7 MB |
+| The same with small claims first | 53.7 / 69.9 s | 11.1 / 39.0 s | 22.9 s | 24.8 s | 35.3 MB |
 
 With mirrors and fills, `valley-300-real` had a p50 of 35.0 s, a p99 of 62.7 s and a live p99 of 13.7 s. `short-outage` with 8 relays had a p99 of 3.1 s at a bound of 1.9 s, before fills.
 
@@ -82,7 +83,7 @@ otherwise a slow link fetched all its groups at once, and the open chat was late
 
 **Second copies.** With the above, a trace of `valley-300-real` with mirrors had 0.6 MB of claims granted twice in one LAN, nearly all in the first 4 s, and about 1.3 MB in later generations, of 29 MB.
 Villages then get 1.27 copies and households 1.12. Claiming small topics first, so that the parts of a village would fetch different ones, could thus save 2% at most. It was not kept, because
-pulls follow the newest activity.
+pulls follow the newest activity. One run of the storm suggests a gain of 4% there.
 
 **Parts.** A group is fetched in parts, the newest entry first. A phone's demand was the sum of its next parts, so every backlog looked short, and a short one waited for the newest entries
 of all long ones. The demand now includes the later parts, and a whole backlog of up to 96 KiB ranks with the newest entries.

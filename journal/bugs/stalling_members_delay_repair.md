@@ -24,4 +24,5 @@ A fill has one source at a time, and a port under repair gets none.
 
 Not tried: during a persistent repair, asking every port for a summary and then for the fill, which takes n + m requests. Members that answer with an empty fill would defeat it.
 
-**Test:** `router::tests::stalling_members::stalling_members_delay_repair` and `stalling_members_delay_repair_under_congestion`, both expected to fail.
+**Test:** `router::tests::stalling_members::stalling_members_delay_repair`, expected to fail. Since a congested relay [has the same timeouts](../credit.md) as another,
+`members_of_two_congested_relays_converge_beside_3_that_stall` passes with all 24 seeds.

@@ -210,7 +210,6 @@ impl Engine {
                 }
             }
             RouterEvent::Claim { channel, event } => self.handle_claim_event(channel, event),
-            RouterEvent::CreditGranted { .. } => {}
             RouterEvent::TunnelOpened { circuit, peer } => self.open_tunnel_session(circuit, &peer),
             RouterEvent::CircuitMessage { circuit, bytes } => {
                 tracing::trace!(target: "shardfeed_wire", circuit = circuit.0, bytes = %data_encoding::HEXLOWER.encode_display(&bytes), "circuit message received");

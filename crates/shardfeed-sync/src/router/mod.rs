@@ -50,7 +50,7 @@ use crate::{BytesByCause, LinkId, Locality, PeerInfo, Priority};
 pub use channel::{BatchFormat, Demand, FillOutcome, UpdateKind};
 use circuit::Circuits;
 pub use config::RepairConfig;
-pub use credit::{DemandClass, Direction};
+pub use credit::DemandClass;
 pub use keys::NamedChannel;
 pub use lan::{ClaimConfig, ClaimEvent, ClaimRequest, Claimant, MAX_SHARED_BYTES, SharedChanges};
 pub use limits::{MAX_FILL_BYTES, MAX_UPDATE_BYTES};
@@ -102,8 +102,7 @@ pub struct Router {
     reassembler: fragments::Reassembler,
     meter: ForwardingMeter,
     access_bytes: BytesByCause,
-    /// By [`Direction`].
-    credits: [credit::Credit; 2],
+    credit: credit::Credit,
     /// When each link must have answered a request. It may have done so.
     answer_deadlines: BTreeSet<(Instant, LinkId)>,
     saves: SaveSchedule,
@@ -137,8 +136,7 @@ impl Router {
             reassembler: Default::default(),
             meter: ForwardingMeter::default(),
             access_bytes: BytesByCause::default(),
-            credits: [Direction::Down, Direction::Up]
-                .map(|direction| credit::Credit::new(direction, config.is_relay)),
+            credit: credit::Credit::new(config.is_relay),
             answer_deadlines: BTreeSet::new(),
             saves: SaveSchedule::default(),
             outbox: Outbox::default(),
@@ -291,8 +289,7 @@ impl Router {
             self.circuits.poll_timeout(),
             self.unmatched.first().map(|_| self.now),
             self.answer_deadlines.first().map(|(deadline, _)| *deadline),
-            self.credits[0].poll_timeout(),
-            self.credits[1].poll_timeout(),
+            self.credit.poll_timeout(),
             self.lan.poll_timeout(),
             self.reassembler.poll_timeout(),
             self.channels.poll_timeout(),
@@ -391,9 +388,7 @@ impl Router {
                 self.topology
                     .set_neighbour_forwarding(self.now, link, is_forwarding)
             }
-            Frame::Credit { direction, signal } => {
-                self.handle_credit_signal(link, direction, signal)
-            }
+            Frame::Credit(signal) => self.handle_credit_signal(link, signal),
             Frame::LanRoute(route) => self.handle_lan_route(link, route),
             Frame::Claim { token, signal } => self.handle_claim_signal(link, token, signal),
             Frame::JoinRequest {

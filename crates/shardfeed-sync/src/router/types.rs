@@ -170,11 +170,6 @@ pub enum RouterEvent {
         /// What to do.
         event: super::ClaimEvent,
     },
-    /// Transfers that [`consume_credit`](super::Router::consume_credit) refused may be tried again.
-    CreditGranted {
-        /// The link on which they waited.
-        link: LinkId,
-    },
     /// Remote subscribers need a public channel that this node can serve: it is a relay, or it
     /// subscribes to a wider selection of the topic. The owner subscribes while `is_active`. For a pseudonym, it
     /// does so with [`ChannelSpec::Pseudonymous`], if it knows the topic.

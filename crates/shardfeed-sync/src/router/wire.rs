@@ -5,7 +5,7 @@ use shardfeed_core::codec::DecodeError;
 use shardfeed_core::{Hash, Selection, Subscription};
 
 use super::channel::{ChildMessage, Digest, FillMessage, ParentMessage, PartnerChoice, UpdateKind};
-use super::credit::{CreditSignal, Direction};
+use super::credit::CreditSignal;
 use super::keys::{Possession, Tag};
 use super::lan::{ClaimSignal, LanRoute, Token};
 use super::limits::MAX_CHANNELS_PER_FRAME;
@@ -130,10 +130,7 @@ pub(super) enum Frame<'a> {
     Received,
     /// Whether the sender forwards for others. A link starts with `true`.
     Forwarding(bool),
-    Credit {
-        direction: Direction,
-        signal: CreditSignal,
-    },
+    Credit(CreditSignal),
 }
 
 /// The parameters of a new circuit.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use shardfeed_sync::LinkId;
-use shardfeed_sync::router::{DemandClass, Direction, Router};
+use shardfeed_sync::router::{DemandClass, Router};
 
 /// A grant is used in the step in which it arrives. The end of metering shows only in the next one.
 pub(super) const RECHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -22,11 +22,11 @@ impl Demands {
     pub(super) fn replace(&mut self, router: &mut Router, next: Self) {
         if *self != next {
             for (link, class) in std::mem::replace(self, next).0.into_keys() {
-                router.set_file_demand(link, Direction::Down, class, 0);
+                router.set_file_demand(link, class, 0);
             }
             for (&(link, class), &byte_count) in &self.0 {
                 let byte_count = u32::try_from(byte_count).unwrap_or(u32::MAX);
-                router.set_file_demand(link, Direction::Down, class, byte_count);
+                router.set_file_demand(link, class, byte_count);
             }
         }
     }

@@ -13,7 +13,7 @@ use shardfeed_store::BlobArea;
 use shardfeed_sync::LinkId;
 use shardfeed_sync::files::{MAX_WINDOW, RouteEvent, RouteId, Scope};
 use shardfeed_sync::link::Link;
-use shardfeed_sync::router::{DemandClass, Direction};
+use shardfeed_sync::router::DemandClass;
 
 use super::credit::Demands;
 use super::download::{Download, Holder, SEARCH_TIMEOUT, Source};
@@ -624,13 +624,9 @@ impl Engine {
                     if let Some((block_bytes, total_bytes)) = job.download.measure_content(block)
                         && (class != DemandClass::Urgent
                             || job.download.received_bytes >= UNMETERED_BYTES)
-                        && !self.router.consume_credit(
-                            now,
-                            credit_link,
-                            Direction::Down,
-                            class,
-                            block_bytes as u32,
-                        )
+                        && !self
+                            .router
+                            .consume_credit(now, credit_link, class, block_bytes as u32)
                     {
                         // Some grants go to the oldest request, and a small one takes less from text.
                         match class {

@@ -17,10 +17,10 @@ use shardfeed_core::Instant;
 
 use self::pacer::GrantPacer;
 use self::queue::DemandQueue;
+use super::Router;
 use super::outbox::Outbox;
 use super::topology::FAILOVER_DELAY;
 use super::wire::Frame;
-use super::{Router, RouterEvent};
 use crate::LinkId;
 use crate::link::UplinkLoad;
 
@@ -42,15 +42,6 @@ pub enum DemandClass {
     Backlog,
     /// Files that no user has opened.
     File,
-}
-
-/// The direction of a transfer.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Direction {
-    /// From a relay to its devices.
-    Down,
-    /// From a device to its relay.
-    Up,
 }
 
 /// What waits for credit on this phone.
@@ -122,9 +113,8 @@ struct Balance {
     expiry: Instant,
 }
 
-/// The credit of one direction.
+/// The credit that this node grants and gets.
 pub(super) struct Credit {
-    direction: Direction,
     /// What this node has told its neighbours.
     is_metered: bool,
     queue: DemandQueue,
@@ -144,9 +134,8 @@ pub(super) struct Credit {
 }
 
 impl Credit {
-    pub(super) fn new(direction: Direction, is_relay: bool) -> Self {
+    pub(super) fn new(is_relay: bool) -> Self {
         Self {
-            direction,
             is_metered: false,
             queue: DemandQueue::default(),
             pacer: is_relay.then(GrantPacer::new),
@@ -158,11 +147,6 @@ impl Credit {
             balance: None,
             file_demands: BTreeMap::new(),
         }
-    }
-
-    fn send_signal(&self, outbox: &mut Outbox, link: LinkId, signal: CreditSignal) {
-        let direction = self.direction;
-        outbox.send_control(link, &Frame::Credit { direction, signal });
     }
 
     /// Returns the bytes that `class` may transfer now.
@@ -199,7 +183,7 @@ impl Credit {
                 return;
             };
             pacer.record_grant(now, request.get_charged_bytes());
-            self.send_signal(outbox, link, CreditSignal::Grant);
+            outbox.send_control(link, &Frame::Credit(CreditSignal::Grant));
         }
     }
 
@@ -224,15 +208,17 @@ impl Credit {
         };
         if !is_current {
             self.sent_request = head;
-            self.send_signal(outbox, grantor, CreditSignal::Request(head));
+            outbox.send_control(grantor, &Frame::Credit(CreditSignal::Request(head)));
         }
     }
 
-    /// Gives a grant to the head of the queue, and returns whether that is this phone.
-    fn accept_grant(&mut self, now: Instant, outbox: &mut Outbox) -> bool {
+    /// Gives a grant to the head of the queue.
+    fn accept_grant(&mut self, now: Instant, outbox: &mut Outbox) {
         self.sent_request = None;
         match self.queue.pop_request(now) {
-            Some((Some(child), _)) => self.send_signal(outbox, child, CreditSignal::Grant),
+            Some((Some(child), _)) => {
+                outbox.send_control(child, &Frame::Credit(CreditSignal::Grant))
+            }
             Some((None, request)) => {
                 self.own_request = None;
                 self.balance = Some(Balance {
@@ -240,11 +226,9 @@ impl Credit {
                     byte_count: request.byte_count,
                     expiry: now + CREDIT_LIFETIME,
                 });
-                return true;
             }
             None => {}
         }
-        false
     }
 
     pub(super) fn poll_timeout(&self) -> Option<Instant> {
@@ -260,14 +244,14 @@ impl Router {
     /// Takes the load of a relay's uplink. Call it whenever the load may have changed.
     pub fn set_uplink_load(&mut self, now: Instant, load: UplinkLoad) {
         self.now = now;
-        if let Some(pacer) = &mut self.credits[Direction::Down as usize].pacer {
+        if let Some(pacer) = &mut self.credit.pacer {
             pacer.set_load(now, load);
         }
     }
 
     /// Takes the number of links that wait for a relay's uplink or processor.
     pub fn set_waiting_link_count(&mut self, now: Instant, link_count: usize) {
-        if let Some(pacer) = &mut self.credits[Direction::Down as usize].pacer {
+        if let Some(pacer) = &mut self.credit.pacer {
             pacer.set_busy(now, link_count >= self.config.repair.congested_link_count);
         }
     }
@@ -277,15 +261,9 @@ impl Router {
         self.config.is_relay && self.is_metered()
     }
 
-    /// Sets the file bytes of `class` that wait for credit on `link`. [`RouterEvent::CreditGranted`] follows.
-    pub fn set_file_demand(
-        &mut self,
-        link: LinkId,
-        direction: Direction,
-        class: DemandClass,
-        byte_count: u32,
-    ) {
-        let demands = &mut self.credits[direction as usize].file_demands;
+    /// Sets the file bytes of `class` that wait for credit on `link`.
+    pub fn set_file_demand(&mut self, link: LinkId, class: DemandClass, byte_count: u32) {
+        let demands = &mut self.credit.file_demands;
         if byte_count > 0 && self.neighbours.contains_key(&link) {
             demands.insert((link, class), byte_count);
         } else {
@@ -299,11 +277,10 @@ impl Router {
         &mut self,
         now: Instant,
         link: LinkId,
-        direction: Direction,
         class: DemandClass,
         byte_count: u32,
     ) -> bool {
-        let credit = &mut self.credits[direction as usize];
+        let credit = &mut self.credit;
         if credit.grantor != Some(link) {
             return true;
         }
@@ -314,29 +291,23 @@ impl Router {
 
     /// Whether this relay meters its devices, or this phone is metered. Backlogs then wait for credit.
     pub fn is_metered(&self) -> bool {
-        self.credits.iter().any(|credit| credit.is_metered)
+        self.credit.is_metered
     }
 
     /// Counts the links that wait for this node's credit.
     pub(super) fn count_credit_requests(&self) -> usize {
-        (self
-            .credits
-            .iter()
-            .map(|credit| credit.queue.count_requests()))
-        .sum()
+        self.credit.queue.count_requests()
     }
 
     /// Whether a fetch on `link` needs no credit, so that the parent cannot hold it up.
     pub(super) fn is_unmetered_source(&self, link: LinkId) -> bool {
         let is_relay = (self.neighbours.get(&link)).is_some_and(|other| other.is_relay());
-        let is_metering = self.credits[Direction::Down as usize]
-            .metering_links
-            .contains(&link);
+        let is_metering = self.credit.metering_links.contains(&link);
         !is_relay || !is_metering && self.get_uplink_link().is_some_and(|parent| parent != link)
     }
 
     pub(super) fn get_claim_balance(&self, class: DemandClass) -> usize {
-        let credit = &self.credits[Direction::Down as usize];
+        let credit = &self.credit;
         // A relay's session may advertise before that relay has become the parent.
         let is_metered = match self.get_uplink_link() {
             Some(parent) => credit.metering_links.contains(&parent),
@@ -354,36 +325,28 @@ impl Router {
     }
 
     pub(super) fn consume_claim_credit(&mut self, byte_count: usize) {
-        self.credits[Direction::Down as usize]
+        self.credit
             .consume_balance(byte_count.try_into().unwrap_or(u32::MAX));
     }
 
     pub(super) fn add_credit_link(&mut self, link: LinkId) {
-        for credit in self.credits.iter().filter(|credit| credit.is_metered) {
-            if !self.neighbours[&link].is_relay() {
-                credit.send_signal(&mut self.outbox, link, CreditSignal::Metered(true));
-            }
+        if self.is_metered() && !self.neighbours[&link].is_relay() {
+            (self.outbox).send_control(link, &Frame::Credit(CreditSignal::Metered(true)));
         }
     }
 
     pub(super) fn remove_credit_link(&mut self, link: LinkId) {
-        for credit in &mut self.credits {
-            credit.queue.remove_requester(Some(link));
-            if credit.grantor == Some(link) {
-                credit.failover_deadline = Some(self.now + FAILOVER_DELAY);
-            }
-            credit.metering_links.remove(&link);
-            credit.file_demands.retain(|(other, _), _| *other != link);
+        let credit = &mut self.credit;
+        credit.queue.remove_requester(Some(link));
+        if credit.grantor == Some(link) {
+            credit.failover_deadline = Some(self.now + FAILOVER_DELAY);
         }
+        credit.metering_links.remove(&link);
+        credit.file_demands.retain(|(other, _), _| *other != link);
     }
 
-    pub(super) fn handle_credit_signal(
-        &mut self,
-        link: LinkId,
-        direction: Direction,
-        signal: CreditSignal,
-    ) {
-        let credit = &mut self.credits[direction as usize];
+    pub(super) fn handle_credit_signal(&mut self, link: LinkId, signal: CreditSignal) {
+        let credit = &mut self.credit;
         match signal {
             CreditSignal::Metered(true) => drop(credit.metering_links.insert(link)),
             CreditSignal::Metered(false) => {
@@ -397,9 +360,7 @@ impl Router {
                 credit.queue.set_request(self.now, Some(link), request)
             }
             CreditSignal::Grant if credit.grantor == Some(link) => {
-                if credit.accept_grant(self.now, &mut self.outbox) {
-                    self.events.push_back(RouterEvent::CreditGranted { link });
-                }
+                credit.accept_grant(self.now, &mut self.outbox)
             }
             CreditSignal::Request(_) | CreditSignal::Grant => {}
         }
@@ -410,40 +371,38 @@ impl Router {
     pub(super) fn update_credit(&mut self) {
         self.flush_claims();
         let (now, parent) = (self.now, self.get_uplink_link());
-        let claim_requests = [self.get_claim_demand().map(CreditRequest::from), None];
-        for (credit, claim_request) in self.credits.iter_mut().zip(claim_requests) {
-            credit.balance.take_if(|balance| balance.expiry <= now);
-            (credit.failover_deadline).take_if(|deadline| *deadline <= now || parent.is_some());
-            let is_metered = if let Some(pacer) = &mut credit.pacer {
-                pacer.handle_timeout(now);
-                credit.grant_requests(now, &mut self.outbox);
-                credit.pacer.as_ref().is_some_and(GrantPacer::is_metered)
-            } else {
-                let grantor = parent.filter(|link| credit.metering_links.contains(link));
-                let previous = std::mem::replace(&mut credit.grantor, grantor);
-                if previous != grantor {
-                    (credit.sent_request, credit.balance) = (None, None);
-                    (self.events).extend(previous.map(|link| RouterEvent::CreditGranted { link }));
-                    // A child that has become the parent no longer waits for this phone.
-                    if grantor.is_some() {
-                        credit.queue.set_request(now, grantor, None);
-                    }
+        let claim_request = self.get_claim_demand().map(CreditRequest::from);
+        let credit = &mut self.credit;
+        credit.balance.take_if(|balance| balance.expiry <= now);
+        (credit.failover_deadline).take_if(|deadline| *deadline <= now || parent.is_some());
+        let is_metered = if let Some(pacer) = &mut credit.pacer {
+            pacer.handle_timeout(now);
+            credit.grant_requests(now, &mut self.outbox);
+            credit.pacer.as_ref().is_some_and(GrantPacer::is_metered)
+        } else {
+            let grantor = parent.filter(|link| credit.metering_links.contains(link));
+            if std::mem::replace(&mut credit.grantor, grantor) != grantor {
+                (credit.sent_request, credit.balance) = (None, None);
+                // A child that has become the parent no longer waits for this phone.
+                if grantor.is_some() {
+                    credit.queue.set_request(now, grantor, None);
                 }
-                let requests = claim_request.into_iter().chain(credit.get_file_request());
-                let request = requests.min_by_key(|request| request.class);
-                credit.request_credit(now, request, &mut self.outbox);
-                grantor.is_some()
-            };
-            if std::mem::replace(&mut credit.is_metered, is_metered) != is_metered {
-                if !is_metered {
-                    (credit.queue, credit.own_request) = Default::default();
-                    if self.config.is_relay {
-                        self.channels.advance_evaluations(now);
-                    }
+            }
+            let requests = claim_request.into_iter().chain(credit.get_file_request());
+            let request = requests.min_by_key(|request| request.class);
+            credit.request_credit(now, request, &mut self.outbox);
+            grantor.is_some()
+        };
+        if std::mem::replace(&mut credit.is_metered, is_metered) != is_metered {
+            if !is_metered {
+                (credit.queue, credit.own_request) = Default::default();
+                if self.config.is_relay {
+                    self.channels.advance_evaluations(now);
                 }
-                for (link, _) in (self.neighbours.iter()).filter(|(_, other)| !other.is_relay()) {
-                    credit.send_signal(&mut self.outbox, *link, CreditSignal::Metered(is_metered));
-                }
+            }
+            for (link, _) in (self.neighbours.iter()).filter(|(_, other)| !other.is_relay()) {
+                self.outbox
+                    .send_control(*link, &Frame::Credit(CreditSignal::Metered(is_metered)));
             }
         }
     }

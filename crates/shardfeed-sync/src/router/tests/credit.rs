@@ -12,7 +12,7 @@ use crate::CircuitId;
 use crate::link::UplinkLoad;
 use crate::router::credit::CreditSignal;
 use crate::router::wire::Frame;
-use crate::router::{ClaimRequest, Claimant, DemandClass, Direction};
+use crate::router::{ClaimRequest, Claimant, DemandClass};
 
 const CLAIM_BYTES: usize = 16 * 1024;
 const STEP: Duration = Duration::from_millis(50);
@@ -176,10 +176,7 @@ fn false_requests_take_no_more_than_an_honest_backlog_gets() {
     let link = network.list_links(phones[1])[0];
     // The encoding of an urgent request for 16 KiB, with a total of one byte.
     let request = shardfeed_core::codec::decode_value(&[0, 0x80, 0x80, 1, 1]).unwrap();
-    let frame = encode_value(&Frame::Credit {
-        direction: Direction::Down,
-        signal: CreditSignal::Request(Some(request)),
-    });
+    let frame = encode_value(&Frame::Credit(CreditSignal::Request(Some(request))));
     claim_groups(&mut network, phones[0], 16, DemandClass::Backlog);
     let mut fetch_count = 0;
     // The relay makes 34 grants in this time.
@@ -197,10 +194,10 @@ fn unused_credit_expires() {
     let (phone, link) = (phones[0], network.list_links(phones[0])[0]);
     let consume_byte = |network: &mut Network| {
         let router = &mut network.nodes[phone].router;
-        router.consume_credit(network.now, link, Direction::Down, DemandClass::File, 1)
+        router.consume_credit(network.now, link, DemandClass::File, 1)
     };
     assert!(!consume_byte(&mut network));
-    (network.nodes[phone].router).set_file_demand(link, Direction::Down, DemandClass::File, 1000);
+    (network.nodes[phone].router).set_file_demand(link, DemandClass::File, 1000);
     list_fetches(&mut network, relay, STEADY_BYTES, seconds(1));
     assert!(consume_byte(&mut network));
     list_fetches(&mut network, relay, 1 << 20, seconds(2));

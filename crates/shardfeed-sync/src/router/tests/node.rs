@@ -338,7 +338,6 @@ impl Node {
                 self.tunnels.retain(|tunnel| *tunnel != circuit)
             }
             RouterEvent::CircuitWritable { .. }
-            | RouterEvent::CreditGranted { .. }
             | RouterEvent::PublicInterest { .. }
             | RouterEvent::UpdateFragment { .. } => {}
         }
