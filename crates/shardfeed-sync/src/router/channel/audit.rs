@@ -19,7 +19,7 @@ const MIN_UPDATE_COUNT: u32 = 4;
 /// Further digests are not recorded, which only costs circuits.
 const MAX_DIGEST_COUNT: usize = 1024;
 
-struct Audit {
+struct DigestProbe {
     started_at: Instant,
     /// The newest version at the start. A port without it is still receiving a backlog.
     version: Version,
@@ -29,7 +29,7 @@ struct Audit {
     parents: BTreeMap<PortId, PortId>,
 }
 
-impl Audit {
+impl DigestProbe {
     fn find_class(&self, mut id: PortId) -> PortId {
         while let Some(parent) = self.parents.get(&id) {
             id = *parent;
@@ -41,7 +41,7 @@ impl Audit {
 #[derive(Default)]
 pub(super) struct Auditor {
     update_count: u32,
-    audit: Option<Box<Audit>>,
+    audit: Option<Box<DigestProbe>>,
 }
 
 impl Auditor {
@@ -96,7 +96,7 @@ impl Channel {
         }
         if self.auditor.update_count >= MIN_UPDATE_COUNT && self.ports.len() > 1 {
             self.auditor.audit.get_or_insert_with(|| {
-                Box::new(Audit {
+                Box::new(DigestProbe {
                     started_at: now,
                     version: self.log.get_version(),
                     reporters: BTreeMap::new(),
@@ -106,7 +106,7 @@ impl Channel {
         }
     }
 
-    fn pair_classes(&mut self, audit: &Audit, host: &mut impl Host) {
+    fn pair_classes(&mut self, audit: &DigestProbe, host: &mut impl Host) {
         let mut classes = BTreeMap::<PortId, Vec<PortId>>::new();
         for port in self.ports.iter().filter(is_audited) {
             if port.version >= Some(audit.version) && port.inserted_at <= audit.started_at {

@@ -17,7 +17,7 @@ use super::message::{
     BatchFormat, ChildMessage, Demand, Digest, FillMessage, FillOutcome, ParentMessage, Update,
     UpdateKind,
 };
-use super::port::{Port, PortId, PortKind, Standing};
+use super::port::{Port, PortId, PortKind, PortSyncState};
 use super::repair::MAX_SMALL_PORT_COUNT;
 use super::{Channel, Declaration, Host};
 use crate::router::limits::{MAX_FILL_BYTES, MAX_FILLS_PER_CHANNEL};
@@ -548,7 +548,7 @@ impl Channel {
     /// Whether the base of `port` is the head, or about as new and no newer than the log.
     fn can_describe_head(&self, port: &Port) -> bool {
         let is_current = port.version == Some(self.log.get_version())
-            && matches!(port.standing, Standing::Following)
+            && matches!(port.sync_state, PortSyncState::Following)
             && !port.is_base_ahead;
         port.is_reliable() && (port.report.base == self.head.digest || is_current)
     }
@@ -569,7 +569,7 @@ impl Channel {
         let is_relay_ahead =
             std::mem::take(&mut port.is_base_ahead) && port.kind == PortKind::Backhaul;
         if version < self.log.get_version() {
-            port.standing = Standing::Following;
+            port.sync_state = PortSyncState::Following;
             self.update_head(host);
         } else if port.version == Some(version) && (port.is_acknowledged() || is_relay_ahead) {
             self.move_head(index, host);
@@ -611,7 +611,8 @@ impl Channel {
         };
         let publisher = (fill.publisher.and_then(|id| self.find_port(id))).filter(|index| {
             let port = &self.ports[*index];
-            matches!(port.standing, Standing::Ahead(_)) && port.report.digest != self.head.digest
+            matches!(port.sync_state, PortSyncState::Ahead(_))
+                && port.report.digest != self.head.digest
         });
         let is_needed = fill.requester.is_some()
             || publisher.is_some()

@@ -6,7 +6,7 @@ use std::time::Duration;
 use shardfeed_core::Instant;
 
 use super::message::{BatchFormat, Digest};
-use super::port::{Port, PortId, PortKind, Refill, Standing};
+use super::port::{Port, PortId, PortKind, PortSyncState, Refill};
 use super::repair::ROUND_INTERVAL;
 use super::{Channel, Head, Host};
 
@@ -34,7 +34,7 @@ impl Channel {
             && !self.fills.has_publication()
             && self.start_publication(index, host)
         {
-            self.ports[index].standing = Standing::Ahead(host.get_time());
+            self.ports[index].sync_state = PortSyncState::Ahead(host.get_time());
         }
     }
 
@@ -44,7 +44,7 @@ impl Channel {
         self.log.push_gap();
         self.parent.record_gap();
         for port in &mut self.ports {
-            if let Standing::Repairing(repair) = &mut port.standing {
+            if let PortSyncState::Repairing(repair) = &mut port.sync_state {
                 repair.retry_partners();
             }
         }
@@ -101,13 +101,13 @@ impl Channel {
             {
                 port.version.get_or_insert(floor);
             }
-            if let Standing::Repairing(repair) = &mut port.standing {
+            if let PortSyncState::Repairing(repair) = &mut port.sync_state {
                 // A repair brings the older entries, and later updates need not wait for it.
                 repair
                     .version
                     .get_or_insert(*port.version.get_or_insert(partner_version));
                 if repair.is_for_history && of_digest >= repair.version {
-                    port.standing = Standing::Following;
+                    port.sync_state = PortSyncState::Following;
                 }
             }
             // A port holds the updates that it sent.
@@ -143,8 +143,8 @@ impl Channel {
     fn set_head(&mut self, index: usize, version: super::Version) {
         let port = &mut self.ports[index];
         (port.version, port.acknowledged_version) = (Some(version), Some(version));
-        (port.standing, port.fill_position, port.is_base_ahead) =
-            (Standing::Following, None, false);
+        (port.sync_state, port.fill_position, port.is_base_ahead) =
+            (PortSyncState::Following, None, false);
         if port.refill == Refill::Pending {
             port.refill = Refill::Sent;
         }
@@ -159,8 +159,8 @@ impl Channel {
         let is_voter = |port: &&Port| {
             port.is_acknowledged()
                 && !matches!(port.kind, PortKind::Shared | PortKind::Partial)
-                && match &port.standing {
-                    Standing::Repairing(repair) => repair.is_persistent(),
+                && match &port.sync_state {
+                    PortSyncState::Repairing(repair) => repair.is_persistent(),
                     _ => true,
                 }
         };
@@ -178,7 +178,7 @@ impl Channel {
                 PortId::Local if !port.is_repairing() => 1 << 32,
                 _ => 1 << port.report.weight,
             };
-            let is_ahead = is_same_version && matches!(port.standing, Standing::Ahead(_));
+            let is_ahead = is_same_version && matches!(port.sync_state, PortSyncState::Ahead(_));
             if is_ahead || port.report.digest == self.head.digest {
                 head_votes += votes;
             } else {
@@ -193,7 +193,7 @@ impl Channel {
         self.log.record_digest(self.head.digest, version);
     }
 
-    /// Updates the ports' standings, and returns the index of a port that is to become the head.
+    /// Updates the ports' sync states, and returns the index of a port that is to become the head.
     fn compare_with_head(&mut self, host: &mut impl Host) -> Option<usize> {
         let (now, config) = (host.get_time(), *host.get_config());
         // The updates that a port has got by another path may be queued for this node.
@@ -224,13 +224,13 @@ impl Channel {
         let (mut successor, has_source) = (None, self.has_refill_source(now));
         for (index, port) in self.ports.iter_mut().enumerate() {
             if port.report.digest == digest {
-                let is_in_step = match &port.standing {
-                    Standing::Repairing(repair) => repair.version <= Some(version),
+                let is_in_step = match &port.sync_state {
+                    PortSyncState::Repairing(repair) => repair.version <= Some(version),
                     // A sole holder may be the one that is wrong, and lose the next election.
                     _ => is_unanimous || holder_count > 1,
                 };
                 if is_in_step {
-                    (port.standing, port.is_base_ahead) = (Standing::Following, false);
+                    (port.sync_state, port.is_base_ahead) = (PortSyncState::Following, false);
                     if port.refill == Refill::Stored {
                         port.refill = Refill::Unused;
                     }
@@ -246,18 +246,18 @@ impl Channel {
                 true => timeout.min(MAX_REFILL_DELAY),
                 false => timeout,
             };
-            if let Standing::Following = port.standing {
-                port.standing = match port.report.base == digest || port.is_base_ahead {
-                    true => Standing::Ahead(now),
-                    false => Standing::Diverged(now),
+            if let PortSyncState::Following = port.sync_state {
+                port.sync_state = match port.report.base == digest || port.is_base_ahead {
+                    true => PortSyncState::Ahead(now),
+                    false => PortSyncState::Diverged(now),
                 };
                 host.schedule_evaluation(now + timeout);
             }
-            match port.standing {
-                Standing::Diverged(since) if host.has_passed(since + diverged_timeout) => {
+            match port.sync_state {
+                PortSyncState::Diverged(since) if host.has_passed(since + diverged_timeout) => {
                     port.start_refill(now, has_source, "its digest differs")
                 }
-                Standing::Ahead(since)
+                PortSyncState::Ahead(since)
                     if is_unanimous
                         || is_explained
                         || port.has_urgent_change()

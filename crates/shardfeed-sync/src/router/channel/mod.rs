@@ -33,7 +33,7 @@ pub(super) use self::message::{
     ChildMessage, Chunk, Digest, FillMessage, Label, ParentMessage, Report, Update,
 };
 use self::parent::Parent;
-use self::port::{Delivery, Port, Refill, Standing};
+use self::port::{Delivery, Port, PortSyncState, Refill};
 pub(super) use self::port::{PortId, PortKind};
 pub(super) use self::repair::{Pairing, PartnerChoice};
 use self::stalls::Stalls;
@@ -146,7 +146,7 @@ pub(super) struct Channel {
     last_inserted_at: Instant,
     /// The number of the current pass over the ports, for circuits that ask for any subscriber.
     selection_pass: u16,
-    /// The bytes in the log when the standing offers were made.
+    /// The bytes in the log when the open offers were made.
     offered_bytes: usize,
     head: Head,
     /// When a backlog last arrived, or was last sent to a port.
@@ -326,14 +326,16 @@ impl Channel {
                 && port.version == Some(self.head.version)
                 && port.acknowledged_version == port.version
                 && previous.update_count == report.update_count;
-            match &mut port.standing {
+            match &mut port.sync_state {
                 // The partners that have been tried lack what the port has gained without an update.
-                Standing::Repairing(repair) if previous.update_count == report.update_count => {
+                PortSyncState::Repairing(repair)
+                    if previous.update_count == report.update_count =>
+                {
                     repair.stored_at = now;
                     repair.retry_partners()
                 }
-                Standing::Repairing(_) => {}
-                standing if was_at_head => *standing = Standing::Ahead(now),
+                PortSyncState::Repairing(_) => {}
+                sync_state if was_at_head => *sync_state = PortSyncState::Ahead(now),
                 _ => {}
             }
         }
@@ -350,7 +352,7 @@ impl Channel {
         }
         // The port counts as new, because it took nothing from its circuits as target or as partner.
         if has_declined {
-            if let Standing::Repairing(repair) = &mut port.standing {
+            if let PortSyncState::Repairing(repair) = &mut port.sync_state {
                 repair.rewind_partners();
             }
             (port.inserted_at, self.last_inserted_at) = (now, now);

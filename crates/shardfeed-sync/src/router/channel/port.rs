@@ -50,7 +50,7 @@ pub(super) enum Delivery {
 }
 
 /// How a port's digest compares with the channel's head.
-pub(super) enum Standing {
+pub(super) enum PortSyncState {
     /// It is equal, or updates and fills are expected to make it so.
     Following,
     /// It has differed at the same version since this time.
@@ -121,7 +121,7 @@ pub(super) struct Port {
     pub(super) inserted_at: Instant,
     /// When it was last sent an offer.
     pub(super) offered_at: Instant,
-    pub(super) standing: Standing,
+    pub(super) sync_state: PortSyncState,
 }
 
 impl Port {
@@ -164,7 +164,7 @@ impl Port {
             lacks_receipt_partner: false,
             inserted_at: now,
             offered_at: now,
-            standing: Standing::Following,
+            sync_state: PortSyncState::Following,
         }
     }
 
@@ -189,7 +189,7 @@ impl Port {
     }
 
     pub(super) fn is_repairing(&self) -> bool {
-        matches!(self.standing, Standing::Repairing(_))
+        matches!(self.sync_state, PortSyncState::Repairing(_))
     }
 
     /// Whether the port answers, and its digest says what the updates up to its version lead to.
@@ -222,7 +222,7 @@ impl Port {
         }
         tracing::debug!(port = ?self.id, cause, "refilling a port");
         (self.version, self.acknowledged_version) = (None, None);
-        (self.refill, self.standing) = (Refill::Pending, Standing::Following);
+        (self.refill, self.sync_state) = (Refill::Pending, PortSyncState::Following);
         self.counted_at = now;
     }
 

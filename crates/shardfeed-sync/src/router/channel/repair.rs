@@ -11,7 +11,7 @@ use shardfeed_core::Instant;
 
 use super::log::Version;
 use super::message::{BatchFormat, Demand, Digest};
-use super::port::{Delivery, Port, PortId, PortKind, Standing};
+use super::port::{Delivery, Port, PortId, PortKind, PortSyncState};
 use super::{Channel, Declaration, Host};
 use crate::LinkId;
 
@@ -141,7 +141,7 @@ impl Port {
             // The lab counts the events that have the field `repair_cause`.
             tracing::debug!(port = ?self.id, kind = ?self.kind, report = ?self.report, version = self.version, repair_cause = cause, "repairing a port");
             self.fill_position = None;
-            self.standing = Standing::Repairing(Box::new(Repair {
+            self.sync_state = PortSyncState::Repairing(Box::new(Repair {
                 version: None,
                 is_for_history: self.version.is_none(),
                 base: self.report.base,
@@ -160,7 +160,7 @@ impl Port {
     }
 
     pub(super) fn has_open_round(&self) -> bool {
-        matches!(&self.standing, Standing::Repairing(repair) if repair.round == 0 || repair.circuit_count > 0)
+        matches!(&self.sync_state, PortSyncState::Repairing(repair) if repair.round == 0 || repair.circuit_count > 0)
     }
 
     /// Whether the port's only subscriber is exchanging a public topic with this relay. A further circuit
@@ -221,7 +221,7 @@ impl Channel {
             } else if self.is_round_due(index, host) {
                 let may_wait = !self.ports[index].is_urgent()
                     && !self.stalls.are_frequent(host)
-                    && matches!(&self.ports[index].standing, Standing::Repairing(repair)
+                    && matches!(&self.ports[index].sync_state, PortSyncState::Repairing(repair)
                     if repair.round == 0 && now < repair.changed_at + config.stall_timeout);
                 if may_wait && are_partners_busy || !self.start_round(index, may_wait, host) {
                     are_partners_busy |= may_wait;
@@ -240,8 +240,8 @@ impl Channel {
     /// Returns when the port's round counts as stalled, if it has open circuits.
     fn compute_round_deadline(&self, index: usize, host: &impl Host) -> Option<Instant> {
         let (port, config) = (&self.ports[index], host.get_config());
-        let repair = match &port.standing {
-            Standing::Repairing(repair) if repair.circuit_count > 0 => repair,
+        let repair = match &port.sync_state {
+            PortSyncState::Repairing(repair) if repair.circuit_count > 0 => repair,
             _ => return None,
         };
         // The local port has no link whose activity would show progress.
@@ -285,7 +285,7 @@ impl Channel {
     /// Whether the port's round crosses a link between relays, which may be busy although this relay is not.
     fn is_round_remote(&self, index: usize) -> bool {
         let port = &self.ports[index];
-        let Standing::Repairing(repair) = &port.standing else {
+        let PortSyncState::Repairing(repair) = &port.sync_state else {
             return false;
         };
         let partner = repair.partner.and_then(|id| self.find_port(id));
@@ -303,7 +303,7 @@ impl Channel {
         let is_large = self.ports.len() > MAX_SMALL_PORT_COUNT;
         let port = &mut self.ports[index];
         let awaits_updates = port.version < Some(self.log.get_version()) || !port.is_acknowledged();
-        let Standing::Repairing(repair) = &mut port.standing else {
+        let PortSyncState::Repairing(repair) = &mut port.sync_state else {
             return false;
         };
         let activity = host.get_activity(port.id);
@@ -358,7 +358,7 @@ impl Channel {
     ) -> bool {
         let (now, random) = (host.get_time(), host.get_rng().random());
         let target = &self.ports[index];
-        let Standing::Repairing(repair) = &target.standing else {
+        let PortSyncState::Repairing(repair) = &target.sync_state else {
             return false;
         };
         // The parent is about to learn of the channel, and may lead to a member.
@@ -503,7 +503,7 @@ impl Channel {
             }
             host.splice_circuit(pairing);
         }
-        if let Standing::Repairing(repair) = &mut self.ports[index].standing
+        if let PortSyncState::Repairing(repair) = &mut self.ports[index].sync_state
             && !partners.is_empty()
         {
             let circuit_count = partners.len() as u32;
@@ -531,7 +531,7 @@ impl Channel {
             .find_port(id)
             .filter(|index| self.ports[*index].is_repairing())
         {
-            self.ports[index].standing = Standing::Following;
+            self.ports[index].sync_state = PortSyncState::Following;
             self.ports[index].start_repair(now, "its storage limits changed");
         }
     }
@@ -547,7 +547,7 @@ impl Channel {
             return;
         };
         for port in &mut self.ports {
-            if let Standing::Repairing(repair) = &mut port.standing
+            if let PortSyncState::Repairing(repair) = &mut port.sync_state
                 && repair.partner == Some(id)
             {
                 repair.circuit_count = 0;
@@ -581,7 +581,7 @@ impl Channel {
         }
         if let Some(index) = pairing.target.and_then(|id| self.find_port(id))
             && let port = &mut self.ports[index]
-            && let Standing::Repairing(repair) = &mut port.standing
+            && let PortSyncState::Repairing(repair) = &mut port.sync_state
             && pairing.choice != PartnerChoice::Audit
             && repair.round == pairing.round
             && repair.circuit_count > 0
@@ -598,7 +598,7 @@ impl Channel {
                     && port.report.format != BatchFormat::Unsupported
                     && port.report.digest != repair.base
                 {
-                    port.standing = Standing::Following;
+                    port.sync_state = PortSyncState::Following;
                 }
             }
         }
