@@ -69,7 +69,9 @@ Three alternating runs on a quiet machine showed almost no gain from all of this
 In half of that scenario, 9.3 of 44 MB were pushes, and few audits ran during the catch-up. The first guess was that pulls which a live entry causes count as live, and are pushed on. Limiting that
 to four entries gained nothing (12.7 MB of pushes), and was dropped. A trace of every import then showed that 12 MB of the 12.4 MB pushed to devices were envelopes, nearly all in six inboxes.
 
-The scenario has six stand-ins, which are on every roster. By reading, they have no log after a warm-up of 2 s, so a founder's other devices repeat their invitations in every group once a mirror's answer makes them
-recompute it. Every inviter subscribes to the invitee's inbox and gets all other inviters' envelopes. The runs with a full warm-up show none of this.
+Those are the inboxes of the six stand-ins, which are on every roster. By reading, they have no log in the preloaded history. Once a group counts as synced, which a mirror's session brings about, a founder's
+other devices therefore repeat the invitation of each stand-in. Every inviter subscribes to the invitee's inbox and gets all other inviters' envelopes. The runs with a full warm-up show none of this.
 
-Admins asked an unaudited mirror at once, even under load. Now only the device that added it does. That moves these invitations behind the catch-up; it does not make many invitations of one user cheaper.
+The second guess was that admins' prompt audits set this off. Now only the device that added a mirror asks it ahead of a catch-up. That run took 62.6 s instead of 68.8 s, but still had 10.3 MB of pushes.
+
+Two things remain open: the lab should give stand-ins a log, and the bytes for many pending invitations of one user grow with the square of their number.
