@@ -1,6 +1,6 @@
 //! What a child and its parent say about one channel.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 /// A truncated keyed hash of a subscriber's fingerprint.
 pub(in crate::router) type Digest = [u8; 8];
@@ -137,7 +137,13 @@ pub enum UpdateKind {
 pub(in crate::router) struct Chunk<'a> {
     /// Concatenated. A chunk without labels is never skipped.
     pub(in crate::router) labels: &'a [u8],
+    #[serde(serialize_with = "serialize_bytes")]
     pub(in crate::router) sealed: &'a [u8],
+}
+
+/// Copies `bytes` at once. Postcard's encoding is the same as for a sequence of `u8`.
+fn serialize_bytes<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
 }
 
 impl Chunk<'_> {
