@@ -41,10 +41,11 @@ uplink, so the per-block cost was not tuned. Public files are the slower case, p
 verifies and writes each block before passing it on. Posts overtake queued blocks, but on the limited
 link they still wait about as long as 20 kB takes; the cause was not isolated.
 
-## Not built
+## Not built at first
 
 Pushing small pictures to a relay at upload, and files on mirrors. Either would keep a picture available
-after its author goes offline; both move bytes that nobody may ask for.
+after its author goes offline; both move bytes that nobody may ask for. Both [exist now](file-replication.md), as do
+[merged requests](file-merging.md) and [prefetching by the node](file-prefetch.md).
 
 ## Prefetching and deletion
 

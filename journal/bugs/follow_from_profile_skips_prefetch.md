@@ -6,7 +6,4 @@
 
 **Cause:** The scan had passed those posts while their author was not followed.
 
-**Fix:** Each new follow scans the author's newest 500 posts.
-
-**Test:** "following a user prefetches the files of posts that arrived before" in
-`crates/shardfeed-cli/web/tests/browser-faults.spec.js`.
+**Fix:** Each new follow scanned the author's newest 500 posts. Public files are [no longer prefetched](../file-prefetch.md), so that code and its test are gone.

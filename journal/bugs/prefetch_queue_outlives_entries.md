@@ -6,6 +6,6 @@
 
 **Cause:** Only a successful download removed a file.
 
-**Fix:** The queue names the entries of each file, and drops a file without one.
+**Fix:** A file leaves the queue, which is now the node's, with the last entry that names it.
 
-**Test:** "the file of a deleted post leaves the prefetch queue" in `crates/shardfeed-cli/web/tests/browser-faults.spec.js`.
+**Test:** `an_unavailable_file_is_retried_until_its_message_is_deleted` in `crates/shardfeed-node/tests/node/groups/file_prefetch.rs`.
