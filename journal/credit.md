@@ -22,6 +22,7 @@ reliable than seconds. *Copies* are the backlog bytes from relays over the bound
 | Watches, one timeout, a fixed claim window of 32 KiB; two runs | 48.2, 49.0 s | 70.9, 70.2 s | 23.9, 24.3 s | 9.7, 5.6 s | 33.2, 33.0 MB | 1.57 |
 | As the next row, without watches and without putting unsettled LANs last | 39.9 s | 60.8 s | 11.9 s | 5.9 s | 28.2 MB | |
 | Watches with a window that starts at 8 KiB, a steered budget, unsettled LANs last, and circuits on credit | 34.2 s | 59.9 s | 11.2 s | 7.3 s | 28.4 MB | 1.28 |
+| 6efb14d9, with fills and all changes below | 35.1 s | 61.2 s | 7.1 s | 8.6 s | 28.7 MB | |
 
 Credit alone, in three alternating runs of `valley-mirror-800` without mirrors on a quiet machine (seed 911, bound 38.0 s):
 
