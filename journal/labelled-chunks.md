@@ -35,6 +35,16 @@ Every row includes [credit](../docs/protocol/credit.md). Repairs are those of ch
 
 On a quiet machine and with seed 901, 6a41506c took 77 to 87 s for long backlogs and 61 to 63 s for short ones, with 2 to 8 late deliveries.
 
+One run each of 379ed32a and 182c9614 on a quiet machine, which also differ in their claims:
+
+| Scenario | Before | After |
+|---|---|---|
+| `valley-mirror-800` without mirrors: p50, p99, live p99 | 41.3, 53.3, 9.4 s | 32.7, 53.6, 3.0 s |
+| The same with mirrors; bytes from relays | 52.2, 67.5, 24.8 s; 78.8 MB | 52.7, 67.9, 7.6 s; 84.7 MB |
+| `valley-storm-800`: long p99, short p99; late deliveries | 83.7, 66.6 s; 35 | 85.5, 67.5 s; 85 |
+
+That storm gained nothing, and was not traced. It limits a relay to 2,400 KiB, so short backlogs may wait in the queue for memory behind long ones.
+
 ## What failed
 
 | Fault | Found by | Change |
@@ -62,4 +72,5 @@ On a quiet machine and with seed 901, 6a41506c took 77 to 87 s for long backlogs
 
 - Short backlogs are far from their bound of 9 s. Their fills are complete within a second; they then wait for credit and for the failed relay.
 - `backlog.rs` stays. Without it, a [large write during removals](bugs/large_write_during_concurrent_removals.md) takes 38.0 s on average instead of 32.8 s, and 22 of 100 seeds take 45 s or more instead of 7. The test allows 8.
+  A later build had 10 such seeds, and 3 once no fill or publication started while such a backlog is retained.
 - [Members that stall](bugs/stalling_members_delay_repair.md) still delay a repair.

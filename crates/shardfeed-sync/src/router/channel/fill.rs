@@ -447,7 +447,7 @@ impl Channel {
 
     fn start_fills(&mut self, host: &mut impl Host) {
         let now = host.get_time();
-        let is_backlog_passing = self.get_hold_deadline(host).is_some();
+        let is_backlog_passing = self.get_retention_deadline(host).is_some();
         for port in &mut self.ports {
             let fill_ids = self.fills.fills.iter().map(|fill| fill.id);
             port.fill_position
@@ -533,6 +533,7 @@ impl Channel {
         // What the port has got from beyond the parent must not return there.
         let is_possible = host.is_relay()
             && self.ports.len() > 1
+            && !self.may_retain_backlog(host.get_time())
             && !self.is_outdated(self.head.version, host)
             && self.parent.report.format != BatchFormat::Unsupported
             && self.fills.fills.len() < MAX_FILLS_PER_CHANNEL
