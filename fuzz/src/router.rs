@@ -3,10 +3,12 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use shardfeed_core::{Hash, Instant, LogId, PeerKey, Secret, Selection, Subscription, Topic, UserId};
+use shardfeed_core::{
+    Hash, Instant, LogId, PeerKey, Secret, Selection, Subscription, Topic, UserId,
+};
 use shardfeed_sync::router::{
-    ChannelId, ChannelSpec, CloseReason, BatchFormat, FillOutcome, Router, RouterConfig, RouterEvent,
-    StateId, UpdateKind,
+    BatchFormat, ChannelId, ChannelSpec, CloseReason, FillOutcome, Router, RouterConfig,
+    RouterEvent, StateId, UpdateKind,
 };
 use shardfeed_sync::{LinkId, Locality, MAX_MESSAGE_BYTES, PeerInfo, Role};
 
@@ -120,9 +122,14 @@ impl RouterNode {
             ADVANCE_CLOCK => self.now = self.now + TICK_DURATION * argument.into(),
             _ => {
                 if let [private, public] = self.channels[..] {
-                    self.router
-                        .publish_update(self.now, private, UpdateKind::Live, b"entry", &HEADS);
- self.router.request_gap(self.now, private, &HEADS);
+                    self.router.publish_update(
+                        self.now,
+                        private,
+                        UpdateKind::Live,
+                        b"entry",
+                        &HEADS,
+                    );
+                    self.router.request_gap(self.now, private, &HEADS);
                     self.router.multicast(self.now, public, None, b"entry");
                 }
                 for channel in &self.channels {
