@@ -64,3 +64,13 @@ A wait is named after the relay's resource that was full in that second, which s
 - **The rejoins' tail is one slow test machine.** Host 6 ran 502 devices on 8 cores, and was last in all three runs. On the other hosts the last device followed the 90% mark by 2 to 14 s.
   Later runs need more cores per device, or must replace a slow machine before they start.
 - **The relay's processor is not yet the limit here,** at about half of one thread. On a box that is three times slower it would be.
+
+## After credit, labelled chunks and compression
+
+### Question
+
+With 800 devices on one machine, credit and labelled chunks lowered the rejoin's median and its live latency, and left its p99 and the storm as they were. One machine cannot give
+a relay 4,000 links and 50 Mbit/s while every device has processor time. Do the relay's grants keep such an uplink full, does the relay's thread keep up with fills, and does the
+scaled storm predict the real one? What do mirrors and compressed text change at that size?
+
+The cluster has 25 machines of 8 cores, five of them for relays. With 21, a slow device host set the p99.
