@@ -6,7 +6,7 @@ use serde::Serialize;
 use shardfeed_core::GroupId;
 use shardfeed_node::Node;
 use shardfeed_node::app::feed::PageRequest;
-use shardfeed_node::app::groups::{Chat, GroupEvent};
+use shardfeed_node::app::groups::{Chat, ChatSettings, ChatSettingsUpdate, GroupEvent};
 use utoipa::ToSchema;
 
 use super::{ApiResult, ApiRouter, Json, Path, Query};
@@ -14,7 +14,7 @@ use super::{ApiResult, ApiRouter, Json, Path, Query};
 pub(super) fn create_router() -> ApiRouter {
     ApiRouter::new()
         .routes(routes!(list_chats))
-        .routes(routes!(get_chat))
+        .routes(routes!(get_chat, update_chat_settings))
         .routes(routes!(list_group_events))
 }
 
@@ -30,7 +30,7 @@ struct GroupEventList {
     next: Option<String>,
 }
 
-/// List groups and invitations with their last message, the most recently active first.
+/// List groups and invitations with their last message: the pinned ones, then the most recently active.
 #[utoipa::path(get, path = "/v1/chats", tag = "groups", params(PageRequest),
     responses((status = OK, body = ChatList)))]
 async fn list_chats(
@@ -48,6 +48,18 @@ async fn list_chats(
     responses((status = OK, body = Chat)))]
 async fn get_chat(State(node): State<Node>, Path(group_id): Path<GroupId>) -> ApiResult<Chat> {
     Ok(Json(node.get_chat(group_id).await?))
+}
+
+/// Mute, pin or archive a chat on all of your devices.
+#[utoipa::path(patch, path = "/v1/chats/{group_id}", tag = "groups",
+    params(("group_id" = String, Path)), request_body = ChatSettingsUpdate,
+    responses((status = OK, body = ChatSettings)))]
+async fn update_chat_settings(
+    State(node): State<Node>,
+    Path(group_id): Path<GroupId>,
+    Json(update): Json<ChatSettingsUpdate>,
+) -> ApiResult<ChatSettings> {
+    Ok(Json(node.update_chat_settings(group_id, update).await?))
 }
 
 /// List a group's joins, departures, exclusions, changes of role and renamings, newest first.

@@ -3,6 +3,7 @@
 //! Each area of the API is a module with a `create_router` function, merged in `create_api`.
 
 mod access;
+mod alerts;
 mod blobs;
 mod bundles;
 mod chats;
@@ -92,6 +93,7 @@ struct BaseDocument;
 
 fn create_api() -> ApiRouter {
     OpenApiRouter::default()
+        .merge(alerts::create_router())
         .merge(blobs::create_router())
         .merge(bundles::create_router())
         .merge(devices::create_router())

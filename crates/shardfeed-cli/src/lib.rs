@@ -11,6 +11,7 @@ mod link_listener;
 mod process;
 mod proxy;
 mod public_port;
+mod push;
 mod web_app;
 mod webrtc_port;
 

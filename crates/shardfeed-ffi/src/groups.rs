@@ -4,9 +4,10 @@ use shardfeed_core::{GroupId, Hash, UserId};
 use shardfeed_node::app::feed::TimelineEntry;
 use shardfeed_node::app::feed::{LateEntryList, PageRequest};
 use shardfeed_node::app::groups::{
-    Chat, DefaultMirrors, GroupEvent, GroupEventKind, GroupState, GroupUpdate, GroupView,
-    HiddenMessages, MemberRole, MemberView, MirrorState, NewGroup, PartnerState, RefusalReason,
-    RefusedMember, RemovalKind, Requester, UndecidedKind, UndecidedMember, WaitingFor,
+    Chat, ChatSettings, DefaultMirrors, GroupEvent, GroupEventKind, GroupState, GroupUpdate,
+    GroupView, HiddenMessages, MemberRole, MemberView, MirrorState, NewGroup, PartnerState,
+    RefusalReason, RefusedMember, RemovalKind, Requester, UndecidedKind, UndecidedMember,
+    WaitingFor,
 };
 
 use crate::{error::Result, node::Node, scalars::Count};
@@ -160,6 +161,7 @@ struct Chat {
     unread_count: u64,
     first_unread_entry_id: Option<Hash>,
     request_count: Count,
+    settings: ChatSettings,
 }
 
 #[uniffi::remote(Enum)]

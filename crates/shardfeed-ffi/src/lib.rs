@@ -2,6 +2,7 @@
 //!
 //! Methods are asynchronous in every language. Ids, codes and JSON content are strings.
 
+mod alerts;
 mod blobs;
 mod devices;
 mod error;

@@ -153,6 +153,7 @@ enum Event {
     Stored,
     Peers,
     Prefetch,
+    Alerts,
 }
 
 #[uniffi::export(async_runtime = "tokio")]

@@ -50,4 +50,6 @@ pub enum Event {
     Peers,
     /// The number of files that wait to be prefetched, or the settings for that, changed.
     Prefetch,
+    /// The alerts or their settings changed. Changes of the alerts are reported once a client has listed them.
+    Alerts,
 }

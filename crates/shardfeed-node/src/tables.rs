@@ -4,6 +4,10 @@ use shardfeed_store::{Durability, Store, StoreError, TableInfo};
 
 /// The `TABLES` of each module that calls [`shardfeed_store::define_tables`].
 pub(crate) const TABLE_LISTS: &[&[TableInfo]] = &[
+    crate::app::alerts::TABLES,
+    crate::app::alerts::push_registration::TABLES,
+    crate::app::alerts::push_service::TABLES,
+    crate::app::alerts::table::TABLES,
     crate::app::attachments::damage::TABLES,
     crate::app::attachments::losses::TABLES,
     crate::app::attachments::own_files::TABLES,

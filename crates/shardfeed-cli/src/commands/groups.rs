@@ -33,8 +33,14 @@ pub(super) enum Command {
     },
     /// List groups and invitations
     List(PageArguments),
-    /// List groups and invitations, the most recently active first
+    /// List groups and invitations: the pinned ones, then the most recently active
     Chats(PageArguments),
+    /// Mute a chat on all of your devices; a mention still alerts you
+    Mute(ChatFlag),
+    /// List a chat first on all of your devices
+    Pin(ChatFlag),
+    /// Move a chat to the archive on all of your devices
+    Archive(ChatFlag),
     /// List a group's joins, departures and other changes, newest first
     Events {
         group_id: GroupId,
@@ -175,6 +181,28 @@ impl MirrorArguments {
 }
 
 #[derive(Args)]
+pub(super) struct ChatFlag {
+    group_id: GroupId,
+    /// Reverse it
+    #[arg(long)]
+    undo: bool,
+}
+
+impl ChatFlag {
+    /// Sets or clears the chat setting `key`, and prints the chat's settings.
+    fn update_setting(&self, context: &Context, key: &str) -> Result<()> {
+        let (path, body) = (
+            format!("/v1/chats/{}", self.group_id),
+            json!({key: !self.undo}),
+        );
+        let response = context
+            .create_client()?
+            .send_json(Method::PATCH, &path, &body)?;
+        context.print_response(&response, &format_fields(&response))
+    }
+}
+
+#[derive(Args)]
 pub(super) struct Membership {
     group_id: GroupId,
     user_id: UserId,
@@ -260,9 +288,15 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
                 "unread_count",
                 "name",
                 "direct_user_id",
+                "is_muted",
+                "is_pinned",
+                "is_archived",
             ];
             context.print_table("/v1/chats", page, "chats", &columns)
         }
+        Command::Mute(flag) => flag.update_setting(context, "is_muted"),
+        Command::Pin(flag) => flag.update_setting(context, "is_pinned"),
+        Command::Archive(flag) => flag.update_setting(context, "is_archived"),
         Command::Events { group_id, page } => {
             let path = format!("/v1/groups/{group_id}/events");
             context.print_table(

@@ -1,5 +1,6 @@
 //! The command line. Every subcommand except `run`, `demo` and `relay setup` is a client of the HTTP API.
 
+mod alerts;
 mod backup;
 mod blobs;
 mod bundles;
@@ -59,6 +60,8 @@ enum Command {
     Follows(follows::Command),
     #[command(flatten)]
     Social(social::Command),
+    /// List unread messages, mentions and invitations, or show them as desktop notifications
+    Alerts(alerts::Arguments),
     /// Link, name and remove the user's devices
     #[command(subcommand)]
     Device(devices::Command),
@@ -135,6 +138,7 @@ fn run_command(arguments: Arguments) -> Result<()> {
         Command::Timeline(command) => timeline::run_command(&context, command),
         Command::Follows(command) => follows::run_command(&context, command),
         Command::Social(command) => social::run_command(&context, command),
+        Command::Alerts(arguments) => alerts::run_command(&context, arguments),
         Command::Device(command) => devices::run_command(&context, command),
         Command::RecoveryPhrase(arguments) => devices::run_phrase_command(&context, &arguments),
         Command::Blob(command) => blobs::run_command(&context, command),

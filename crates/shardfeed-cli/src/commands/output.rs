@@ -59,7 +59,7 @@ pub(super) fn normalize_json(json: &RawValue) -> String {
 }
 
 /// Returns the member `text` of a `content` from [`parse_response`].
-fn parse_text(content: &Value) -> Option<String> {
+pub(super) fn parse_text(content: &Value) -> Option<String> {
     let members: BTreeMap<String, &RawValue> = serde_json::from_str(content.as_str()?).ok()?;
     serde_json::from_str(members.get("text")?.get()).ok()
 }

@@ -11,6 +11,7 @@ use anyhow::{Context, Result};
 use clap::{Args, ValueEnum};
 use serde::{Deserialize, Deserializer, Serialize, de::IntoDeserializer};
 use shardfeed_core::normalize_code;
+use shardfeed_node::app::alerts::KNOWN_PUSH_ORIGINS;
 use shardfeed_node::{NodeConfig, app::groups::MirrorPolicy, engine::PeerAddress};
 
 pub(super) const CONFIG_FILE_NAME: &str = "config.toml";
@@ -82,6 +83,14 @@ pub(crate) struct Config {
     /// The quota of the groups that one user asked this node to mirror [default: 1024]
     #[arg(long, value_name = "MIB")]
     pub(crate) mirror_quota_mib: Option<u32>,
+    /// As a relay, send Web Push only to this SCHEME://HOST[:PORT]; repeatable [default: the services of Chrome, Firefox, Safari and Edge]
+    #[arg(long = "push-origin", value_name = "ORIGIN")]
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub(crate) push_origins: Vec<String>,
+    /// As a relay, send no Web Push
+    #[arg(long)]
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) no_push: bool,
     /// The format of the log on standard error [default: text]
     #[arg(long, ignore_case = true)]
     #[serde(deserialize_with = "deserialize_normalized")]
@@ -180,6 +189,26 @@ impl Config {
         crate::public_port::PublicPort::check_settings(self)
     }
 
+    /// Lists the push services to which this node may post.
+    pub(crate) fn list_push_origins(&self) -> Result<Vec<String>> {
+        if !self.relay || self.no_push {
+            return Ok(Vec::new());
+        }
+        if self.push_origins.is_empty() {
+            return Ok(KNOWN_PUSH_ORIGINS.map(String::from).into());
+        }
+        let parse_origin = |text: &String| {
+            let origin = normalize_code(text).trim_end_matches('/').to_owned();
+            match origin.split_once("://") {
+                Some(("http" | "https", host)) if !host.contains('/') => Ok(origin),
+                _ => anyhow::bail!(
+                    "invalid push origin {text:?}: expected https://HOST or https://HOST:PORT"
+                ),
+            }
+        };
+        self.push_origins.iter().map(parse_origin).collect()
+    }
+
     /// Validates every address and returns the node's part of the settings.
     pub(crate) fn to_node_config(&self, data_directory: &Path) -> Result<NodeConfig> {
         let mut config = NodeConfig::new(data_directory);
@@ -192,6 +221,7 @@ impl Config {
         config.discovery = !self.no_discovery;
         config.engine.app.is_relay = self.relay;
         config.engine.app.is_compression_disabled = self.no_compression;
+        config.engine.app.push_origins = self.list_push_origins()?;
         config.engine.app.mirrors.policy = self.mirror_policy.unwrap_or_default();
         if let Some(quota_mib) = self.mirror_quota_mib {
             config.engine.app.mirrors.quota_bytes = u64::from(quota_mib) << 20;

@@ -170,6 +170,12 @@ async fn serve_api(
         browser_app_url: public_port.as_ref().and_then(PublicPort::get_app_url),
         shutdown: shutdown.clone(),
     };
+    if !config.list_push_origins()?.is_empty() {
+        tokio::spawn(crate::push::send_pushes(
+            node.clone(),
+            state.browser_app_url.clone(),
+        ));
+    }
     if let Some(port) = public_port {
         tokio::spawn(port.serve_connections());
     }

@@ -3,6 +3,7 @@
 pub mod harness;
 
 mod accounts;
+mod alerts;
 mod any_path;
 mod api;
 mod blobs;

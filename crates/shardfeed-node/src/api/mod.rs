@@ -4,6 +4,7 @@
 //! method waits for a peer. [`Node::call`] reaches every other operation, and runs several in one
 //! transaction.
 
+mod alerts;
 mod blobs;
 mod devices;
 mod export;

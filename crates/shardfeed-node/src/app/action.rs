@@ -99,4 +99,6 @@ pub(crate) enum Timer {
     SecretRequests,
     Witnesses,
     Social,
+    Alerts,
+    PushRegistration,
 }

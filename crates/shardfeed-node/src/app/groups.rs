@@ -26,6 +26,7 @@ pub use super::mirrors::{
     DefaultMirrors, HostedGroupList, HostedGroupView, HostingTotals, MAX_MIRRORS, MirrorChange,
     MirrorConfig, MirrorPolicy, MirrorState,
 };
+pub use super::settings::{ChatSettings, ChatSettingsUpdate};
 use super::{Action, App, control, handover, invitations, membership, mirrors};
 use crate::Result;
 

@@ -366,6 +366,9 @@ impl Engine {
         let is_due = |deadline: Option<Instant>| deadline.is_some_and(|deadline| deadline <= now);
         self.probe_disk();
         self.app.is_relay_congested = self.router.is_metered();
+        if self.app.is_alert_update_due() {
+            self.report_catch_up();
+        }
         log_failure("run an application timer", self.app.handle_timeout());
         if is_due(self.replicator.poll_timeout()) {
             self.replicator.handle_timeout(now, &mut self.app.store);

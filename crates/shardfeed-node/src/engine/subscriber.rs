@@ -70,6 +70,13 @@ impl Engine {
         })
     }
 
+    /// Tells the feed of alerts which chats are incomplete.
+    pub(crate) fn report_catch_up(&mut self) {
+        self.app.alerts.incomplete_group_ids = self
+            .get_catch_up()
+            .map(|catch_up| catch_up.incomplete_group_ids);
+    }
+
     /// Fetches the backlog of `group_id` before those of other topics, until this is called for another group.
     pub fn set_viewed_group(&mut self, group_id: GroupId) {
         if let Some(&channel) = self.channels.subscribed.get(&Topic::Group(group_id)) {

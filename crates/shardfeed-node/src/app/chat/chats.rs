@@ -5,6 +5,7 @@ use shardfeed_core::{GroupId, Hash};
 
 use crate::app::feed::{PageRequest, TimelineEntry, TimelineQuery};
 use crate::app::membership::{GroupState, GroupView, MemberRole};
+use crate::app::settings::ChatSettings;
 use crate::{App, Reason, Result};
 
 shardfeed_store::define_tables! {
@@ -30,17 +31,24 @@ pub struct Chat {
     pub first_unread_entry_id: Option<Hash>,
     /// The number of requests to join that this user can answer.
     pub request_count: usize,
+    /// Whether the user has muted, pinned or archived it.
+    #[serde(flatten)]
+    pub settings: ChatSettings,
 }
 
 impl Chat {
-    /// Returns a key that sorts the most recently active chat first.
-    pub fn get_sort_key(&self) -> (u64, GroupId) {
-        (!self.last_activity_ms, self.group.group_id)
+    /// Returns a key that sorts the pinned chats first, and then the most recently active.
+    pub fn get_sort_key(&self) -> (bool, u64, GroupId) {
+        (
+            !self.settings.is_pinned,
+            !self.last_activity_ms,
+            self.group.group_id,
+        )
     }
 }
 
 impl App {
-    /// Lists groups and invitations, the most recently active first.
+    /// Lists groups and invitations: the pinned ones, then the most recently active.
     pub fn list_chats(&mut self) -> Result<Vec<Chat>> {
         let groups = self.list_groups()?.into_iter();
         let mut chats = groups
@@ -96,6 +104,7 @@ impl App {
         Ok(Chat {
             last_activity_ms,
             request_count: self.count_join_requests(group_id)?,
+            settings: self.load_chat_settings(group_id)?,
             unread_count,
             first_unread_entry_id,
             last_message,

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::Serialize;
 use shardfeed_core::{GroupId, Hash, Topic};
-use shardfeed_store::{EntryCursor, ReadState};
+use shardfeed_store::{ContentEntry, EntryCursor, ReadState};
 
 use super::PageRequest;
 use crate::app::Action;
@@ -116,6 +116,21 @@ impl App {
             self.push_action(Action::Emit(Event::Group { group_id }));
         }
         Ok(())
+    }
+
+    /// Whether the visible `item` is a message that [`Self::find_unread`] counts.
+    pub(in crate::app) fn is_unread(&self, item: &ContentEntry) -> Result<bool> {
+        let Some(group_id) = item.log.get_group_id() else {
+            return Ok(false);
+        };
+        Ok(item.log.author != self.get_user_id()
+            && (self.get_hidden_entries(group_id))
+                .is_some_and(|ids| !ids.contains(&item.entry.hash))
+            && !self.get_details(group_id)?.is_deleted
+            && item.cursor.order_ms >= read_history_end(&self.store, group_id)?
+            && self.store.read_visible_position(item)?
+                > self.store.get_row(READ_POSITIONS, &group_id)?.unwrap_or(0)
+            && item.entry.sequence > self.load_read_marks(group_id)?.get_sequence(&item.log))
     }
 
     /// Returns the number of unread messages and the one that comes first in the chat. It goes by

@@ -19,6 +19,7 @@ use super::contact::Attempt;
 use super::key_gaps::PartitionMask;
 use super::key_packages::{KeyPackage, MAX_NAMED_RECIPIENTS};
 use super::start_history::AnswerId;
+use crate::app::alerts::PushSubscription;
 use crate::app::{Action, CircuitInput, Service};
 use crate::{App, Error, Result};
 
@@ -40,6 +41,8 @@ pub(super) struct GroupRequest {
     pub(super) key_partitions: PartitionMask,
     /// Closes the first gap in the last answer.
     pub(super) key_package: Option<KeyPackage>,
+    /// Whether the mirror should post to the request's push subscription when another user writes.
+    pub(super) wants_push: bool,
 }
 
 /// A mirror's answer for one group.
@@ -57,7 +60,11 @@ pub(super) enum Decision {
 #[derive(Serialize, Deserialize)]
 enum Message {
     Identity(Box<AuthorityProof>),
-    Request(Box<AuthorityProof>, Vec<GroupRequest>),
+    Request(
+        Box<AuthorityProof>,
+        Vec<GroupRequest>,
+        Option<PushSubscription>,
+    ),
     /// The answer's id, the mirror's history, and one decision per requested group.
     Answer(AnswerId, Vec<AnswerId>, Vec<Decision>),
 }
@@ -150,7 +157,7 @@ impl App {
         };
         let (handshake_hash, audits) = (state.handshake_hash, state.audits.take());
         match (decode_value(&bytes).map_err(create_protocol_error)?, audits) {
-            (Message::Request(proof, groups), _)
+            (Message::Request(proof, groups, subscription), _)
                 if is_mirror
                     && groups.len() <= MAX_REQUESTED_GROUPS
                     && groups
@@ -162,8 +169,19 @@ impl App {
                 let (mut decisions, mut recipient_budget) = (Vec::new(), MAX_NAMED_RECIPIENTS);
                 for group in groups {
                     let mut decision = self.decide_mirror_request(&requester, &group)?;
+                    let group_id = group.descriptor.compute_group_id();
+                    let is_holding = matches!(decision, Decision::Holding(_));
+                    let is_pushing = self.push_service.set_registration(
+                        &mut self.store,
+                        &self.config.push_origins,
+                        (
+                            (requester.membership.user_id, requester.device_id),
+                            group_id,
+                        ),
+                        (subscription.as_ref()).filter(|_| group.wants_push && is_holding),
+                    )?;
                     if let Decision::Holding(inventory) = &mut decision {
-                        let group_id = group.descriptor.compute_group_id();
+                        inventory.is_pushing = is_pushing;
                         self.add_requester_state(
                             group_id,
                             requester.membership.user_id,
@@ -239,7 +257,10 @@ impl App {
             },
         );
         let proof = self.prove_authority(&compute_challenge(&handshake_hash, false))?;
-        self.send_mirror_message(circuit, &Message::Request(proof.into(), groups));
+        let subscription = (self.push_registration.get_subscription())
+            .filter(|_| groups.iter().any(|group| group.wants_push));
+        let request = Message::Request(proof.into(), groups, subscription.cloned());
+        self.send_mirror_message(circuit, &request);
         Ok(())
     }
 

@@ -141,6 +141,15 @@ impl App {
         self.save_decryption_key()
     }
 
+    /// Asks the mirror about the group with the next batch, unless a request is unanswered.
+    pub(in crate::app) fn repeat_mirror_request(&mut self, group_id: GroupId, mirror_id: UserId) {
+        if (self.groups.mirrors.contacts.0.get(&mirror_id))
+            .is_some_and(|contact| !contact.get_unanswered_ids().contains(&group_id))
+        {
+            self.schedule_batched_request(group_id, mirror_id, Duration::ZERO, BATCH_INTERVAL_MS);
+        }
+    }
+
     /// Whether the mirror lacked nothing of the group when it last answered this device. It is not asked.
     pub fn has_audited_mirror(&self, group_id: GroupId, mirror_id: UserId) -> bool {
         (self.groups.mirrors.contacts.0.get(&mirror_id))
@@ -296,6 +305,7 @@ impl App {
                 member_count: self.count_group_members(group_id) as u32,
                 file_tags,
                 key_partitions: audit.key_partitions,
+                wants_push: self.start_push_request(group_id, mirror_id)?,
                 key_package: self
                     .get_contact_mut(mirror_id)
                     .replace_key_package(group_id, None),
@@ -375,6 +385,12 @@ impl App {
     ) -> Result<()> {
         let (now, group_id, start_id) = (self.now, audit.group_id, answer_id.start_id);
         let mut record = self.load_audit_record(group_id, mirror_id)?;
+        let is_pushing = matches!(decision, Decision::Holding(inventory) if inventory.is_pushing);
+        (self.push_registration).record_answer(
+            &mut self.store,
+            (group_id, mirror_id),
+            is_pushing,
+        )?;
         let outcome = match decision {
             Decision::Holding(inventory) => {
                 let gaps = &inventory.key_gaps;
@@ -478,7 +494,7 @@ impl App {
     }
 
     /// Whether this device is a member of the group, and not its mirror.
-    pub(super) fn is_reader(&self, group_id: GroupId) -> bool {
+    pub(in crate::app) fn is_reader(&self, group_id: GroupId) -> bool {
         self.get_stored_group(group_id)
             .is_ok_and(|record| record.state == GroupState::Member && record.role != Role::Mirror)
     }

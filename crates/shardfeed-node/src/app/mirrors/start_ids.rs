@@ -78,7 +78,7 @@ impl StartIds {
     }
 
     /// Whether this device is exchanging a backlog with a relay.
-    pub(super) fn is_catching_up(&self) -> bool {
+    pub(in crate::app) fn is_catching_up(&self) -> bool {
         !self.unsynced_links.is_empty()
     }
 

@@ -46,6 +46,7 @@ fn request_as_stranger(network: &mut Network, descriptor: GroupDescriptor) -> De
         })
     });
     let request = GroupRequest {
+        wants_push: false,
         descriptor,
         admission: 7,
         member_count: 2,

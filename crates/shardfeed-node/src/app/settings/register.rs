@@ -14,6 +14,7 @@ use shardfeed_core::{DeviceId, GroupId, Hash, Selection, UserId};
 
 use super::LateSource;
 use super::chat_retention::Retention;
+use super::chat_settings::{ChatFlag, ChatId, FlagState};
 use crate::app::membership::GroupState;
 
 shardfeed_store::define_tables! {
@@ -33,6 +34,8 @@ pub(super) const CHAT_DELETION_TAG: u8 = 11;
 const DEVICE_DEPARTURE_TAG: u8 = 20;
 /// The first byte of the key of a [`Setting::ChatRetention`]. The group id and the admission follow.
 const CHAT_RETENTION_TAG: u8 = 21;
+/// The first byte of the key of a [`Setting::ChatFlag`]. The chat id and the flag follow.
+const CHAT_FLAG_TAG: u8 = 40;
 /// Version 1 lacks the variants of [`Setting`] from `MembershipHead` on. Up to version 2, a departure
 /// also erases the messages.
 const SHARED_STATE_VERSION: u8 = 3;
@@ -68,6 +71,7 @@ pub(in crate::app) enum Setting {
     ChatRetention(GroupId, u32, Retention),
     /// A former member has deleted the message with this id. The batch holds the proof.
     MessageDeletion(GroupId, Hash, Vec<u8>),
+    ChatFlag(ChatId, ChatFlag, FlagState),
 }
 
 /// What another device of the user needs to join or leave a group. It holds no epoch key.
@@ -193,6 +197,7 @@ impl Settings {
                 | Setting::IgnoredDeletion(_)
                 | Setting::MessageDeletion(..)
                 | Setting::ChatRetention(..)
+                | Setting::ChatFlag(..)
                 | Setting::DeviceDeparture(..) => false,
                 _ => true,
             };
@@ -293,6 +298,9 @@ impl Setting {
             Self::LateChange(key_hash, ..) => (LATE_CHANGE_TAG, key_hash.0),
             Self::DeviceDeparture(group_id, author, _) => {
                 return encode_value(&(DEVICE_DEPARTURE_TAG, group_id.0, author.device_id.0));
+            }
+            Self::ChatFlag(chat_id, flag, _) => {
+                return encode_value(&(CHAT_FLAG_TAG, chat_id, flag));
             }
             Self::ChatRetention(group_id, admission, _) => {
                 return encode_value(&(CHAT_RETENTION_TAG, group_id.0, admission));

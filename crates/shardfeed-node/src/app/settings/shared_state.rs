@@ -514,6 +514,7 @@ impl App {
             }
             Setting::Group(group) => self.apply_shared_group(*group)?,
             Setting::RemovedParties(..) => {}
+            Setting::ChatFlag(chat_id, ..) => self.report_chat_settings(chat_id),
             Setting::MessageDeletion(group_id, _, batch) => {
                 self.import_shared_deletion(group_id, &batch)?
             }

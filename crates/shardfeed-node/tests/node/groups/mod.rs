@@ -1,9 +1,11 @@
 //! Private groups on a simulated network.
 
+mod alerts;
 mod arrival_order;
 mod author_quotas;
 mod backhaul;
 mod chat_deletions;
+mod chat_settings;
 mod chats;
 mod compression;
 mod concurrent_joins;
@@ -47,6 +49,7 @@ mod new_device;
 mod order;
 mod paths;
 mod pending_invitations;
+mod push;
 mod restarts;
 mod settings;
 mod sleeping_phones;

@@ -11,6 +11,7 @@ use crate::app::feed::Entry;
 const TEXT: &str = "text";
 const REPLY_TO: &str = "reply_to";
 const REPLY_TO_AUTHOR: &str = "reply_to_author";
+const MENTIONS: &str = "mentions";
 const TARGET: &str = "target";
 const NAME: &str = "name";
 const ABOUT: &str = "about";
@@ -66,6 +67,18 @@ impl Content {
         self.0[TEXT].as_str()
     }
 
+    /// Whether this has a text or a file, unlike a like or content of an unknown type.
+    pub(crate) fn is_message(&self) -> bool {
+        self.get_text().is_some_and(|text| !text.is_empty())
+            || (self.iter_attachments()).any(|attachment| attachment.get_blob_id().is_some())
+    }
+
+    /// Whether the array `mentions` has `user_id`.
+    pub(crate) fn has_mention(&self, user_id: UserId) -> bool {
+        let mut mentions = self.0[MENTIONS].as_array().into_iter().flatten();
+        mentions.any(|mention| parse_id(Some(mention)) == Some(user_id))
+    }
+
     /// Returns the entry that this one replies to.
     pub(crate) fn get_parent_id(&self) -> Option<Hash> {
         parse_id(self.0.get(REPLY_TO))
@@ -99,6 +112,9 @@ impl Content {
         self.visit_strings(visit, |members, name| match name {
             REPLY_TO | TARGET => parse_id::<Hash>(members.get(name)).is_some(),
             REPLY_TO_AUTHOR => parse_id::<UserId>(members.get(name)).is_some(),
+            MENTIONS => members[name].as_array().is_some_and(|mentions| {
+                (mentions.iter()).all(|mention| parse_id::<UserId>(Some(mention)).is_some())
+            }),
             BLOB_ID | MEDIA_TYPE | PREVIEW => parse_id::<BlobId>(members.get(BLOB_ID)).is_some(),
             _ => false,
         });

@@ -67,6 +67,8 @@ pub(super) struct Inventory {
     /// The result of [`App::compute_author_digest`] for the requester.
     file_digest: u64,
     pub(super) key_gaps: KeyGaps,
+    /// Whether it posts to the requester's push subscription for this group.
+    pub(super) is_pushing: bool,
 }
 
 /// The earlier requests of a comparison of more than [`MAX_AUDITED_FILES`].
@@ -156,6 +158,7 @@ impl App {
             totals.epoch_count = 0;
         }
         Ok(Inventory {
+            is_pushing: false,
             missing_files: self.find_missing_files(group_id, &request.file_tags)?,
             file_digest: 0,
             is_full: self.groups.mirrors.quotas.is_full(group_id),

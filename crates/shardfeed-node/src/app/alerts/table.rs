@@ -1,0 +1,162 @@
+//! The stored feed of alerts: a log that keeps only the last change of each chat.
+
+use std::collections::BTreeMap;
+
+use rand::RngExt;
+use serde::{Deserialize, Serialize};
+use shardfeed_core::{GroupId, Hash, SeededRng};
+use shardfeed_store::{LogKey, Store};
+
+use crate::Result;
+use crate::app::settings::ChatId;
+
+shardfeed_store::define_tables! {
+    const FEED_HEAD: Table<(), FeedHead> = ("volatile/alert feed head", Derived, User);
+    const CHAT_ALERTS: Table<Hash, ChatAlert> = ("volatile/chat alerts", Derived, User);
+}
+
+/// An alert is withdrawn once this many of its newest messages are read or deleted.
+const MAX_REFERENCE_COUNT: usize = 32;
+
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct FeedHead {
+    /// Random, so that a cursor from before a rebuild or of another device is recognized.
+    feed_id: u32,
+    /// The sequence of the last change.
+    sequence: u64,
+    /// The position in the order of visibility up to which the entries were examined.
+    pub(super) position: u64,
+}
+
+/// The feed's id, the store's id and the last sequence that the client has.
+pub(super) type FeedCursor = (u32, u32, u64);
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) struct MessageReference {
+    pub(super) group_id: GroupId,
+    pub(super) log: LogKey,
+    pub(super) sequence: u64,
+    pub(super) entry_id: Hash,
+    /// The feed's sequence at which it raised the alert, or `None` until it has.
+    pub(super) raised_sequence: Option<u64>,
+}
+
+/// What a client shows for a chat.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Shown {
+    message_id: Option<Hash>,
+    mention_id: Option<Hash>,
+    admission: Option<u32>,
+}
+
+/// It holds no text, so a deletion has nothing to erase here.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct ChatAlert {
+    /// Any group of the chat.
+    pub(super) group_id: GroupId,
+    /// Unread messages without a mention, oldest first.
+    pub(super) messages: Vec<MessageReference>,
+    /// Unread messages that mention the user, oldest first.
+    pub(super) mentions: Vec<MessageReference>,
+    /// The admission of the unanswered invitation, and the sequence at which it raised the alert.
+    pub(super) invitation: Option<(u32, u64)>,
+    /// The sequence of the last change, or 0 if no client has seen the alert.
+    pub(super) sequence: u64,
+    shown: Option<Shown>,
+}
+
+impl ChatAlert {
+    pub(super) fn add_message(&mut self, reference: MessageReference, is_mention: bool) {
+        let references = match is_mention {
+            true => &mut self.mentions,
+            false => &mut self.messages,
+        };
+        if references.len() == MAX_REFERENCE_COUNT {
+            references.remove(0);
+        }
+        references.push(reference);
+    }
+
+    pub(super) fn is_active(&self) -> bool {
+        self.shown.is_some()
+    }
+
+    /// Gives the alert the next sequence of `head` if a client must show something else.
+    /// `admission` is that of the chat's unanswered invitation.
+    pub(super) fn publish(&mut self, head: &mut FeedHead, admission: Option<u32>) {
+        let get_last_id = |references: &[MessageReference]| Some(references.last()?.entry_id);
+        let shown = Some(Shown {
+            message_id: get_last_id(&self.messages),
+            mention_id: get_last_id(&self.mentions),
+            admission,
+        })
+        .filter(|shown| shown.message_id.or(shown.mention_id).is_some() || admission.is_some());
+        if shown == self.shown {
+            return;
+        }
+        head.sequence += 1;
+        (self.shown, self.sequence) = (shown, head.sequence);
+        for reference in self.messages.iter_mut().chain(&mut self.mentions) {
+            reference.raised_sequence.get_or_insert(head.sequence);
+        }
+        if self.invitation.map(|(admission, _)| admission) != admission {
+            self.invitation = admission.map(|admission| (admission, head.sequence));
+        }
+    }
+}
+
+/// The feed in memory, during one update or query.
+#[derive(Clone)]
+pub(super) struct AlertTable {
+    pub(super) head: FeedHead,
+    pub(super) alerts: BTreeMap<ChatId, ChatAlert>,
+}
+
+impl AlertTable {
+    pub(super) fn load(store: &Store) -> Result<Self> {
+        let rows = store.list_rows(CHAT_ALERTS)?.into_iter();
+        Ok(Self {
+            head: store.get_row(FEED_HEAD, &())?.unwrap_or_default(),
+            alerts: rows.map(|(id, alert)| (ChatId(id), alert)).collect(),
+        })
+    }
+
+    /// Writes what differs from `saved`, and returns whether the feed has a new change.
+    pub(super) fn save(
+        mut self,
+        store: &mut Store,
+        rng: &mut SeededRng,
+        saved: &Self,
+    ) -> Result<bool> {
+        for (chat_id, alert) in &self.alerts {
+            if saved.alerts.get(chat_id) != Some(alert) {
+                store.put_row(CHAT_ALERTS, &chat_id.0, alert)?;
+            }
+        }
+        if self.head.feed_id == 0 {
+            self.head.feed_id = rng.random_range(1..=u32::MAX);
+        }
+        if self.head != saved.head {
+            store.put_row(FEED_HEAD, &(), &self.head)?;
+        }
+        Ok(self.head.sequence != saved.head.sequence)
+    }
+
+    pub(super) fn get_alert_mut(&mut self, chat_id: ChatId, group_id: GroupId) -> &mut ChatAlert {
+        let alert = self.alerts.entry(chat_id).or_default();
+        alert.group_id = group_id;
+        alert
+    }
+
+    pub(super) fn get_cursor(&self, store: &Store) -> FeedCursor {
+        // Every restore renews the lower 32 bits.
+        let store_id = store.read_cursor().incarnation as u32;
+        (self.head.feed_id, store_id, self.head.sequence)
+    }
+
+    /// Returns the sequence of `cursor`, unless it is from another history of the feed.
+    pub(super) fn resolve_cursor(&self, store: &Store, cursor: FeedCursor) -> Option<u64> {
+        let (feed_id, store_id, sequence) = self.get_cursor(store);
+        ((cursor.0, cursor.1) == (feed_id, store_id) && cursor.2 <= sequence).then_some(cursor.2)
+    }
+}
