@@ -11,6 +11,7 @@ const OPTIONAL_MEMBERS = [
   "databases",
   "estimate",
   "moveBefore",
+  "setAppBadge",
   "trustedTypes",
 ];
 /** The global variable that is the instance of each of these interfaces. */

@@ -25,6 +25,11 @@ const STALL_TIMEOUT_MS = 60_000;
 /** Keeps the worker under this release's URL from repeating a transitional one's download. */
 const DOWNLOAD_LOCK = `shardfeed.download.${VERSION}`;
 
+const PUSH_TAG = "push";
+/** A push has no content, and this worker cannot read the language that the user chose. */
+const PUSH_TEXT = "新消息 · New message";
+const PAGE_ANSWER_TIMEOUT_MS = 1000;
+
 const ENGINE_PATH = "/host/engine_bg.wasm";
 const PART_PATHS = Array.from(
   { length: Math.ceil(ENGINE_BYTES / ENGINE_PART_BYTES) },
@@ -178,7 +183,41 @@ function handleFetch(event) {
     event.respondWith(serveFile(event.request));
 }
 
+/** Resolves to whether a page is running and has a relay, so that it shows the alert itself. */
+async function hasConnectedPage() {
+  const pages = await scope.clients.matchAll({ type: "window", includeUncontrolled: true });
+  return new Promise((resolve) => {
+    setTimeout(resolve, pages.length > 0 ? PAGE_ANSWER_TIMEOUT_MS : 0, false);
+    for (const page of pages) {
+      const { port1, port2 } = new MessageChannel();
+      port1.onmessage = () => resolve(true);
+      page.postMessage({ type: "push" }, [port2]);
+    }
+  });
+}
+
+/** Safari cancels a subscription whose pushes show nothing, so even a needless one is shown for a moment. */
+async function showPush() {
+  const { registration } = scope;
+  const silent = await hasConnectedPage();
+  const options = { body: PUSH_TEXT, tag: PUSH_TAG, silent, data: { hash: "#/chats" } };
+  await registration.showNotification("Shardfeed", options);
+  const needless = silent ? await registration.getNotifications({ tag: PUSH_TAG }) : [];
+  for (const notification of needless) notification.close();
+}
+
+/** @param {Notification} notification */
+async function openNotification(notification) {
+  const { hash } = notification.data;
+  notification.close();
+  const [page] = await scope.clients.matchAll({ type: "window" });
+  page?.postMessage({ type: "open", hash });
+  await (page?.focus() ?? scope.clients.openWindow(`/${hash}`));
+}
+
 scope.oninstall = (event) => event.waitUntil(installRelease());
 scope.onactivate = (event) => event.waitUntil(deleteOtherReleases());
 scope.onmessage = (event) => event.waitUntil(activateIfAlone());
 scope.onfetch = handleFetch;
+scope.onpush = (event) => event.waitUntil(showPush());
+scope.onnotificationclick = (event) => event.waitUntil(openNotification(event.notification));

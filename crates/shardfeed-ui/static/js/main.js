@@ -1,5 +1,6 @@
 /** Start-up, routing and the navigation bar. */
 
+import { setAppBadge, startAlerts } from "./alerts.js";
 import { fetchList, importToken } from "./api.js";
 import { renderIcon } from "./components/icons.js";
 import { getDeviceState } from "./components/screen.js";
@@ -15,6 +16,7 @@ import {
   skipOpenedStartLink,
 } from "./navigation.js";
 import { startPrefetch } from "./prefetch.js";
+import { renewPush } from "./push.js";
 import {
   refreshStatus,
   setAccountChangeHandler,
@@ -23,7 +25,8 @@ import {
   useQuery,
 } from "./session.js";
 import { html, renderPage, useEffect } from "./ui.js";
-import { ChatsView } from "./views/chats.js";
+import { AlertsView } from "./views/alerts.js";
+import { ArchiveView, ChatsView, countBadgeItems } from "./views/chats.js";
 import { ConversationView } from "./views/conversation.js";
 import { DevicesView, handleAccountChange } from "./views/devices.js";
 import { HostedGroupsView } from "./views/hosted-groups.js";
@@ -46,6 +49,8 @@ const IME_KEY_CODE = 229;
 /** The view of each `#/NAME` or `#/NAME/ID`, and the tab that it belongs to. */
 const ROUTES = new Map(
   Object.entries({
+    alerts: [AlertsView, "settings"],
+    archive: [ArchiveView, "chats"],
     blocks: [BlocksView, "settings"],
     chats: [() => html`<${status.is_relay ? HostedGroupsView : ChatsView} />`, "chats"],
     devices: [DevicesView, "settings"],
@@ -86,11 +91,8 @@ async function countUnread() {
     status.is_relay ? fetchList("/v1/groups", "groups") : fetchList("/v1/chats", "chats"),
     fetchList("/v1/notifications", "notifications", {}, status.is_relay ? 1 : 20),
   ]);
-  const countItems = (
-    /** @type {Partial<Chat>} */ { state, unread_count = 0, request_count = 0 },
-  ) => unread_count + request_count + Number(state === "invited");
   return {
-    chats: chats.items.reduce((sum, chat) => sum + countItems(chat), 0),
+    chats: countBadgeItems(chats.items),
     notifications: notifications.items.filter((item) => item.is_unread).length,
   };
 }
@@ -106,6 +108,7 @@ function Navigation({ currentTab }) {
   const chatCount = counts.chats ?? 0;
   useEffect(() => {
     document.title = chatCount > 0 ? `(${formatBadge(chatCount)}) Shardfeed` : "Shardfeed";
+    setAppBadge(chatCount);
   }, [chatCount]);
   /** @type {("timeline" | "network" | "chats" | "notifications" | "people" | "settings")[]} */
   const tabs = status.is_relay
@@ -136,6 +139,8 @@ async function startApp() {
   markHistoryEntry("");
   renderApp();
   startRefreshing(renderApp);
+  startAlerts();
+  renewPush().catch(console.info);
   window.addEventListener("hashchange", ({ oldURL }) => {
     for (const dialog of document.querySelectorAll("dialog")) dialog.close();
     markHistoryEntry(new URL(oldURL).hash || "#/");

@@ -182,6 +182,26 @@ interface Chat extends Group {
   last_activity_ms: number;
   request_count: number;
   first_unread_entry_id: string | null;
+  is_muted: boolean;
+  is_pinned: boolean;
+  is_archived: boolean;
+}
+
+interface Alert {
+  alert_id: string;
+  kind: "message" | "mention" | "invitation";
+  group_id: string;
+  unread_count: number;
+  is_new: boolean;
+  is_silent: boolean;
+  preview: { group_name: string | null; user_name: string | null; entry: Entry | null } | null;
+}
+
+interface AlertList {
+  alerts: Alert[];
+  withdrawn_ids: string[];
+  is_snapshot: boolean;
+  cursor: string;
 }
 
 interface GroupEvent {

@@ -12,10 +12,12 @@ const PATHS = {
   like: "M12 20l-7-7.5A4.5 4.5 0 0 1 12 7a4.5 4.5 0 0 1 7 5.5z",
   microphone: "M9 6a3 3 0 0 1 6 0v5a3 3 0 0 1-6 0zM5 11a7 7 0 0 0 14 0M12 18v3",
   more: "M5 12h.5M12 12h.5M19 12h.5",
+  muted: "M6 17v-6a6 6 0 0 1 12 0v6M4 17h16M10 20.5h4M4 4l16 16",
   network: "M12 20v-8M8 15a5.5 5.5 0 1 1 8 0M5 18a9.5 9.5 0 1 1 14 0",
   notifications: "M6 17v-6a6 6 0 0 1 12 0v6M4 17h16M10 20.5h4",
   people:
     "M9 11a3.5 3.5 0 1 0 0-7 3.5 3.5 0 0 0 0 7M2 21a7 7 0 0 1 14 0M16 4a3.5 3.5 0 0 1 0 7M18 14.5a7 7 0 0 1 4 6.5",
+  pinned: "M8 4h8M9 4v6l-3 4h12l-3-4V4M12 14v7",
   play: "M8 5v14l11-7z",
   saved: "M5 13l4 4L19 7",
   scan: "M4 9V4h5M15 4h5v5M20 15v5h-5M9 20H4v-5M7 12h10",

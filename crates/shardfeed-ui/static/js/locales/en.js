@@ -21,10 +21,27 @@ export default {
   admitUnconfirmed: "Admit all who were invited ({count})",
   admitUnconfirmedHint:
     "These {count} people were invited by someone who has left or was removed. They join the group and can read its earlier messages. People whom you have blocked are not admitted.",
+  alertAllow: "Allow notifications",
+  alertCount: "[{count} unread]",
+  alertHidePreviews: "Hide names and messages in notifications",
+  alertInvitation: "New invitation",
+  alertMention: "[Mentioned you]",
+  alertMessage: "New message",
+  alertOfferDismiss: "No notifications",
+  alertPermission_denied:
+    "This browser blocks the app's notifications. You can allow them in its site settings.",
+  alertPermission_granted: "Notifications appear while the app is open in the background.",
+  alertPermission_unsupported:
+    "This browser shows no notifications here. On an iPhone, add the app to the home screen first.",
+  alertSilent: "Play no sound",
+  alerts: "Alerts",
   allowPosting: "Let everyone write",
   allowPostingHint: "Every member can write in this group again.",
   appointAdmin: "Make admin",
   appointAdminHint: "{user} will be able to invite, remove and hide, and to make others admins.",
+  archiveChat: "Archive",
+  archiveLink: "Archive ({count})",
+  archivedChats: "Archive",
   attachFile: "Add a picture or file",
   awaitsConfirmation:
     "The person who invited you was removed. An admin has to confirm that you may stay.",
@@ -42,7 +59,10 @@ export default {
   cancelRequestHint:
     "This removes the group from your chats. Admins may still see your request and send you an invitation, which you can decline.",
   chatIncomplete: "Incomplete",
+  chatMuted: "Muted",
   chatNotDelivered: "Deleted, but not delivered.",
+  chatOptions: "Options",
+  chatPinned: "Pinned",
   chats: "Chats",
   claimPrimary: "Make this the primary device",
   claimPrimaryHint:
@@ -95,6 +115,7 @@ export default {
   downloading: "Downloading",
   draft: "Draft:",
   editProfile: "Edit profile",
+  emptyArchive: "No chat is archived.",
   emptyBlocks: "You have blocked nobody.",
   emptyChats: "No chats yet. Invitations to you appear here.",
   emptyConversation: "No messages yet. Only members can read this chat.",
@@ -120,6 +141,8 @@ export default {
     "Not connected. {cause} Correct the address, or choose “Not now” to keep it and continue.",
   error_already_linked:
     "This device already belongs to that account. Enter the code or phrase on the new device.",
+  error_push_unavailable:
+    "This browser could not reach its push service. Android browsers in mainland China never can.",
   error_suspension_undecided:
     "This comes from a suspended device. Revoke that device first, or confirm it to accept all that it did.",
   error_late_message_undecided:
@@ -389,6 +412,7 @@ export default {
   missingChat: "This chat was deleted or is not on this device.",
   missingPost: "This post was deleted or is not on this device.",
   more: "More",
+  muteChat: "Mute",
   myCode: "My QR code",
   nearbyPhone: "Nearby phone",
   network: "Network",
@@ -445,11 +469,20 @@ export default {
   phraseWord: "Word {number}",
   phraseWritten: "I have written it down",
   pictureWaiting: "Waiting for a device that has this picture",
+  pinChat: "Pin",
   post: "Post",
   primaryDevice: "Primary",
   profile: "Profile",
   profileHint: "Your profile and posts are public. Chats are private.",
   publishAgain: "Publish again",
+  pushCoverage:
+    "Push works for {count} of {total} unmuted chats. A chat needs a mirror that has confirmed it.",
+  pushDisable: "Turn off push",
+  pushEnable: "Turn on push",
+  pushHint:
+    "A chat's mirror can wake this device when someone else writes. The push has no name and no message. The mirror learns which chats you have muted, and your browser's maker learns when you get messages. Android browsers in mainland China get no push.",
+  pushTitle: "While the app is closed",
+  pushUnsupported: "This browser has no push. On an iPhone, add the app to the home screen first.",
   qrCode: "QR code",
   receivedSinceStart: "Received since start",
   recordVoice: "Record a voice note",
@@ -576,6 +609,9 @@ export default {
     "Voice notes and small previews are downloaded as they arrive, in direct chats and in groups that you have read in the last two weeks. What you open yourself is not counted.",
   prefetchLimits: "Limit downloads",
   dailyMegabytes: "MB a day",
+  unarchiveChat: "Unarchive",
+  unmuteChat: "Unmute",
+  unpinChat: "Unpin",
   wifiOnly: "Only on Wi-Fi",
   networkUnknown:
     "This browser cannot tell Wi-Fi from mobile data. Enter 0 to download nothing automatically.",

@@ -2,8 +2,15 @@
 
 import { fetchList } from "../api.js";
 import { CodeField } from "../components/codes.js";
-import { renderButton, renderField, renderHint, renderIconLink } from "../components/controls.js";
-import { renderCommand, showFormDialog } from "../components/dialog.js";
+import {
+  renderButton,
+  renderField,
+  renderHint,
+  renderIconButton,
+  renderIconLink,
+} from "../components/controls.js";
+import { renderCommand, showFormDialog, showMenu } from "../components/dialog.js";
+import { renderIcon } from "../components/icons.js";
 import { renderList, useList } from "../components/list.js";
 import { Screen } from "../components/screen.js";
 import {
@@ -16,10 +23,11 @@ import {
 import { summarizeEntry } from "../content.js";
 import { getChatScope, getDraftText } from "../drafts.js";
 import { formatTimestamp, translate } from "../i18n.js";
-import { prepareNavigation } from "../navigation.js";
+import { getViewState, prepareNavigation } from "../navigation.js";
 import { sendChange, status } from "../session.js";
 import { html } from "../ui.js";
 import { fetchProfile } from "../users.js";
+import { renderAlertOffer } from "./alerts.js";
 import { DefaultMirrorCard, formatMirrors } from "./mirrors.js";
 
 /**
@@ -106,10 +114,27 @@ export function renderInvitationButtons({ group_id }) {
   ];
 }
 
-/** @param {number} itemCount */
-async function fetchChats(itemCount) {
+/**
+ * Counts the unread messages, requests and invitations of the chats that are not muted.
+ * @param {Partial<Chat>[]} chats
+ */
+export function countBadgeItems(chats) {
+  const countItems = (
+    /** @type {Partial<Chat>} */ { state, is_muted, unread_count = 0, request_count = 0 },
+  ) => (is_muted ? 0 : unread_count + request_count + Number(state === "invited"));
+  return chats.reduce((sum, chat) => sum + countItems(chat), 0);
+}
+
+/**
+ * @param {number} itemCount
+ * @param {boolean} isArchive
+ * @param {{archivedChats: Chat[]}} state Receives the archived chats.
+ */
+async function fetchChats(itemCount, isArchive, state) {
   /** @type {Page<Chat>} */
-  const { items } = await fetchList("/v1/chats", "chats");
+  const { items: allChats } = await fetchList("/v1/chats", "chats");
+  state.archivedChats = allChats.filter((chat) => chat.is_archived);
+  const items = allChats.filter((chat) => chat.is_archived === isArchive);
   const needsAnswer = (/** @type {Chat} */ chat) =>
     Number(chat.state === "invited" || chat.request_count > 0);
   items.sort((left, right) => needsAnswer(right) - needsAnswer(left));
@@ -119,14 +144,37 @@ async function fetchChats(itemCount) {
   };
 }
 
-export function ChatsView() {
-  const chats = useList("chats", fetchChats);
+/** @param {boolean} isArchive */
+function useChatList(isArchive) {
+  /** @type {{archivedChats: Chat[]}} */
+  const state = getViewState("archive", { archivedChats: [] });
+  const chats = useList("chats", (itemCount) => fetchChats(itemCount, isArchive, state));
   const list = renderList(chats, {
     getKey: (chat) => chat.group_id,
     renderItem: (chat) => (chat.state === "invited" ? renderInvitation(chat) : renderChat(chat)),
-    empty: translate("emptyChats"),
+    empty: translate(isArchive ? "emptyArchive" : "emptyChats"),
     className: "stack compact",
   });
+  return { list, chatCount: chats.items?.length ?? 0, archivedChats: state.archivedChats };
+}
+
+export function ArchiveView() {
+  const { list } = useChatList(true);
+  return html`<${Screen} title=${translate("archivedChats")} parentHash="#/chats">${list}<//>`;
+}
+
+/** @param {Chat[]} chats */
+function renderArchiveLink(chats) {
+  const badgeCount = countBadgeItems(chats);
+  return html`
+    <a class="card row" href="#/archive">
+      <span class="grow">${translate("archiveLink", { count: chats.length })}</span>
+      ${badgeCount > 0 && html`<span class="badge">${badgeCount}</span>`}
+    </a>`;
+}
+
+export function ChatsView() {
+  const { list, chatCount, archivedChats } = useChatList(false);
   const showCreateDialog = () =>
     showFormDialog(
       translate("newGroup"),
@@ -149,7 +197,9 @@ export function ChatsView() {
         ${renderButton(translate("newChat"), () => showUserDialog(translate("newChat"), openDirectConversation))}
         ${renderButton(translate("enterCode"), showJoinDialog)}
       </div>
+      ${archivedChats.length > 0 && renderArchiveLink(archivedChats)}
       ${list}
+      ${chatCount > 0 && renderAlertOffer()}
     <//>`;
 }
 
@@ -171,7 +221,42 @@ function summarizeChat(chat) {
 }
 
 /** @param {Chat & {title: string}} chat */
+function showChatMenu(chat) {
+  /**
+   * @param {"is_muted" | "is_pinned" | "is_archived"} key
+   * @param {import("../i18n.js").MessageKey} setLabel
+   * @param {import("../i18n.js").MessageKey} clearLabel
+   */
+  const createToggle = (key, setLabel, clearLabel) => ({
+    label: translate(chat[key] ? clearLabel : setLabel),
+    action: () => sendChange("PATCH", `/v1/chats/${chat.group_id}`, { [key]: !chat[key] }),
+  });
+  showMenu(chat.title, [
+    createToggle("is_muted", "muteChat", "unmuteChat"),
+    createToggle("is_pinned", "pinChat", "unpinChat"),
+    createToggle("is_archived", "archiveChat", "unarchiveChat"),
+  ]);
+}
+
+/**
+ * @param {import("../components/icons.js").IconName} icon
+ * @param {string} label
+ */
+function renderFlag(icon, label) {
+  return html`<span class="flag muted fixed" role="img" title=${label} aria-label=${label}>${renderIcon(icon)}</span>`;
+}
+
+/** @param {Chat & {title: string}} chat */
 function renderChat(chat) {
+  return html`
+    <div class="chat">
+      ${renderChatLink(chat)}
+      ${renderIconButton("more", translate("chatOptions"), () => showChatMenu(chat))}
+    </div>`;
+}
+
+/** @param {Chat & {title: string}} chat */
+function renderChatLink(chat) {
   const { group_id, title, direct_user_id, unread_count, request_count, last_message } = chat;
   return html`
     <a class="card row" href="#/groups/${group_id}">
@@ -186,7 +271,9 @@ function renderChat(chat) {
           <p class="grow muted truncate">${describeInactiveChat(chat) ?? summarizeChat(chat)}</p>
           ${status.catch_up?.incomplete_group_ids.includes(group_id) && html`<span class="tag syncing">${translate("chatIncomplete")}</span>`}
           ${request_count > 0 && html`<span class="badge">${translate("requestBadge", { count: request_count })}</span>`}
-          ${unread_count > 0 && html`<span class="badge">${unread_count}</span>`}
+          ${chat.is_pinned && renderFlag("pinned", translate("chatPinned"))}
+          ${chat.is_muted && renderFlag("muted", translate("chatMuted"))}
+          ${unread_count > 0 && html`<span class=${chat.is_muted ? "badge quiet" : "badge"}>${unread_count}</span>`}
         </div>
       </div>
     </a>`;
