@@ -53,7 +53,7 @@ UPGRADE_SCRIPTS = "app_upgrade_completes_on_slow_link slow_link_never_upgrades_a
 STAGES = {
     "binaries": Stage("scripts/build-tests"),
     "browser-tools": Stage("scripts/install-browser-tools --no-engine"),
-    "system-tools": Stage("scripts/install-packages ip:iproute2 strace:strace"),
+    "system-tools": Stage("scripts/install-packages dbus-daemon:dbus ip:iproute2 strace:strace"),
     "test-tools": Stage("scripts/install-test-tools", ("browser-tools",)),
     "npm": Stage("scripts/install-npm-packages"),
     "engine": Stage(

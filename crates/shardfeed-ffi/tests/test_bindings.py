@@ -8,7 +8,9 @@ from collections.abc import Awaitable, Callable
 from typing import Any
 
 from shardfeed import (
+    AlertKind,
     BundleOptions,
+    ChatSettingsUpdate,
     GroupState,
     NewEntry,
     NewGroup,
@@ -90,6 +92,20 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
         while chunk := await reader.read_chunk(len(received)):
             received += chunk
         self.assertEqual(received, content)
+
+    async def test_mention_alerts_in_a_muted_chat(self) -> None:
+        admin = await self.start_node()
+        member = await self.start_node(admin)
+        user_id = (await member.get_status()).user_id
+        group_id = await admin.create_group(NewGroup(name="Tea growers"))
+        await member.join_group_by_code(await admin.invite_member(group_id, user_id))
+        await member.update_chat_settings(group_id, ChatSettingsUpdate(is_muted=True))
+        self.assertTrue((await member.get_chat(group_id)).settings.is_muted)
+        cursor = (await member.list_alerts(None, 0)).cursor
+        content = json.dumps({"text": "Hello", "mentions": [user_id]})
+        await admin.publish_entry(NewEntry(group_id=group_id, content=content))
+        changes = await member.list_alerts(cursor, TIMEOUT_SECONDS * 1000)
+        self.assertEqual([alert.kind for alert in changes.alerts], [AlertKind.MENTION])
 
     async def test_a_cursor_repeats_its_event_and_reports_lost_events(self) -> None:
         node = await self.start_node()

@@ -1,11 +1,14 @@
 //! Chat settings, the feed of alerts, and Web Push against mock services on loopback.
 
+use std::collections::HashMap;
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
+use std::process::{Child, Command, Stdio};
 use std::sync::mpsc::{Receiver, channel};
 use std::time::Duration;
 
 use data_encoding::BASE64URL_NOPAD;
+use futures_util::StreamExt;
 use ring::rand::SystemRandom;
 use ring::signature::{
     ECDSA_P256_SHA256_FIXED, ECDSA_P256_SHA256_FIXED_SIGNING, EcdsaKeyPair, KeyPair,
@@ -13,7 +16,7 @@ use ring::signature::{
 };
 use serde_json::{Value, json};
 
-use crate::harness::{TestNode, assert_refused, get_string, wait_until};
+use crate::harness::{EXECUTABLE, TestNode, assert_refused, get_string, wait_until};
 
 const TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -155,4 +158,79 @@ fn mirror_posts_a_signed_empty_push_only_to_a_listed_service_and_follows_no_redi
             .put("/v1/alerts/push", &create_subscription("file://")),
         400,
     );
+}
+
+/// Kills its process when the test ends.
+struct ChildGuard(Child);
+
+impl Drop for ChildGuard {
+    fn drop(&mut self) {
+        drop(self.0.kill());
+        drop(self.0.wait());
+    }
+}
+
+/// Starts a notification server on the bus at `address`. It reports each notification and each withdrawal.
+fn start_mock_desktop(runtime: &tokio::runtime::Runtime, address: &str) -> Receiver<String> {
+    type Hints = HashMap<String, zbus::OwnedVariant>;
+    type Notify = (String, u32, String, String, String, Vec<String>, Hints, i32);
+    let builder = zbus::connection::Builder::address(address).name("org.freedesktop.Notifications");
+    let connection = runtime.block_on(builder.build()).unwrap();
+    let (mut messages, (sender, calls)) = (zbus::MessageStream::from(&connection), channel());
+    runtime.spawn(async move {
+        while let Some(Ok(message)) = messages.next().await {
+            let header = message.header();
+            match header.member().map(|member| member.as_str()) {
+                Some("Notify") => {
+                    let (.., title, body, _, hints, _): Notify =
+                        message.body().deserialize().unwrap();
+                    let has_sound = hints.contains_key("sound-name");
+                    drop(sender.send(format!("{title} | {body} | sound: {has_sound}")));
+                    connection.reply(&header, &1_u32).await.unwrap();
+                }
+                Some("CloseNotification") => {
+                    drop(sender.send("closed".into()));
+                    connection.reply(&header, &()).await.unwrap();
+                }
+                _ => {}
+            }
+        }
+    });
+    calls
+}
+
+#[test]
+#[cfg_attr(not(target_os = "linux"), ignore = "it needs D-Bus")]
+fn desktop_notification_is_shown_as_text_and_closed_when_the_chat_is_read() {
+    let relay = TestNode::start_relay(&[]);
+    let (writer, reader, group_id) = create_chat(&relay);
+    let directory = tempfile::tempdir().unwrap();
+    let address = format!("unix:path={}", directory.path().join("bus").display());
+    let bus = Command::new("dbus-daemon")
+        .args([
+            "--session",
+            "--nofork",
+            "--print-address",
+            "--address",
+            &address,
+        ])
+        .stdout(Stdio::piped())
+        .spawn();
+    let mut bus = ChildGuard(bus.expect("scripts/install-test-tools installs dbus-daemon"));
+    BufReader::new(bus.0.stdout.as_mut().unwrap())
+        .read_line(&mut String::new())
+        .unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let calls = start_mock_desktop(&runtime, &address);
+    let command = Command::new(EXECUTABLE)
+        .args(["alerts", "--desktop", "--data-dir"])
+        .arg(reader.data_directory())
+        .env("DBUS_SESSION_BUS_ADDRESS", &address)
+        .spawn();
+    let _command = ChildGuard(command.unwrap());
+    writer.send_message(&group_id, "<b>rain</b>");
+    let expected = "growers | &lt;b&gt;rain&lt;/b&gt; | sound: true";
+    assert_eq!(calls.recv_timeout(TIMEOUT).unwrap(), expected);
+    reader.delete(&format!("/v1/unread/{group_id}"));
+    assert_eq!(calls.recv_timeout(TIMEOUT).unwrap(), "closed");
 }

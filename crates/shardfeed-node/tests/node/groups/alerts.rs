@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde_json::{Value, json};
 use shardfeed_core::Hash;
 use shardfeed_node::app::alerts::{AlertKind, AlertList, AlertSettings};
-use shardfeed_node::app::feed::{Audience, NewEntry};
+use shardfeed_node::app::feed::{Audience, NewEntry, PageRequest};
 use shardfeed_node::app::identity::IdentitySource;
 use shardfeed_node::testing::{NodeIndex, PathConditions};
 use shardfeed_node::{App, Event};
@@ -149,16 +149,19 @@ fn own_blocked_and_control_entries_raise_no_alert() {
 }
 
 #[test]
-fn message_that_races_with_its_authors_exclusion_raises_no_alert() {
+fn message_that_races_with_its_authors_exclusion_alerts_only_once_it_is_kept() {
     let (mut fixture, member, mut client) = create_fixture(5);
-    let witness = fixture.add_member(RIGHT_RELAY);
     fixture.start_partition();
     fixture.call_with_user(FOUNDER, App::exclude_member, member);
     fixture.send_message(member, "undecided");
-    fixture.wait_for_texts(witness, &["undecided"]);
     fixture.end_partition();
     client.assert_changes(&mut fixture, &[]);
-    assert!(fixture.list_texts(FOUNDER).is_empty());
+    let late = fixture.call(FOUNDER, |app, id| {
+        app.list_late_messages(id, &PageRequest::default())
+    });
+    let entry_ids = [late.entries[0].entry.entry_id];
+    fixture.call(FOUNDER, |app, id| app.keep_late_messages(id, &entry_ids));
+    client.assert_changes(&mut fixture, &["Message 1 undecided"]);
 }
 
 #[test]

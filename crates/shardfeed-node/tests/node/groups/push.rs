@@ -135,12 +135,15 @@ fn excluded_member_and_revoked_device_get_no_push() {
     );
     subscribe_device(&mut fixture, stolen, Some(ORIGIN));
     fixture.wait_for_value(1, |fixture| count_covered_chats(fixture, stolen));
+    let user_id = fixture.get_user_id(phone);
     for node in [phone, stolen] {
         fixture.network.stop_node(node);
     }
     fixture.send_message(writer, "before");
     assert_eq!(count_pushes(&mut fixture), 2);
-    fixture.call_with_user(FOUNDER, App::exclude_member, phone);
+    fixture.call(FOUNDER, |app, group_id| {
+        app.exclude_member(group_id, user_id)
+    });
     fixture.call(FOUNDER, |app, _| app.revoke_device(stolen_id));
     fixture.network.run_for(DELIVERY_TIMEOUT);
     fixture.send_message(writer, "after");
