@@ -73,6 +73,22 @@ covers their links to each other, which the lab shapes separately. Three seeds e
 In one traced run, the sibling relay moved its head 32 times, probably to phones that their LAN had served before the sibling had the same entries. Fetches then stayed open for up to 20 s,
 and their chunks arrived after the LAN's copy. In another, a relay sent live entries in order to ports that it had confirmed before the distant relay's backlog arrived. Each counted as a loss, and a second loss starts circuits.
 
+## The flood
+
+One run of `valley-flood-300`, with `run.duration_s=1000`, on a build close to 978e20b8. The host was saturated for 858 of its 1,060 s, and its disk was full for some seconds, which closed the links of 13 devices.
+At the end, 40 of the 240 long backlogs were unfinished, and 25,000 of over 10 million entries were missing. With deltas, half were missing after 25 minutes.
+
+| | p50 | p99 |
+|---|--:|--:|
+| Long backlogs, with the unfinished ones at the end of the run; the joint bound is 494 s | 828 s | 1,038 s |
+| Their direct chats | 11 s | 473 s |
+| Their chats' newest entries | 670 s | 1,031 s |
+| Short backlogs | 229 s | 473 s |
+| Live entries during a catch-up | 1.2 s | 876 s |
+
+The relays sent 452 MB for a bound of 231 MB with signatures, and their uplinks were 90% busy. Live entries and gap chunks took 56 MB, and LANs of about 90 phones fetched 1.9 copies.
+Half of the bytes were pulls, which have neither parts nor a newest entry first. That probably explains the late newest entries.
+
 ## The open chat
 
 Listing a group's messages marks it as open, so no client needs another call. Its parts need no room in the claim window, and other groups continue one part at a time.
