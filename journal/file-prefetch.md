@@ -23,8 +23,8 @@ otherwise it would draw the blocks through that neighbour's uplink. One grant in
 
 - **An opened file with credit of the first class waited 46.9 s** on the simulated network, because a relay grants nothing while the backlog that it accepted before metering is still queued.
   Its first 512 KiB now need no credit, and it takes 1.4 s. Prefetches got 0.1% of that uplink.
-- **Without metering, prefetches took 85% of an uplink with an upload limit.** A turn for an offer wrote a whole record, and so carried blocks at the weight of urgent messages. Such a turn no longer
-  carries them; that change was not measured alone.
+- **Without metering, prefetches took 85% of an uplink with an upload limit.** The probable cause is that a turn for an offer writes a whole record, and so carries blocks at the weight of
+  urgent messages. Leaving them out of such turns failed `every_priority_keeps_a_share_under_an_interactive_flood` and was reverted, so this is still open. The last two rows below, and the runs of `valley-300-real`, had that change.
 
 ## Uploads
 
@@ -46,4 +46,4 @@ The last row assumed that queries filled the inbound direction. That came from a
 Text takes 1.39 times as long as without files, against a target of 1.1. Until it had finished, the relays sent 3.6 MB of files, 28.7 MB of text without files, and 33.8 MB with them.
 The extra repeats, pulls and circuits were not traced. In this scenario an opened file is only on its author's phone, and the time includes up to 15 s in which the reader or the author had no relay yet. The rest of that wait was not traced either.
 
-In `valley-300-real` with `files.share=0.15`, where keepers have most files, each LAN took 1.05 copies, text took 83.0 s, and an opened file 8.9 s at the median and 15.4 s at most, which can include the same wait for the relay. The run without files met a full disk and is void.
+In `valley-300-real` with `files.share=0.15`, where keepers have most files, each LAN took 1.05 copies, text took 83.0 s, and an opened file 8.9 s at the median and 15.4 s at most, which can include the same wait for the relay. Without files, text took 63.3 s, so the ratio is 1.31; files had 7.4 MB of the uplinks until then.

@@ -525,8 +525,7 @@ impl EgressScheduler {
         }
         let interactive_bytes = link.get_queued_bytes(Priority::Interactive);
         let start = link.window.get_sent_bytes();
-        // File blocks must not use the share of a more urgent message.
-        link.write_record(now, Some(priority.max(Priority::CatchUp)), output)?;
+        link.write_record(now, Some(Priority::File), output)?;
         let interactive_bytes = interactive_bytes - link.get_queued_bytes(Priority::Interactive);
         scheduled
             .transfers
