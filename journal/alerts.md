@@ -21,4 +21,17 @@ A row holds references and no text, so a deletion has nothing more to erase.
 - `mentions` is an array of user ids beside the text, so a renaming changes nothing and the node parses no text.
 - There is no kind for urgent notices, because the product has none.
 
+## Cost
+
+A device caught up 6,000 messages in 10 groups over loopback, three times with a waiting client and three times without, alternately. It was a debug build on a busy machine, so the table has the process's CPU time.
+
+| Client | During the catch-up | In the next 6 s | Alerts |
+|---|--:|--:|---|
+| None | 0.08 to 0.10 s | 0.03 s | |
+| Waiting | 0.08 to 0.09 s | 0.14 to 0.17 s | One per chat, the last 0.63 to 0.67 s after the catch-up |
+
+A relay with many push subscribers was not measured.
+
+## Desktop
+
 The desktop command uses `notify-rust` with its pure Rust D-Bus client. It is a client of the API and not a part of the daemon, which may run without a desktop session.

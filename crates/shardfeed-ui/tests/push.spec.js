@@ -1,7 +1,12 @@
+import { execFileSync } from "node:child_process";
+import { generateKeyPairSync } from "node:crypto";
+import { once } from "node:events";
+import { readFileSync } from "node:fs";
+import { createServer } from "node:https";
 import { join } from "node:path";
 import { firefox } from "@playwright/test";
 import { BROWSERS } from "../playwright.config.js";
-import { callPageApi } from "./browser-device.js";
+import { callPageApi, reservePort } from "./browser-device.js";
 import { clickButton, expect, test } from "./fixtures.js";
 import { MockPushService } from "./push-service.js";
 
@@ -73,14 +78,81 @@ test("a push shows a notification while no page of the app is open", async ({ cl
     await page.goto(`${url}/app/js/ui.js`);
     await expect.poll(() => listNotifications(page)).toEqual(["Shardfeed: 新消息 · New message"]);
 
+    // The opened app fetches the message, and replaces the push by the chat's alert.
+    await page.addInitScript("document.hasFocus = () => false");
     await page.goto(`${url}/#/alerts`);
+    await expect.poll(() => listNotifications(page)).toEqual(["Tea: Lan: The bridge is open"]);
+    await callApi("DELETE", `/v1/unread/${group_id}`);
+    await expect.poll(() => listNotifications(page)).toEqual([]);
     await clickButton(page, "Turn off push");
     await expect.poll(() => service.keys.size).toBe(0);
-    await expect
-      .poll(() => listNotifications(page))
-      .not.toContain("Shardfeed: 新消息 · New message");
   } finally {
     await context.close();
     service.stop();
   }
+});
+
+/**
+ * Starts an HTTPS server with a new self-signed certificate, and counts its requests and failed handshakes.
+ * @param {string} pathPrefix Of the certificate's and the key's file.
+ */
+async function startTlsService(pathPrefix) {
+  const [certificatePath, keyPath] = [`${pathPrefix}.crt`, `${pathPrefix}.key`];
+  const options =
+    "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=push " +
+    "-addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE";
+  execFileSync("openssl", [...options.split(" "), "-out", certificatePath, "-keyout", keyPath], {
+    stdio: "pipe",
+  });
+  const counts = { requestCount: 0, failureCount: 0 };
+  const files = { cert: readFileSync(certificatePath), key: readFileSync(keyPath) };
+  const server = createServer(files, (_, response) => {
+    counts.requestCount += 1;
+    response.writeHead(201, { connection: "close" }).end();
+  }).on("tlsClientError", () => {
+    counts.failureCount += 1;
+  });
+  const port = await reservePort();
+  await once(server.unref().listen(port, "127.0.0.1"), "listening");
+  return { origin: `https://127.0.0.1:${port}`, certificatePath, counts };
+}
+
+/** @param {string} origin */
+function createSubscription(origin) {
+  const { privateKey } = generateKeyPairSync("ec", { namedCurve: "P-256" });
+  const { d, x = "", y = "" } = privateKey.export({ format: "jwk" });
+  const point = Buffer.concat([
+    Buffer.of(4),
+    ...[x, y].map((part) => Buffer.from(part, "base64url")),
+  ]);
+  return { endpoint: `${origin}/device`, private_key: d, public_key: point.toString("base64url") };
+}
+
+test("a relay posts by HTTPS only to a service whose certificate the system trusts", async ({
+  cluster,
+}) => {
+  const services = await Promise.all(
+    ["trusted", "untrusted"].map((name) => startTlsService(join(cluster.directory, name))),
+  );
+  const [trusted, untrusted] = services;
+  const environment = process.env;
+  process.env = { ...environment, SSL_CERT_FILE: trusted.certificatePath };
+  const relay = await cluster
+    .startNode("--relay", ...services.map(({ origin }) => `--push-origin=${origin}`))
+    .finally(() => {
+      process.env = environment;
+    });
+  const lanNode = await cluster.startMember("Lan", relay);
+  const readers = [await cluster.startMember("Mei", relay), await cluster.startMember("Bo", relay)];
+  const group_id = await lanNode.createGroup("Tea", ...readers);
+  await lanNode.callApi("POST", `/v1/groups/${group_id}/mirrors`, { user_id: relay.userId });
+  for (const [index, reader] of readers.entries()) {
+    await reader.callApi("PUT", "/v1/alerts/push", createSubscription(services[index].origin));
+    await expect
+      .poll(() => reader.callApi("GET", "/v1/alerts/push"))
+      .toMatchObject({ covered_chat_count: 1 });
+  }
+  await lanNode.publishTexts({ group_id }, ["Rain"]);
+  await expect.poll(() => trusted.counts).toEqual({ requestCount: 1, failureCount: 0 });
+  await expect.poll(() => untrusted.counts).toEqual({ requestCount: 0, failureCount: 1 });
 });
