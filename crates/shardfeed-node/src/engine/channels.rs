@@ -171,6 +171,14 @@ impl Engine {
         }
         for action in actions {
             match action {
+                Action::Subscribe { subscription, .. }
+                    if self.app.is_neighbour_topic(&subscription.topic) =>
+                {
+                    if self.channels.subscribed.contains_key(&subscription.topic) {
+                        self.unsubscribe(subscription.topic, false);
+                    }
+                    self.replicator.subscribe_with_neighbours(now, subscription);
+                }
                 Action::Subscribe { subscription, key } => self.subscribe(subscription, key),
                 Action::Unsubscribe(topic) => {
                     self.unsubscribe(topic, false);

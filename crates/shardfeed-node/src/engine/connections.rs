@@ -314,7 +314,7 @@ impl Engine {
         self.files.handle_link_up(link, &peer);
         self.app.has_reached_peer = true;
         if peer.kind == LinkKind::Uplink {
-            self.app.handle_relay_connected();
+            self.app.handle_relay_connected(link);
         }
         self.replicator
             .open_link_session(now, &mut self.app.store, link, &peer);
@@ -473,6 +473,7 @@ impl Engine {
             self.connections.by_key.remove(&(key, link));
             self.files.handle_link_down(link);
             self.app.handle_link_down(link);
+            self.app.stop_invitation_uploads(link);
             self.outputs.push_back(Output::Event(Event::Peers));
         }
         let was_failover = key.is_some()

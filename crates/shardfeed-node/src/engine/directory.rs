@@ -64,6 +64,9 @@ impl Engine {
                 result => log_failure("query entries", result.map(drop)),
             }
         }
+        for (link, message) in self.app.take_invitation_uploads() {
+            self.send_directory_message(link, &message);
+        }
         if !self.app.has_inbox_message_batch() {
             return;
         }
@@ -112,6 +115,7 @@ impl Engine {
             // A failed commit would close every link. Senders repeat inbox messages until they get a receipt.
             Ok(
                 DirectoryMessage::InboxMessages(_)
+                | DirectoryMessage::Envelopes(..)
                 | DirectoryMessage::Receipts(_)
                 | DirectoryMessage::Deletions(_)
                 | DirectoryMessage::KeyringPrefixes(_),
@@ -147,6 +151,18 @@ impl Engine {
                     "record receipts of notices",
                     self.app.accept_receipts(&receipts),
                 );
+            }
+            Ok(DirectoryMessage::Envelopes(number, envelopes)) if self.app.config.is_relay => {
+                match self.app.store_offered_envelopes(link, &envelopes) {
+                    Ok(held_flags) => {
+                        let answer = DirectoryMessage::HeldEnvelopes(number, held_flags);
+                        self.send_directory_message(link, &answer)
+                    }
+                    Err(error) => tracing::warn!(%error, "cannot store invitations"),
+                }
+            }
+            Ok(DirectoryMessage::HeldEnvelopes(number, held_flags)) if self.is_uplink(link) => {
+                self.app.accept_upload_answer(link, number, &held_flags)
             }
             Ok(DirectoryMessage::DeletionQuery(query)) if self.app.config.is_relay => {
                 let answer = self.app.answer_deletion_query(&query);

@@ -104,6 +104,25 @@ impl Store {
         recipient: &UserId,
         sealed: &[u8],
     ) -> Result<LogId, StoreError> {
+        self.insert_charged_envelope(recipient, sealed, Origin::Local)
+    }
+
+    /// Like [`Self::insert_envelope`], but a relay counts the envelope toward a flood from `link`.
+    pub fn insert_uploaded_envelope(
+        &mut self,
+        recipient: &UserId,
+        sealed: &[u8],
+        link: u64,
+    ) -> Result<LogId, StoreError> {
+        self.insert_charged_envelope(recipient, sealed, Origin::Link(link))
+    }
+
+    fn insert_charged_envelope(
+        &mut self,
+        recipient: &UserId,
+        sealed: &[u8],
+        charged_origin: Origin,
+    ) -> Result<LogId, StoreError> {
         if sealed.len() > MAX_ENVELOPE_BYTES {
             return Err(StoreError::EnvelopeTooLarge(sealed.len()));
         }
@@ -120,7 +139,7 @@ impl Store {
                 priority: self.get_max_priority(recipient)?.min(stored_priority + 1),
                 sealed: sealed.to_vec(),
             };
-            self.merge_envelope(recipient, &envelope, Origin::Local)?;
+            self.merge_charged_envelope(recipient, &envelope, Origin::Local, charged_origin)?;
         }
         Ok(envelope_id)
     }
@@ -237,13 +256,23 @@ impl Store {
         envelope: &Envelope,
         origin: Origin,
     ) -> Result<Insertion, StoreError> {
-        let insertion = self.store_envelope(recipient, envelope, origin, origin)?;
+        self.merge_charged_envelope(recipient, envelope, origin, origin)
+    }
+
+    fn merge_charged_envelope(
+        &mut self,
+        recipient: &UserId,
+        envelope: &Envelope,
+        origin: Origin,
+        charged_origin: Origin,
+    ) -> Result<Insertion, StoreError> {
+        let insertion = self.store_envelope(recipient, envelope, origin, charged_origin)?;
         let head = build_envelope_head(recipient, envelope);
         if insertion == Insertion::Stored
             && EnvelopeClass::from_head(&head) == EnvelopeClass::Invitation
         {
             self.register_early_invitation(recipient, &head.log_id)?;
-            self.restore_early_invitations(recipient, origin)?;
+            self.restore_early_invitations(recipient, charged_origin)?;
         }
         Ok(insertion)
     }

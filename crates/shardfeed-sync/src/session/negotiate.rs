@@ -290,6 +290,7 @@ impl Session {
             missing.extend(
                 node.topics
                     .range(..FIRST_PRIVATE_TOPIC)
+                    .filter(|(_, local)| local.includes_relays)
                     .map(|(_, local)| SlotProposal::Named(local.subscription.clone())),
             );
         }
@@ -399,9 +400,9 @@ impl Session {
     ) -> Result<Option<Binding>> {
         if let SlotProposal::Named(subscription) = &slot.proposal {
             let is_subscribed = || {
-                node.topics
-                    .get(&subscription.topic)
-                    .is_some_and(|local| local.subscription == *subscription)
+                node.topics.get(&subscription.topic).is_some_and(|local| {
+                    local.includes_relays && local.subscription == *subscription
+                })
             };
             let is_current = self.kind == SessionKind::Downlink || is_subscribed();
             return Ok(is_current.then(|| Binding::Topic(subscription.clone())));

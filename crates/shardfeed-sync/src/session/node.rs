@@ -25,6 +25,8 @@ use crate::BytesByCause;
 pub(super) struct LocalTopic {
     pub(super) subscription: Arc<Subscription>,
     pub(super) key: Option<Secret>,
+    /// Whether a device proposes it to its relays too.
+    pub(super) includes_relays: bool,
 }
 
 /// Identifies a service inside this node. It is never sent.

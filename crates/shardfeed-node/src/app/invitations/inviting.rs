@@ -13,6 +13,7 @@ use shardfeed_core::{DeviceId, GroupId, Hash, LogId, UserId};
 use crate::Result;
 use crate::app::App;
 use crate::app::membership::{GroupState, MembershipHistory};
+use crate::app::social::InboxInterest;
 
 shardfeed_store::define_tables! {
     const PENDING_INVITATIONS: Table<(UserId, GroupId), PendingInvitation> = ("group offers/v1", Copied, User);
@@ -207,7 +208,29 @@ impl App {
             .invite_url_watches
             .list_issuers()
             .contains(&user_id);
-        self.set_inbox_interest(user_id, has_pending_invitation || is_watched);
+        let interest = (is_watched.then_some(InboxInterest::Read))
+            .or(has_pending_invitation.then_some(InboxInterest::Write));
+        self.set_inbox_interest(user_id, interest);
+    }
+
+    /// Lists the invitee and the id of each envelope of the pending invitations.
+    pub(in crate::app) fn list_pending_envelope_ids(&self) -> Vec<(UserId, LogId)> {
+        let pending_invitations = self.groups.pending_invitations.iter();
+        Vec::from_iter(pending_invitations.flat_map(|((user_id, _), pending)| {
+            (pending.envelopes.iter()).map(|(envelope_id, _)| (*user_id, *envelope_id))
+        }))
+    }
+
+    /// Returns the bytes of the envelope `envelope_id`, if its invitation to `user_id` is pending.
+    pub(in crate::app) fn find_pending_envelope(
+        &self,
+        user_id: UserId,
+        envelope_id: LogId,
+    ) -> Option<&[u8]> {
+        let range = (user_id, GroupId([0; 32]))..=(user_id, GroupId([u8::MAX; 32]));
+        (self.groups.pending_invitations.range(range))
+            .flat_map(|(_, pending_invitation)| &pending_invitation.envelopes)
+            .find_map(|(id, sealed)| (*id == envelope_id).then_some(&sealed[..]))
     }
 
     /// Seals each pending invitation for `user_id` to those of the user's known live devices that lack it.
@@ -308,9 +331,10 @@ impl App {
         };
         let sealed = envelope.seal(&user_id, recipient_keys.into_iter(), &mut self.rng);
         if sealed.len() <= MAX_ENVELOPE_BYTES {
-            pending_invitation
-                .envelopes
-                .push((self.store.insert_envelope(&user_id, &sealed)?, sealed));
+            let envelope_id = self.store.insert_envelope(&user_id, &sealed)?;
+            pending_invitation.envelopes.push((envelope_id, sealed));
+            self.upload_invitation(user_id, envelope_id);
+            self.restart_repetition_timer();
         } else {
             tracing::warn!(%user_id, "the invitation is too large for an inbox");
         }

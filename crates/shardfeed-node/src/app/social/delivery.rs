@@ -2,6 +2,7 @@
 
 use shardfeed_core::batch::MAX_ENVELOPE_BYTES;
 use shardfeed_core::{Hash, Topic, UserId};
+use shardfeed_sync::LinkId;
 
 use super::inbox_message::{InboxMessage, compute_receipt};
 use super::outbox::MAX_BATCH_COUNT;
@@ -36,8 +37,9 @@ impl App {
         Ok(())
     }
 
-    /// A link to a relay that the user chose came up.
-    pub(crate) fn handle_relay_connected(&mut self) {
+    /// `link` to a relay that the user chose came up.
+    pub(crate) fn handle_relay_connected(&mut self, link: LinkId) {
+        self.start_invitation_uploads(link);
         self.push_action(crate::app::Action::SendKeyringQueries);
         self.social.outbox.handle_relay_connected(self.now);
         (self.social.repetition_timer).handle_relay_connected(self.now);
@@ -48,9 +50,9 @@ impl App {
     }
 
     /// Whether an inbox message is neither confirmed by a relay nor in the local copy of its
-    /// recipient's inbox.
+    /// recipient's inbox, or a relay has yet to confirm an invitation.
     pub(crate) fn has_unconfirmed_inbox_messages(&self) -> bool {
-        self.social.outbox.awaits_receipt()
+        self.social.outbox.awaits_receipt() || self.social.uploads.awaits_answer()
     }
 
     /// Whether the delivery of an invitation or an inbox message needs a sync of `topic`: of the
@@ -131,6 +133,10 @@ impl App {
             return Ok(());
         };
         self.repeat_unanswered_envelopes()?;
+        // A new link has had its check.
+        if !delay.is_zero() {
+            self.check_invitation_uploads();
+        }
         // Old inbox messages must not compete with a catch-up.
         if !delay.is_zero() && !self.is_relay_congested {
             for confirmed in ConfirmedInboxMessage::list(&self.store)? {

@@ -73,6 +73,10 @@ pub(crate) enum DirectoryMessage {
     KeyringQuery(KeyringQuery),
     KeyringPrefixes(KeyringPrefixes),
     EntryQuery(Vec<super::positions::EntryPosition>),
+    /// The message's number on its link, and envelopes of pending invitations.
+    Envelopes(u32, Vec<super::uploads::OfferedEnvelope>),
+    /// That number, and for each of the envelopes whether the relay holds it now.
+    HeldEnvelopes(u32, Vec<bool>),
 }
 
 struct IndexedProfile {

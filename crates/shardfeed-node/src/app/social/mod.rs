@@ -20,8 +20,9 @@ mod own_posts;
 mod positions;
 pub(crate) mod repetitions;
 mod threads;
+mod uploads;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use shardfeed_core::crypto::DecryptionKey;
 use shardfeed_core::replica::{HeadChange, TopicChange};
@@ -41,6 +42,15 @@ use super::feed::{Content, LIKES_PURPOSE, POSTS_PURPOSE, PROFILE_PURPOSE};
 use super::{Action, Timer};
 use crate::{App, Event, Result};
 
+/// Why another module needs a user's inbox.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum InboxInterest {
+    /// To keep the envelopes of pending invitations in it.
+    Write,
+    /// To read the requests to join in it.
+    Read,
+}
+
 /// The social module's state in memory.
 #[derive(Default)]
 pub(crate) struct Social {
@@ -53,8 +63,9 @@ pub(crate) struct Social {
     own_posts: own_posts::OwnPosts,
     repetition_timer: repetitions::RepetitionTimer,
     threads: threads::OpenThreads,
+    uploads: uploads::InvitationUploads,
     /// The users whose inbox another module needs.
-    inbox_interests: BTreeSet<UserId>,
+    inbox_interests: BTreeMap<UserId, InboxInterest>,
     /// The followed users who were told of this device's restore since its start.
     notified_authors: BTreeSet<UserId>,
 }
@@ -142,6 +153,9 @@ impl App {
 
     /// Ends the subscriptions that expired or exceed a limit, and starts those that are due.
     pub(super) fn enforce_social_limits(&mut self) -> Result<()> {
+        if self.social.uploads.handle_timeout(self.now) {
+            self.update_invitee_inboxes();
+        }
         self.repeat_due_envelopes()?;
         let changes = self
             .social
@@ -178,6 +192,7 @@ impl App {
             outbox,
             repetition_timer,
             threads,
+            uploads,
             ..
         } = &self.social;
         let deadlines = [
@@ -186,20 +201,38 @@ impl App {
             outbox.poll_timeout(),
             repetition_timer.poll_timeout(),
             threads.poll_timeout(),
+            uploads.poll_timeout(),
         ];
         if let Some(deadline) = deadlines.into_iter().flatten().min() {
             self.set_timer(Timer::Social, deadline.max(self.now) - self.now);
         }
     }
 
-    /// Sets whether the inbox of `user_id` is replicated for an invitation.
-    pub(crate) fn set_inbox_interest(&mut self, user_id: UserId, is_interested: bool) {
-        if is_interested {
-            self.social.inbox_interests.insert(user_id);
-        } else {
-            self.social.inbox_interests.remove(&user_id);
-        }
+    /// Sets why the inbox of `user_id` is needed for an invitation.
+    pub(crate) fn set_inbox_interest(&mut self, user_id: UserId, interest: Option<InboxInterest>) {
+        match interest {
+            Some(interest) => self.social.inbox_interests.insert(user_id, interest),
+            None => self.social.inbox_interests.remove(&user_id),
+        };
         self.update_inbox_subscription(user_id);
+    }
+
+    fn update_invitee_inboxes(&mut self) {
+        for user_id in Vec::from_iter(self.social.inbox_interests.keys().copied()) {
+            self.update_inbox_subscription(user_id);
+        }
+    }
+
+    /// Whether the subscribed `topic` is replicated only with neighbouring devices, because it is an inbox
+    /// that this device only writes to, and the relays get its envelopes as uploads.
+    pub(crate) fn is_neighbour_topic(&self, topic: &Topic) -> bool {
+        let social = &self.social;
+        matches!(topic, Topic::Inbox(user_id)
+            if social.inbox_interests.get(user_id) == Some(&InboxInterest::Write)
+                && *user_id != self.get_user_id()
+                && social.uploads.covers_recipient(*user_id)
+                && !social.outbox.replicates_inbox(user_id)
+                && !social.threads.contains_author(user_id))
     }
 
     fn update_inbox_subscription(&mut self, user_id: UserId) {
@@ -207,7 +240,7 @@ impl App {
             return;
         }
         let topic = Topic::Inbox(user_id);
-        let is_needed = self.social.inbox_interests.contains(&user_id)
+        let is_needed = self.social.inbox_interests.contains_key(&user_id)
             || self.social.outbox.replicates_inbox(&user_id)
             || self.social.threads.contains_author(&user_id);
         self.push_action(if is_needed {

@@ -8,6 +8,7 @@ use shardfeed_core::replica::{Origin, Replica};
 use rand::SeedableRng;
 use shardfeed_core::{GroupId, SeededRng};
 use shardfeed_node::app::groups::{NewGroup, RefusalReason};
+use shardfeed_sync::link::Protocol;
 
 use super::*;
 
@@ -239,5 +240,76 @@ fn invitation_that_many_floods_evicted_arrives_after_its_sender_reconnects() {
         village.network.connect(node, village.relay);
     }
     village.settle();
+    village.call(invitee, |app| app.get_group(group_id));
+}
+
+#[test]
+fn invitation_that_a_flood_evicted_arrives_while_its_sender_stays_connected() {
+    let mut village = Village::new();
+    let [invitee, admin] = ["Mei", "Lan"].map(|name| village.add_user(name));
+    let invitee_id = village.get_user_id(invitee);
+    village.settle();
+    village.network.disconnect(invitee, village.relay);
+    evict_envelopes(&mut village, invitee_id, 0);
+    let group_id = create_group(&mut village, admin);
+    village.call(admin, |app| app.invite_member(group_id, invitee_id));
+    village.network.run_for(Duration::from_secs(5));
+    evict_envelopes(&mut village, invitee_id, 1);
+    village.network.connect(invitee, village.relay);
+    village.network.run_for(Duration::from_secs(40));
+    village.call(invitee, |app| app.get_group(group_id));
+}
+
+#[test]
+fn inviter_downloads_no_envelopes_of_other_inviters() {
+    let mut village = Village::new();
+    let invitee = village.add_user("Mei");
+    let invitee_id = village.get_user_id(invitee);
+    let inviters = [(); 24].map(|()| village.add_user("Lan"));
+    let group_ids = inviters.map(|inviter| create_group(&mut village, inviter));
+    village.settle();
+    village.network.disconnect(invitee, village.relay);
+    let count_bytes = |village: &Village| {
+        let traffic = inviters.map(|inviter| village.network.get_engine(inviter).get_traffic());
+        (traffic.iter().map(|traffic| traffic.bytes_received)).sum::<u64>()
+    };
+    let initial_bytes = count_bytes(&village);
+    for (inviter, group_id) in inviters.into_iter().zip(group_ids) {
+        village.call(inviter, |app| app.invite_member(group_id, invitee_id));
+    }
+    village.settle();
+    // An envelope has over 1,024 bytes.
+    let mean_bytes = (count_bytes(&village) - initial_bytes) / inviters.len() as u64;
+    assert!(mean_bytes < 4_000, "an inviter received {mean_bytes} bytes");
+    for inviter in inviters {
+        village.network.stop_node(inviter);
+    }
+    village.network.connect(invitee, village.relay);
+    village.settle();
+    for group_id in group_ids {
+        village.call(invitee, |app| app.get_group(group_id));
+    }
+}
+
+#[test]
+fn invitation_reaches_a_neighbour_although_the_relay_forwards_nothing() {
+    let mut village = Village::new();
+    let admin = village.add_user("Lan");
+    let invitee = village.network.add_device();
+    let invitee_id = village.get_user_id(invitee);
+    let group_id = create_group(&mut village, admin);
+    village.settle();
+    village
+        .network
+        .call_engine(village.relay, |engine| {
+            engine.set_message_filter(Some(Box::new(|protocol, message| {
+                Vec::from_iter((protocol == Protocol::Directory).then_some(message))
+            })));
+            Ok(())
+        })
+        .unwrap();
+    village.network.connect(invitee, admin);
+    village.call(admin, |app| app.invite_member(group_id, invitee_id));
+    village.network.run_for(Duration::from_secs(5));
     village.call(invitee, |app| app.get_group(group_id));
 }

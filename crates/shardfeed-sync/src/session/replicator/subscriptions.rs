@@ -18,11 +18,26 @@ impl Replicator {
     /// shared only with neighbours that prove possession of `key`; transfers under a replaced key
     /// stop at once.
     pub fn subscribe(&mut self, now: Instant, subscription: Subscription, key: Option<Secret>) {
-        let topic = subscription.topic;
         let local = LocalTopic {
             subscription: Arc::new(subscription),
             key,
+            includes_relays: true,
         };
+        self.insert_topic(now, local);
+    }
+
+    /// Like [`Self::subscribe`] for a public topic, but on no link to this device's relays.
+    pub fn subscribe_with_neighbours(&mut self, now: Instant, subscription: Subscription) {
+        let local = LocalTopic {
+            subscription: Arc::new(subscription),
+            key: None,
+            includes_relays: false,
+        };
+        self.insert_topic(now, local);
+    }
+
+    fn insert_topic(&mut self, now: Instant, local: LocalTopic) {
+        let topic = local.subscription.topic;
         if self.node.topics.get(&topic) == Some(&local) {
             return;
         }
@@ -60,6 +75,7 @@ impl Replicator {
         if let Some(LocalTopic {
             subscription,
             key: Some(key),
+            ..
         }) = self.node.topics.remove(topic)
         {
             self.remove_key(&key, &Binding::Topic(subscription));
