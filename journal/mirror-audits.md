@@ -74,4 +74,4 @@ other devices therefore repeat the invitation of each stand-in. Every inviter su
 
 The second guess was that admins' prompt audits set this off. Now only the device that added a mirror asks it ahead of a catch-up. That run took 62.6 s instead of 68.8 s, but still had 10.3 MB of pushes.
 
-Two things remain open: the lab should give stand-ins a log, and the bytes for many pending invitations of one user grow with the square of their number.
+The bytes for many pending invitations of one user grew with the square of their number, until [inviters stopped replicating the inbox](invitation-uploads.md).
