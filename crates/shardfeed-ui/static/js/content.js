@@ -101,7 +101,11 @@ export function summarizeEntry(entry) {
  * @param {Entry} entry
  */
 export function describeContent(entry) {
-  const files = readAttachments(entry).map((file) => `${formatKind(file)} ${file.name}`);
+  const attachments = readAttachments(entry);
+  const previews = findPreviews(attachments);
+  const files = attachments
+    .filter((file) => !previews.includes(file))
+    .map((file) => `${formatKind(file)} ${file.name}`);
   const lines = [readString(entry.content.text), ...files].filter(Boolean);
   return lines.join("\n") || JSON.stringify(entry.content).slice(0, 200);
 }
@@ -130,15 +134,14 @@ export function isPicture(attachment) {
 }
 
 /**
- * Returns the small version of the picture at `index`. It follows the picture or its original.
+ * Returns, by index, the small version of each picture. It follows the picture or its original.
  * @param {Attachment[]} attachments
- * @param {number} index
  */
-export function findPreview(attachments, index) {
-  const next = attachments[index + (attachments[index + 1]?.is_original ? 2 : 1)];
-  return isPicture(attachments[index]) && next?.is_preview && hasPictureType(next)
-    ? next
-    : undefined;
+export function findPreviews(attachments) {
+  return attachments.map((attachment, index) => {
+    const next = attachments[index + (attachments[index + 1]?.is_original ? 2 : 1)];
+    return isPicture(attachment) && next?.is_preview && hasPictureType(next) ? next : undefined;
+  });
 }
 
 /** @param {Attachment} attachment */

@@ -5,7 +5,7 @@
 
 import { downloadFile } from "../api.js";
 import {
-  findPreview,
+  findPreviews,
   getFilePath,
   isAudio,
   isPicture,
@@ -101,7 +101,7 @@ function useDownload(path) {
 /** @param {Entry} entry */
 export function renderAttachments(entry) {
   const attachments = readAttachments(entry);
-  const previews = attachments.map((_, index) => findPreview(attachments, index));
+  const previews = findPreviews(attachments);
   return attachments.map((attachment, index) => {
     if (previews.includes(attachment)) return null;
     const props = { attachment, path: getFilePath(entry, attachment) };
