@@ -8,6 +8,7 @@
 
 mod files;
 mod own;
+mod replies;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -23,6 +24,7 @@ use shardfeed_core::Instant;
 use shardfeed_core::codec::{decode_value, encode_value};
 
 use self::own::{ClaimState, OwnClaim, OwnClaims};
+use self::replies::ReplyProgress;
 pub(super) use self::table::{ClaimSignal, Token};
 use self::table::{ClaimTable, MAX_CLAIM_COUNT, Port};
 pub(super) use self::tree::LanRoute;
@@ -66,6 +68,7 @@ pub(super) struct LanSharing {
     tree: LanTree,
     table: ClaimTable,
     own: OwnClaims,
+    replies: ReplyProgress,
     /// In order of expiry.
     rounds: LinkedHashMap<Token, Round>,
     /// The first generation of each channel whose holder this phone has not heard from, and when that
@@ -93,6 +96,7 @@ impl LanSharing {
             tree: LanTree::new(root_id),
             table: ClaimTable::default(),
             own: OwnClaims::default(),
+            replies: ReplyProgress::default(),
             rounds: LinkedHashMap::new(),
             generations: BTreeMap::new(),
             suspension_deadlines: BTreeMap::new(),
@@ -605,6 +609,10 @@ impl Router {
             return self.end_round(channel, false);
         };
         self.lan.advance_generation(self.now, channel, generation);
+        if let Some(claim) = self.lan.own.get_claim_mut(channel) {
+            let max_age = self.lan.config.compute_longest_timeout();
+            (self.lan.replies).record_reply(self.now, claim.started_at, max_age);
+        }
         self.push_claim_event(channel, ClaimEvent::Delivered(changes));
     }
 
@@ -615,7 +623,9 @@ impl Router {
             return;
         };
         let (token, started_at) = (claim.token, claim.started_at);
-        let mut deadline = started_at + config.compute_timeout(claim.byte_count);
+        let progress_at = self.lan.replies.get_progress_time(started_at);
+        let mut deadline = (progress_at + config.compute_timeout(claim.byte_count))
+            .min(started_at + config.compute_longest_timeout());
         if now >= deadline {
             tracing::debug!(channel = channel.0, ?token, state = ?claim.get_state(), "claim timed out");
             // One of the phones that wait takes over. A timeout counts as two rounds.

@@ -38,6 +38,11 @@ impl ClaimConfig {
         let byte_count = byte_count.min(self.max_timed_bytes) as u64;
         self.timeout + Duration::from_millis(byte_count * 1000 / self.min_bytes_per_second.max(1))
     }
+
+    /// Returns how long a phone waits for one holder at most, whatever the size and the LAN's queue.
+    pub(super) fn compute_longest_timeout(&self) -> Duration {
+        self.compute_timeout(self.max_timed_bytes)
+    }
 }
 
 impl Default for ClaimConfig {

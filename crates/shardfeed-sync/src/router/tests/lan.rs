@@ -444,3 +444,57 @@ fn held_claims_wait_for_the_lan_unless_they_are_urgent() {
     network.run_for(seconds(1));
     assert_eq!(list_answers(&network, phone), [true, true]);
 }
+
+/// Returns a chain in which phone 0 holds the claims of `group_count` groups, and phone 4 waits for all.
+fn create_queued_chain(group_count: GroupIndex) -> (Network, Vec<NodeIndex>) {
+    let (mut network, phones) = create_chain(1);
+    for index in [0, 4] {
+        for group in 0..group_count {
+            network.add_entries(phones[index], group, &[]);
+            request_sized_claim(&mut network, phones[index], group, Claimant::Offer, 100);
+        }
+        network.run_for(STEP);
+    }
+    assert_eq!(
+        list_answers(&network, phones[0]).len(),
+        group_count as usize
+    );
+    (network, phones)
+}
+
+#[test]
+fn a_reply_that_queues_behind_others_causes_no_second_fetch() {
+    let (mut network, phones) = create_queued_chain(12);
+    for group in 0..12 {
+        network.add_entries(phones[0], group, &[1]);
+        network.run_for(seconds(1));
+    }
+    network.run_for(seconds(30));
+    assert_eq!(list_answers(&network, phones[4]), [false; 0]);
+}
+
+#[test]
+fn a_holder_that_spaces_its_replies_delays_a_phone_by_the_longest_timeout() {
+    let (mut network, phones) = create_queued_chain(20);
+    for group in 0..13 {
+        network.add_entries(phones[0], group, &[1]);
+        network.run_for(seconds(2));
+    }
+    assert_eq!(list_answers(&network, phones[4]), [true; 7]);
+}
+
+#[test]
+fn replies_to_later_waits_do_not_postpone_a_timeout() {
+    let (mut network, phones) = create_waiting_chain(1, Claimant::Offer);
+    for group in 1..4 {
+        for index in [0, 4] {
+            network.add_entries(phones[index], group, &[]);
+            request_sized_claim(&mut network, phones[index], group, Claimant::Offer, 100);
+            network.run_for(STEP / 2);
+        }
+        network.add_entries(phones[0], group, &[1]);
+        network.run_for(STEP);
+    }
+    network.run_for(STEP);
+    assert_eq!(list_answers(&network, phones[4]), [true]);
+}
