@@ -98,5 +98,4 @@ The first four rows precede the router's labelled chunks.
 | | On | 5.36 | 11.9 | 3.62 | 8.2 s | 29.7 s |
 
 At natural lengths the bound fell by 40%, but the uplinks carried only 16 to 18% less, against a target of 30%. Small LANs received 29 to 31% less. The two LANs of about 110 devices
-received 2.3 to 2.5 times their bound with compression, and 1.3 to 1.7 times without. The cause was not traced. More backlogs are now under `max_unoffered_bytes`, and go to
-every device without a claim; but pulls did not shrink either, so second copies may simply fill the uplink while a large LAN on a saturated machine is slow to share.
+received 2.3 to 2.5 times their bound with compression, and 1.3 to 1.7 times without. The cause was [claims that timed out](second-copies.md) while their replies queued on the LAN.
