@@ -1,14 +1,17 @@
 //! Admits fills by the node's memory. Short of it, fewer channels are filled, and the others wait
 //! without a timeout until those have been delivered.
+//!
+//! That can take minutes, and a device with a short backlog needs all of its channels. The smaller the
+//! size limit of a fill, the more of the memory it may therefore use.
 
-use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
+use hashlink::LinkedHashSet;
 use shardfeed_core::Instant;
 
 use super::ChannelId;
 
-/// What is reserved for a fill before any has been measured.
+/// What is reserved for a fill without a limit before any has been measured.
 const INITIAL_FILL_BYTES: usize = 256 * 1024;
 /// The mean size follows about this many fills.
 const MEAN_FILL_COUNT: usize = 16;
@@ -18,65 +21,138 @@ const MAX_OPEN_COUNT: usize = 1024;
 const MIN_BUSY_COUNT: usize = 16;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// The size limit of a fill. Only its source knows the size, so a port tries the classes in this order.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum SizeClass {
+    Small,
+    Medium,
+    Unlimited,
+}
+
+impl SizeClass {
+    pub(super) fn get_next(self) -> Self {
+        match self {
+            Self::Small => Self::Medium,
+            Self::Medium | Self::Unlimited => Self::Unlimited,
+        }
+    }
+
+    pub(super) fn compute_max_bytes(self, max_held_bytes: usize) -> Option<u32> {
+        match self {
+            Self::Small => Some((max_held_bytes / 128).min(64 * 1024) as u32),
+            Self::Medium => Some((max_held_bytes / 16).min(512 * 1024) as u32),
+            Self::Unlimited => None,
+        }
+    }
+
+    /// Returns the memory up to which such fills are requested. The rest is for updates and urgent fills.
+    fn compute_threshold(self, max_held_bytes: usize) -> usize {
+        match self {
+            Self::Small => max_held_bytes / 8 * 7,
+            Self::Medium => max_held_bytes / 4 * 3,
+            Self::Unlimited => max_held_bytes / 2,
+        }
+    }
+}
+
+/// The fills that have been requested and have not ended.
+#[derive(Clone, Copy, Default)]
+pub(super) struct OpenFills {
+    pub(super) total_count: usize,
+    unlimited_count: usize,
+    /// The sum of the size limits of the others.
+    limited_bytes: usize,
+}
+
+impl OpenFills {
+    pub(super) fn add_fill(&mut self, max_bytes: Option<u32>) {
+        self.total_count += 1;
+        self.unlimited_count += usize::from(max_bytes.is_none());
+        self.limited_bytes += max_bytes.unwrap_or(0) as usize;
+    }
+}
+
 pub(super) struct FillBudget {
     /// The sealed data of all channels.
     pub(super) held_bytes: usize,
-    /// The fills that have been requested and have not ended.
-    pub(super) open_count: usize,
+    open_fills: OpenFills,
     /// When a queued channel last got its turn.
     pub(super) admitted_at: Instant,
     /// When a chunk of any fill last arrived.
     pub(super) received_at: Instant,
+    /// The mean of the fills without a limit.
     mean_fill_bytes: usize,
-    queue: VecDeque<ChannelId>,
-    queued_channels: BTreeSet<ChannelId>,
+    /// By [`SizeClass`].
+    queues: [LinkedHashSet<ChannelId>; 3],
 }
 
 impl Default for FillBudget {
     fn default() -> Self {
         Self {
             held_bytes: 0,
-            open_count: 0,
+            open_fills: OpenFills::default(),
             admitted_at: Instant::ZERO,
             received_at: Instant::ZERO,
             mean_fill_bytes: INITIAL_FILL_BYTES,
-            queue: VecDeque::new(),
-            queued_channels: BTreeSet::new(),
+            queues: Default::default(),
         }
     }
 }
 
 impl FillBudget {
-    /// Whether another fill may be requested. Half of `max_bytes` is left for updates and urgent fills.
-    pub(super) fn has_capacity(&self, max_bytes: usize) -> bool {
-        self.open_count < MAX_OPEN_COUNT
-            && self.held_bytes + self.open_count * self.mean_fill_bytes < max_bytes / 2
+    /// Replaces one channel's share of the open fills.
+    pub(super) fn replace_open_fills(&mut self, previous: OpenFills, current: OpenFills) {
+        let sum = &mut self.open_fills;
+        sum.total_count = sum.total_count - previous.total_count + current.total_count;
+        sum.unlimited_count =
+            sum.unlimited_count - previous.unlimited_count + current.unlimited_count;
+        sum.limited_bytes = sum.limited_bytes - previous.limited_bytes + current.limited_bytes;
+    }
+
+    /// Whether another fill of `class` may be requested.
+    pub(super) fn has_capacity(&self, class: SizeClass, max_held_bytes: usize) -> bool {
+        let open_fills = self.open_fills;
+        let expected_bytes = self.held_bytes
+            + open_fills.unlimited_count * self.mean_fill_bytes
+            + open_fills.limited_bytes
+            + class.compute_max_bytes(max_held_bytes).unwrap_or(0) as usize;
+        // While reservations take most of the memory, the wait for an unlimited fill is short.
+        (class == SizeClass::Unlimited || self.held_bytes >= max_held_bytes / 4)
+            && open_fills.total_count < MAX_OPEN_COUNT
+            && expected_bytes < class.compute_threshold(max_held_bytes)
     }
 
     pub(super) fn is_busy(&self, now: Instant) -> bool {
-        self.open_count >= MIN_BUSY_COUNT && now < self.received_at + IDLE_TIMEOUT
+        self.open_fills.total_count >= MIN_BUSY_COUNT && now < self.received_at + IDLE_TIMEOUT
     }
 
     /// Like [`Self::has_capacity`]. If not, `channel` is queued.
-    pub(super) fn admit_fill(&mut self, channel: ChannelId, max_bytes: usize) -> bool {
-        let has_capacity = self.has_capacity(max_bytes);
-        if !has_capacity && self.queued_channels.insert(channel) {
-            self.queue.push_back(channel);
+    pub(super) fn admit_fill(
+        &mut self,
+        channel: ChannelId,
+        class: SizeClass,
+        max_held_bytes: usize,
+    ) -> bool {
+        let has_capacity = self.has_capacity(class, max_held_bytes);
+        if !has_capacity {
+            // Unlike `insert`, this keeps the position of a queued channel.
+            self.queues[class as usize].replace(channel);
         }
         has_capacity
     }
 
-    /// Returns the first queued channel, if it may request a fill now.
+    /// Returns the first queued channel that may request a fill now.
     pub(super) fn poll_admitted_channel(
         &mut self,
         now: Instant,
-        max_bytes: usize,
+        max_held_bytes: usize,
     ) -> Option<ChannelId> {
-        let has_capacity = self.has_capacity(max_bytes);
-        let channel = self.queue.pop_front_if(|_| has_capacity)?;
-        self.queued_channels.remove(&channel);
+        let mut classes = [SizeClass::Unlimited, SizeClass::Small, SizeClass::Medium].into_iter();
+        let class = classes.find(|class| {
+            !self.queues[*class as usize].is_empty() && self.has_capacity(*class, max_held_bytes)
+        })?;
         self.admitted_at = now;
-        Some(channel)
+        self.queues[class as usize].pop_front()
     }
 
     pub(super) fn record_fill_size(&mut self, byte_count: usize) {

@@ -9,7 +9,7 @@ use super::channel::{
     PortId, Update,
 };
 use super::circuit::Circuits;
-use super::fill_budget::FillBudget;
+use super::fill_budget::{FillBudget, SizeClass};
 use super::fragments::{Fragment, Reassembler};
 use super::keys::ChannelKey;
 use super::meter::ForwardingMeter;
@@ -187,6 +187,7 @@ impl ChannelHost<'_> {
             ParentMessage::Fill(FillMessage::Request {
                 id,
                 format,
+                max_bytes,
                 summary,
                 ..
             }) => RouterEvent::FillRequested {
@@ -194,6 +195,7 @@ impl ChannelHost<'_> {
                 request: FillRequest {
                     id,
                     format,
+                    max_bytes,
                     summary: self.key?.open_batch(summary).unwrap_or_default(),
                 },
             },
@@ -283,11 +285,11 @@ impl Host for ChannelHost<'_> {
     }
 
     fn is_memory_short(&self) -> bool {
-        !self.fill_budget.has_capacity(self.config.max_held_bytes)
+        !(self.fill_budget).has_capacity(SizeClass::Unlimited, self.config.max_held_bytes)
     }
 
-    fn admit_fill(&mut self) -> bool {
-        (self.fill_budget).admit_fill(self.id, self.config.max_held_bytes)
+    fn admit_fill(&mut self, class: SizeClass) -> bool {
+        (self.fill_budget).admit_fill(self.id, class, self.config.max_held_bytes)
     }
 
     fn get_admission_time(&self) -> Instant {

@@ -20,6 +20,7 @@ use super::message::{
 use super::port::{Port, PortId, PortKind, PortSyncState};
 use super::repair::MAX_SMALL_PORT_COUNT;
 use super::{Channel, Declaration, Host};
+use crate::router::fill_budget::{OpenFills, SizeClass};
 use crate::router::limits::{MAX_FILL_BYTES, MAX_FILLS_PER_CHANNEL};
 use crate::router::outbox::Class;
 use crate::{LinkId, Priority};
@@ -40,6 +41,11 @@ const COMPACTION_GAIN_BYTES: usize = 64;
 
 /// A larger publication would repeat too much to ports with a newer base. They get fills of their own.
 const MAX_PUBLICATION_BYTES: usize = 16 * 1024;
+
+/// Circuits need no credit. A congested relay therefore repairs the ports of a channel without fills in
+/// this many groups, one per interval. Most get the change meanwhile, over their LAN or in another channel.
+const STAGGER_GROUP_COUNT: u32 = 6;
+const STAGGER_INTERVAL: Duration = Duration::from_secs(3);
 
 /// A port, or `None` for the parent.
 type Peer = Option<PortId>;
@@ -70,6 +76,10 @@ pub(super) struct Fill {
     base: Digest,
     format: BatchFormat,
     is_urgent: bool,
+    /// What this node has admitted it as.
+    size_class: SizeClass,
+    /// The limit of that class, or of the requester.
+    max_bytes: Option<u32>,
     requester: Option<Requester>,
     /// The only source of a publication.
     publisher: Option<PortId>,
@@ -155,6 +165,8 @@ pub(super) struct Fills {
     last_id: u8,
     /// The head's version at the last compaction.
     compacted_version: Version,
+    /// The bases of waiting ports whose fill has exceeded its limit, and the class to try next.
+    size_classes: Vec<(Digest, SizeClass)>,
 }
 
 impl Fills {
@@ -164,13 +176,21 @@ impl Fills {
     }
 
     /// A pinned relay delays its summary until it has memory itself, so counting that could deadlock.
-    pub(super) fn count_open_fills(&self) -> usize {
+    pub(super) fn count_open_fills(&self) -> OpenFills {
         let is_open = |fill: &&Fill| match fill.stage {
             Stage::Describing { is_backhaul, .. } => !is_backhaul,
             Stage::Complete | Stage::Failed(_) => false,
             Stage::Unassigned | Stage::Arriving(_) => true,
         };
-        self.fills.iter().filter(is_open).count()
+        let mut open_fills = OpenFills::default();
+        for fill in self.fills.iter().filter(is_open) {
+            // A requester may name any limit.
+            open_fills.add_fill(
+                fill.max_bytes
+                    .filter(|_| fill.size_class != SizeClass::Unlimited),
+            );
+        }
+        open_fills
     }
 
     pub(super) fn has_publication(&self) -> bool {
@@ -268,6 +288,8 @@ impl Fills {
             base: Digest::default(),
             format,
             is_urgent: false,
+            size_class: SizeClass::Unlimited,
+            max_bytes: None,
             requester: None,
             publisher: None,
             summary: Box::default(),
@@ -289,8 +311,35 @@ impl Fills {
         })
     }
 
+    /// Returns the class in which a fill for `port` may be requested now.
+    fn admit_fill(&self, port: &Port, host: &mut impl Host) -> Option<SizeClass> {
+        if self.fills.len() >= MAX_FILLS_PER_CHANNEL {
+            return None;
+        }
+        if port.is_urgent() || port.kind == PortKind::Backhaul {
+            return Some(SizeClass::Unlimited);
+        }
+        let next_class = (self.size_classes.iter())
+            .find(|(base, _)| *base == port.report.base)
+            .map_or(SizeClass::Small, |(_, class)| *class);
+        [SizeClass::Unlimited, next_class]
+            .into_iter()
+            .find(|class| host.admit_fill(*class))
+    }
+
     fn find_arriving(&self, source: Peer, id: u8) -> Option<usize> {
         (self.fills.iter()).position(|fill| (fill.stage, fill.id) == (Stage::Arriving(source), id))
+    }
+}
+
+impl Port {
+    /// Whether the delay has passed by which a congested relay staggers the repairs of a large channel.
+    fn has_waited_for_repair(&self, host: &mut impl Host) -> bool {
+        let delay = STAGGER_INTERVAL * (1 + (self.shuffle(0) >> 32) as u32 % STAGGER_GROUP_COUNT);
+        self.is_urgent()
+            || self.report.is_applicant
+            || self.kind != PortKind::Device
+            || host.has_passed(self.counted_at + delay)
     }
 }
 
@@ -330,13 +379,14 @@ impl Channel {
                 id,
                 format,
                 is_urgent,
+                max_bytes,
                 summary,
             } => {
                 // A child needs everything that this node has been given in fills.
                 let needs_parent = peer.is_some() && self.is_outdated(self.head.version, host);
                 let fill = self.fills.create_fill(now, self.log.get_floor(), format);
                 (fill.is_urgent, fill.needs_parent) = (is_urgent, needs_parent);
-                fill.summary = summary.into();
+                (fill.max_bytes, fill.summary) = (max_bytes, summary.into());
                 fill.requester = Some(Requester {
                     peer,
                     id,
@@ -412,8 +462,13 @@ impl Channel {
                 fill.is_base_ahead = outcome == FillOutcome::RequesterAhead;
                 (fill.is_from_parent, fill.failure_cost) = (source.is_none(), 0);
                 (fill.stage, fill.earlier_labels) = (Stage::Complete, LabelSet::default());
-                host.record_fill_size(fill.byte_count);
+                if fill.max_bytes.is_none() {
+                    host.record_fill_size(fill.byte_count);
+                }
                 self.backlog_at = now;
+            }
+            FillOutcome::TooLarge if fill.max_bytes.is_some() => {
+                fill.stage = Stage::Failed(outcome)
             }
             FillOutcome::Undecodable if fill.requester.is_some() => {
                 fill.stage = Stage::Failed(outcome)
@@ -422,7 +477,9 @@ impl Channel {
                 (fill.is_retry, fill.summary) = (true, Box::default());
                 fill.set_stage(now, Stage::Unassigned);
             }
-            FillOutcome::Undecodable | FillOutcome::Refused => fill.fail_source(source, 1),
+            FillOutcome::Undecodable | FillOutcome::Refused | FillOutcome::TooLarge => {
+                fill.fail_source(source, 1)
+            }
         }
     }
 
@@ -448,6 +505,16 @@ impl Channel {
     fn start_fills(&mut self, host: &mut impl Host) {
         let now = host.get_time();
         let is_backlog_passing = self.get_retention_deadline(host).is_some();
+        // No other path brings the key of a new epoch, whose holders are urgent.
+        let has_new_key =
+            |port: &Port| port.has_urgent_change() && port.report.digest == self.head.digest;
+        let is_staggered = host.is_congested()
+            && self.ports.len() > MAX_SMALL_PORT_COUNT
+            && !self.ports.iter().any(has_new_key);
+        let is_waiting = |(base, _): &(Digest, _)| {
+            (self.ports.iter()).any(|port| port.version.is_none() && port.report.base == *base)
+        };
+        self.fills.size_classes.retain(is_waiting);
         for port in &mut self.ports {
             let fill_ids = self.fills.fills.iter().map(|fill| fill.id);
             port.fill_position
@@ -459,17 +526,19 @@ impl Channel {
                 continue;
             }
             if port.report.format == BatchFormat::Unsupported {
-                port.start_repair(now, "its channel has no fills");
+                if !is_staggered || port.has_waited_for_repair(host) {
+                    port.start_repair(now, "its channel has no fills");
+                }
             } else if port.fill_count >= MAX_INEFFECTIVE_FILL_COUNT {
                 port.start_repair(now, "its fills bring nothing");
             } else if port.report.demand == Demand::Deferred {
             } else if is_backlog_passing && !port.is_urgent() {
                 port.start_repair(now, "a fill would repeat the passing backlog");
-            } else if self.fills.fills.len() < MAX_FILLS_PER_CHANNEL
-                && (port.is_urgent() || port.kind == PortKind::Backhaul || host.admit_fill())
-            {
+            } else if let Some(size_class) = self.fills.admit_fill(port, host) {
                 let fill = (self.fills).create_fill(now, self.log.get_floor(), port.report.format);
                 (fill.base, fill.is_urgent) = (port.report.base, port.is_urgent());
+                fill.size_class = size_class;
+                fill.max_bytes = size_class.compute_max_bytes(host.get_config().max_held_bytes);
             } else {
                 // While the uplink is busy or other channels get their turn, a circuit would only add bytes.
                 let since = match host.is_congested() {
@@ -634,6 +703,12 @@ impl Channel {
                 self.send_fill_message(*peer, Priority::Control, message, host);
                 false
             }
+            (Stage::Failed(FillOutcome::TooLarge), None) => {
+                let size_classes = &mut self.fills.size_classes;
+                size_classes.retain(|(base, _)| *base != fill.base);
+                size_classes.push((fill.base, fill.size_class.get_next()));
+                false
+            }
             (Stage::Failed(_), None) => {
                 tracing::debug!(id = fill.id, fill.failure_cost, ?fill.failed_sources, "a fill failed");
                 for port in (self.ports.iter_mut()).filter(|port| fill.is_useful_to(port)) {
@@ -783,6 +858,7 @@ impl Channel {
             id: fill.id,
             format: fill.format,
             is_urgent: fill.is_urgent,
+            max_bytes: fill.max_bytes,
             summary: &fill.summary,
         };
         self.send_fill_message(source, Priority::Control, message, host);

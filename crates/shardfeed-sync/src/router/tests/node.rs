@@ -63,6 +63,23 @@ fn compute_state(entries: &BTreeSet<u32>) -> StateId {
     compute_hash("test replica", &[&encode_value(entries)]).into()
 }
 
+/// Encodes ascending `entries` as ranges. Like a real summary, that is much smaller than a fill.
+fn encode_summary(entries: impl Iterator<Item = u32>) -> Vec<u8> {
+    let mut ranges: Vec<(u32, u32)> = Vec::new();
+    for entry in entries {
+        match ranges.last_mut() {
+            Some((_, last)) if *last + 1 == entry => *last = entry,
+            _ => ranges.push((entry, entry)),
+        }
+    }
+    encode_value(&ranges)
+}
+
+fn decode_summary(summary: &[u8]) -> Option<BTreeSet<u32>> {
+    let ranges = decode_value::<Vec<(u32, u32)>>(summary).ok()?.into_iter();
+    Some(ranges.flat_map(|(first, last)| first..=last).collect())
+}
+
 /// Each entry is a log of its own.
 fn list_heads<'a>(entries: impl IntoIterator<Item = &'a u32>) -> Vec<(LogId, u64)> {
     let create_head = |entry: &u32| (LogId([0; 32]), u64::from(*entry));
@@ -202,23 +219,28 @@ impl Node {
         let base = &self.replicas[&channel].base;
         let summary = match self.behaviour {
             _ if self.has_short_summary && !is_retry => Vec::new(),
-            Behaviour::Overstating => encode_value(&Vec::from_iter(0..10_000_u32)),
-            _ => encode_value(base),
+            Behaviour::Overstating => encode_summary(0..10_000),
+            _ => encode_summary(base.iter().copied()),
         };
         (self.router).send_summary(now, channel, compute_state(base), &summary);
     }
 
     fn export_fill(&mut self, now: Instant, channel: ChannelId, request: FillRequest) {
         let (entries, id) = (&self.replicas[&channel].entries, request.id);
-        let base = match decode_value::<BTreeSet<u32>>(&request.summary) {
+        let base = match decode_summary(&request.summary) {
             _ if self.behaviour == Behaviour::Refusing => Err(FillOutcome::Refused),
-            base => base.map_err(|_| FillOutcome::Undecodable),
+            base => base.ok_or(FillOutcome::Undecodable),
         };
         let base = match base {
             Ok(base) => base,
             Err(outcome) => return self.router.end_fill(now, channel, id, outcome),
         };
         let mut missing = Vec::from_iter(entries.difference(&base).copied());
+        if (request.max_bytes)
+            .is_some_and(|max_bytes| encode_value(&missing).len() > max_bytes as usize)
+        {
+            return (self.router).end_fill(now, channel, id, FillOutcome::TooLarge);
+        }
         missing.truncate(match self.behaviour {
             Behaviour::Declining | Behaviour::Lying => 0,
             Behaviour::Truncating => missing.len() / 2,

@@ -1,0 +1,43 @@
+# Short backlogs in the storm
+
+## Problem
+
+With [credit](credit.md) and [fills](labelled-chunks.md), the plain rejoin improved and `valley-storm-800` did not. On a quiet machine with seed 921, short backlogs took 67 s at a bound of 10 s,
+live entries had a p99 of 50 s, and 85 deliveries were late.
+
+A short backlog there is not a twelfth of a long one but half: 123 kB against 253 kB, because it includes the six hours that the other returning devices have written.
+The short ones return from 20 to 30 s, and one of the two relays is down from 30 to 50 s.
+
+## Measurements
+
+Single runs of `valley-storm-800` with seed 921, at load averages of 130 to 290 on 32 cores. The first two rows differ in nothing but that load, so trust counts and bytes.
+
+| Build | Long p99 | Short p50; p99 | Live p99 | Late deliveries | Circuits from relays |
+|---|--:|--:|--:|--:|--:|
+| Before, with unlimited memory | 93 s | 49 s; 70 s | 44 s | 27 | 5.5 MB |
+| The same | 85 s | 37 s; 54 s | 12 s | 0 | |
+| Before | 86 s | 58 s; 73 s | 28 s | 93 | 4.1 MB |
+| One size limit of 1/128 of the memory | 92 s | 58 s; 70 s | 43 s | 88 | |
+| Two size limits, and staggered repairs | 80 s | 35 s; 50 s | 7.4 s | 0 | 1.0 MB |
+
+## Long backlogs pinned the memory for fills
+
+A relay requested fills while it held under half of its limit. The long fills reached that at 20 s. Credit finishes devices, not channels, so no channel was released until the last long backlogs had their turn:
+the relay requested the short backlogs' fills at 80 to 100 s. Their public topics had been complete for 40 s. The small fills after a failover waited in the same queue, and so did the live entries behind them.
+
+| Option | Outcome |
+|---|---|
+| Admit fills in the order of the links' demands | Not built. An order frees no memory, and a link's demand is only known from its fills. |
+| Let a device name its outage | Not built. It needs a clock, and says little about the size, as the 123 kB show. |
+| Raise the half | Not built. Only the mean size is reserved, and a restarted relay already overshot its half by 0.9 of 2.4 MB. |
+| A request with one size limit | No gain. While the first mean of 256 KiB reserved the memory, all fills took this path. The quiet groups' long fills fit and took the memory, and the busy groups came last. |
+| **Two limits, used only once a quarter of the memory is held** | Chosen. A limited fill reserves its limit, so it cannot overshoot. |
+
+A long fill that fits a limit still takes the memory of short ones. With the default of 384 MiB none of this applies to `valley-rejoin`, whose relays hold 64 MB.
+
+## A change of the roster opened a circuit to every member
+
+Of 1,300 repairs for "its channel has no fills" at one relay, 1,122 were in one control channel, after an invitation to a group of 300. Each move of its head repaired every port at once, without credit.
+The relay granted nothing from 42 to 51 s. Most circuits were needless: an addition also travels as an update of the group, and LAN sessions compare the control digest.
+
+A congested relay now lets each such port wait 3 to 18 s. Its peak of circuits fell from 400 to 960 to 78. A new epoch is exempt, because no update carries it.
