@@ -1,6 +1,6 @@
 """Runs the named stages or suites and their dependencies, several at a time.
 
-Prints each stage's output and duration when it ends. The output of failed stages comes last.
+Prints each stage's output and duration when it ends. The summary repeats the output of failed stages.
 """
 
 import argparse
@@ -174,10 +174,9 @@ def run_stages(pending: list[str], job_count: int) -> bool:
         )
         if status:
             failure_outputs.append(f"Output of {job.name}:\n{output}")
-            print(f"{summaries[-1]}; its output follows at the end", flush=True)
         else:
             passed.add(job.name)
-            print(output + summaries[-1], flush=True)
+        print(output + summaries[-1], flush=True)
     summaries += [f"{name}: NOT RUN, because a dependency failed" for name in pending]
     print("", *failure_outputs, *summaries, sep="\n")
     return not failure_outputs and not pending
