@@ -423,5 +423,6 @@ fn devices_prefetch_and_open_the_files_of_every_member() {
     let (fetched_bytes, written_bytes) = (get_bytes("fetched_bytes"), get_bytes("written_bytes"));
     assert!(fetched_bytes > 100_000 && written_bytes > 100_000);
     let expected = fetched_bytes - written_bytes..fetched_bytes * 13 / 10;
-    assert!(expected.contains(&get_bytes("downlink_bytes")));
+    let downlink_bytes = get_bytes("downlink_bytes");
+    assert!(expected.contains(&downlink_bytes), "{}", report["files"]);
 }
