@@ -25,6 +25,7 @@ otherwise it would draw the blocks through that neighbour's uplink. One grant in
   Its first 512 KiB now need no credit, and it takes 1.4 s. Prefetches got 0.1% of that uplink.
 - **Without metering, prefetches took 85% of an uplink with an upload limit.** The probable cause is that a turn for an offer writes a whole record, and so carries blocks at the weight of
   urgent messages. Leaving them out of such turns failed `every_priority_keeps_a_share_under_an_interactive_flood` and was reverted, so this is still open. The last two rows below, and the runs of `valley-300-real`, had that change.
+  `prefetched_files_follow_text_on_an_unmetered_relay_with_an_upload_limit` is expected to fail; it measures 81%.
 
 ## Uploads
 
