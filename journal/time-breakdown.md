@@ -74,3 +74,61 @@ a relay 4,000 links and 50 Mbit/s while every device has processor time. Do the 
 scaled storm predict the real one? What do mirrors and compressed text change at that size?
 
 The cluster has 25 machines of 8 cores, five of them for relays. With 21, a slow device host set the p99.
+
+### The table
+
+One run each at `32ba8668`, with the seeds and scenarios of the first table. That commit precedes the fixes for second copies in large LANs and for the memory of size-limited fills.
+The text is held-out Chinese SMS, joined to the scenario's lengths; its limit counts compressed bytes.
+
+| | Rejoin | Mirrored | Compressed text | Storm, long | Storm, short |
+|---|--:|--:|--:|--:|--:|
+| **p99** | **82 s** | **84 s** | **79 s** | **105 s** | **88 s** |
+| p99 per host | 80-83 s | 82-86 s | 59-66 s; host 9: 83 s | | |
+| **Limit** | 55.5 s | 55.5 s | 22.1 s | 48.0 s | 9.9 s |
+| Link established: 50% / 90% / last | 1.0 / 1.5 / 3.9 s | 1.0 / 1.5 / 4.1 s | 1.2 / 2.9 / 6.2 s | 0.7 / 1.2 / 9.4 s | 0.8 / 1.3 / 8.1 s |
+| Own backlog uploaded | 0.3 / 2.2 / 17 s | 0.3 / 2.1 / 18 s | 0.3 / 2.2 / 53 s | 0.6 / 1.8 / 9.8 s | 0.4 / 2.9 / 9.6 s |
+| Public topics complete | 47 / 75 / 83 s | 55 / 79 / 87 s | 53 / 58 / 83 s | 75 / 94 / 105 s | 51 / 70 / 91 s |
+| Groups complete | 49 / 76 / 84 s | 56 / 78 / 88 s | 44 / 58 / 83 s | 81 / 99 / 109 s | 57 / 76 / 94 s |
+| All durable | 49 / 76 / 84 s | 56 / 79 / 88 s | 53 / 59 / 83 s | 81 / 99 / 109 s | 57 / 76 / 94 s |
+| Devices until 90%: waiting for the relay's outbound link | 67% | 67% | 34% | 46% | 35% |
+| for its inbound link | 0% | 0% | 0% | 14% | 20% |
+| for its processor or store | 21% | 23% | 38% | 27% | 32% |
+| for a core of the test machine | 4% | 3% | 7% | 4% | 3% |
+| The two relays until 90%: outbound link busy | 93%, 91% | 91%, 94% | 88%, 41% | 75% (down for 19%), 78% | 69%, 74% |
+| engine thread computing | 40%, 43% | 43%, 43% | 49%, 51% | 42%, 62% | 42%, 67% |
+| Why the last 1% were last | The outbound link | The same | All on host 9: its cores and disk | The outbound link | The same |
+
+| Whole run | Rejoin | Mirrored | Compressed text | Storm |
+|---|--:|--:|--:|--:|
+| Join, all announcements: typical; slowest of 20 | 7.1 s; 22 s | 6.3 s; 15 s | 6.7 s; 29 s | 16 s; 33 s |
+| Live entry during a catch-up: typical; p90; p99 | 0.36 s; 4.8 s; 59 s | 0.36 s; 7.7 s; 59 s | 0.93 s; 8.2 s; 47 s | 1.5 s; 14 s; 69 s |
+| The limit's bytes | 752 MB | 752 MB | 328 MB | 569 MB |
+| Sent by the two relays | 964 MB | 1,003 MB | 529 MB | 1,022 MB |
+| of that, fetches and pulls | 837 MB | 882 MB | 424 MB | 686 MB |
+| pushes; repeats and circuits | 38 MB; 42 MB | 32 MB; 29 MB | 26 MB; 33 MB | 142 MB; 101 MB |
+| Copies per LAN: of 4 devices; villages | 1.12; 1.21 | 1.13; 1.28 | 1.28; 1.49 | 1.16; 1.50 |
+| Received by the relays | 119 MB | 134 MB | 120 MB | 317 MB |
+| Repairs started by relays | 4,928 | 4,601 | 6,181 | 16,279 |
+| Deliveries later than 60 s | 0 | 0 | 573 | 921 |
+
+### What follows
+
+- **The order improved, and the end did not.** The rejoin's median fell from 67 to 49 s. Its p99 equals that of the first table's healthy hosts, 79 to 89 s, so the fall from 106 s is the
+  missing slow host and no gain. The uplinks are full and carry 1.28 times the limit's bytes.
+- **Mirrors now cost 2 s,** against about 10 s on the first table's healthy hosts.
+- **Live entries have a tail that 800 devices hide.** There the p99 fell to 3 s; here over 1% of them still wait for most of the catch-up. The cause is not traced.
+- **Compression halves the bytes, and moves the limit to the relay.** One relay's engine thread was idle 4% of the time, and spent 37% on its disk and store, so its uplink was 41% used. The other sent twice as much.
+  A slow device host set the p99.
+- **The storm is unchanged.** From 27 to 67 s, around the relay's crash and return, the missing entries fell by 2.6 million; afterwards by 1.7 million every 10 s. The relays received 170 MB of control messages.
+
+## The first fixes, alone
+
+The fixes of removal and storage before the redesign did not slow a catch-up. Three alternating runs each of 0.4.0 with the corrected loader and of `6a41506c`, with the three scenarios at the same time on 32 cores:
+
+| p99 | 0.4.0 | `6a41506c` |
+|---|--:|--:|
+| `valley-storm-400`, seed 901: long backlogs | 92, 87, 85 s | 79, 87, 77 s |
+| short backlogs | 69, 65, 63 s | 63, 61, 61 s |
+| The same with mirrors, seed 902: long backlogs | 93, 83, 83 s | 77, 89, 75 s |
+| short backlogs | 59, 58, 57 s | 57, 60, 54 s |
+| `short-outage`, seed 903 | 7.6, 6.2, 4.1 s | 4.5, 4.1, 4.0 s |
