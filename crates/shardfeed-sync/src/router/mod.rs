@@ -112,7 +112,12 @@ pub struct Router {
 
 impl Router {
     /// Creates a router without links.
-    pub fn new(config: RouterConfig, mut rng: SeededRng) -> Self {
+    pub fn new(mut config: RouterConfig, mut rng: SeededRng) -> Self {
+        /// A neighbour can fill this memory, and a phone or a browser tab has less than a relay.
+        const MAX_DEVICE_HELD_BYTES: usize = 128 << 20;
+        if !config.is_relay {
+            config.repair.max_held_bytes = config.repair.max_held_bytes.min(MAX_DEVICE_HELD_BYTES);
+        }
         let topology = Topology::new(config.is_relay, &mut rng);
         let lan = lan::LanSharing::new(ClaimConfig::default(), rand::Rng::next_u64(&mut rng));
         Self {

@@ -171,3 +171,13 @@ fn an_oversized_update_is_not_sent() {
     });
     assert_eq!(is_sent, [true, false]);
 }
+
+#[test]
+fn a_device_holds_less_sealed_data_than_a_relay() {
+    let mut network = Network::new(1);
+    let nodes = [network.add_phone(&[]), network.add_relay(&[])];
+    assert_eq!(
+        nodes.map(|node| network.nodes[node].router.config.repair.max_held_bytes),
+        [128 << 20, 384 << 20]
+    );
+}
