@@ -1,7 +1,9 @@
 //! Repairs between two honest members among others that stall.
 
+use shardfeed_core::codec::encode_value;
+
 use super::network::Network;
-use super::node::Behaviour;
+use super::node::{Behaviour, GroupIndex};
 use super::seconds;
 
 /// Asserts that two honest members on different relays have each other's entry 60 s after they connect. Each
@@ -45,4 +47,48 @@ fn stalling_members_delay_repair() {
 #[test]
 fn members_of_two_congested_relays_converge_beside_3_that_stall() {
     (0..24).for_each(|seed| assert_repair(seed, 3, true));
+}
+
+/// Returns the seconds until two honest members have each other's entries in `group_count` groups, or `None`
+/// after 10 minutes. The only source of their fills sends one chunk per fill and second, and never ends one.
+fn measure_repair_beside_endless_fills(group_count: GroupIndex) -> Option<u64> {
+    let mut network = Network::new(1);
+    let relay = network.add_relay(&[]);
+    let add_member = |network: &mut Network, entry: u32| {
+        let member = network.add_phone(&[relay]);
+        (0..group_count).for_each(|group| network.add_entries(member, group, &[0, entry]));
+        member
+    };
+    let source = add_member(&mut network, 1);
+    network.run_for(seconds(5));
+    network.nodes[source].behaviour = Behaviour::Stalling;
+    network.nodes[source].router.config.repair.stall_timeout = seconds(3600);
+    let members = [2, 3].map(|entry| add_member(&mut network, entry));
+    (1..=600).find(|_| {
+        let (node, batch) = (&mut network.nodes[source], encode_value(&vec![0_u32]));
+        for &channel in node.channels.values() {
+            for id in 1..=2 {
+                (node.router).send_fill_chunk(network.now, channel, id, &batch, &[]);
+            }
+        }
+        network.run_for(seconds(1));
+        let has_both_entries = |member: usize, group| {
+            let entries = network.nodes[member].get_entries(group).unwrap();
+            entries.contains(&2) && entries.contains(&3)
+        };
+        (members.iter())
+            .all(|&member| (0..group_count).all(|group| has_both_entries(member, group)))
+    })
+}
+
+#[test]
+fn members_converge_beside_a_source_that_never_ends_the_fills_of_one_group() {
+    let duration_s = measure_repair_beside_endless_fills(1);
+    assert!(matches!(duration_s, Some(..=60)), "{duration_s:?} s");
+}
+
+#[test]
+fn members_converge_beside_a_source_that_never_ends_the_fills_of_8_groups() {
+    let duration_s = measure_repair_beside_endless_fills(8);
+    assert!(matches!(duration_s, Some(..=60)), "{duration_s:?} s");
 }
