@@ -115,6 +115,8 @@ fn random_topologies_converge_after_churn_and_release_all_state() {
 fn a_message_larger_than_the_window_crosses_a_chain_of_non_members() {
     for seed in 0..5 {
         let mut network = Network::new(seed);
+        // A fill would carry the entries without a circuit.
+        network.format = crate::router::BatchFormat::Unsupported;
         let first = network.add_member(&[], &Vec::from_iter(0..80_000));
         let last_forwarder = (0..10).fold(first, |previous, _| network.add_phone(&[previous]));
         let last = network.add_member(&[last_forwarder], &Vec::from_iter(40_000..85_000));
