@@ -773,7 +773,10 @@ impl Channel {
                     && host.get_declaration() == Declaration::None
                     && !self.ports.iter().any(Port::is_forwarder);
                 // The fill may wait at its only source for the others that this node has requested.
-                let is_queued = host.is_inbound_busy() && self.select_source(fill, host).is_none();
+                // One member can open that many fills, so it must not keep the others from each other.
+                let is_queued = host.is_inbound_busy()
+                    && (host.is_congested() || !self.may_others_differ(port.id, host))
+                    && self.select_source(fill, host).is_none();
                 let since = match (is_queued, is_only_path) {
                     (true, _) => fill.active_at.max(uploaded_at),
                     (_, true) => fill.active_at,
@@ -808,6 +811,15 @@ impl Channel {
             self.ports[index].has_stalled = true;
             self.stalls.record_stall(host);
         }
+    }
+
+    /// Whether a subscriber other than those behind `source` may have something that another lacks.
+    fn may_others_differ(&self, source: PortId, host: &impl Host) -> bool {
+        let others = self.ports.iter().filter(|port| port.id != source);
+        let mut digests = others.map(|port| port.report.digest);
+        let first_digest = digests.next();
+        host.get_declaration() != Declaration::None
+            || digests.any(|digest| Some(digest) != first_digest)
     }
 
     /// Iterates over the ports that can send the summary of `fill`, and have not failed to.
