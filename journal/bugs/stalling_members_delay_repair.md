@@ -22,6 +22,10 @@ After one pass a repair tries one pair per 40 s, and does not see a new port beh
 [Fills](../labelled-chunks.md) did not change this: of 24 seeds, 4 fail with 48 members and 18 with 96, and under congestion 2 with 3 members, 20 with 12 and 22 with 48.
 A fill has one source at a time, and a port under repair gets none.
 
+One member of 8 groups was enough while the only source of a fill had no time limit: it kept 16 fills open with one chunk a second, and two honest members had not
+converged after 600 s. That exemption now needs a congested relay, or no other subscribers that may differ (`members_converge_beside_a_source_that_never_ends_the_fills_of_8_groups`).
+The effect on `valley-storm-400` was not measured. By reading, the attack still works while the relay is congested.
+
 Not tried: during a persistent repair, asking every port for a summary and then for the fill, which takes n + m requests. Members that answer with an empty fill would defeat it.
 
 **Test:** `router::tests::stalling_members::stalling_members_delay_repair`, expected to fail. Since a congested relay [has the same timeouts](../credit.md) as another,
