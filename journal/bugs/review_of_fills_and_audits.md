@@ -7,7 +7,8 @@ The reviewer had written none of the code.
 - The only source of a fill had no time limit while 16 fills were open. One member of 8 groups kept two others apart for over 600 s. The exemption now needs a congested relay, or no other
   subscribers that may differ. It was introduced for `valley-storm-400`, where the change is not measured.
 - Devices had the relay's limit of 384 MiB on held chunks. They have 128 MiB again.
-- Every node listened on IPv6, where no NAT hides a device, and any peer can test whom the user follows. Now only a relay, or a device with an IPv6 `public_address`, does so by default.
+- Every node listened on IPv6, where no NAT hides a device, and any peer can test whom the user follows. Listening only on IPv4 broke discovery on a LAN without IPv4.
+  A device with default settings now closes connections from global IPv6 addresses outside its /64. Only the classification of addresses has a test.
 
 ## Open
 

@@ -15,9 +15,9 @@ use shardfeed_node::app::alerts::KNOWN_PUSH_ORIGINS;
 use shardfeed_node::{NodeConfig, app::groups::MirrorPolicy, engine::PeerAddress};
 
 pub(super) const CONFIG_FILE_NAME: &str = "config.toml";
-/// Where a relay accepts peers unless `listen` is set. It accepts IPv4 too.
+/// Where a node accepts peers unless `listen` is set. It accepts IPv4 too.
 const DEFAULT_LISTEN_ADDRESS: &str = "[::]:7655";
-/// The same for a device, and on a system without dual-stack sockets.
+/// The same on a system without dual-stack sockets.
 const DEFAULT_IPV4_LISTEN_ADDRESS: &str = "0.0.0.0:7655";
 /// Where a node serves the API unless `api` is set. The web app's follow links name this address.
 pub(crate) const DEFAULT_API_ADDRESS: &str = "127.0.0.1:7656";
@@ -31,7 +31,7 @@ pub(crate) struct Config {
     #[arg(long)]
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub(crate) relay: bool,
-    /// Accept peers on this address, by TCP and by WebRTC over UDP; port 0 picks a free port [default: [::]:7655 with --relay or an IPv6 --public-address, otherwise 0.0.0.0:7655]
+    /// Accept peers on this address, by TCP and by WebRTC over UDP; port 0 picks a free port [default: [::]:7655, for IPv6 and IPv4]
     #[arg(long, value_name = "ADDR")]
     #[serde(deserialize_with = "deserialize_normalized")]
     pub(crate) listen: Option<String>,
@@ -163,11 +163,9 @@ impl Config {
     }
 
     pub(crate) fn get_listen_address(&self) -> &str {
-        // No NAT hides an IPv6 address, and any peer of a device can test whom its user follows.
-        let is_public = self.relay || matches!(self.has_ipv6_public_address(), Ok(true));
         match &self.listen {
             Some(address) => address,
-            None if is_public && super::system::has_dual_stack() => DEFAULT_LISTEN_ADDRESS,
+            None if super::system::has_dual_stack() => DEFAULT_LISTEN_ADDRESS,
             None => DEFAULT_IPV4_LISTEN_ADDRESS,
         }
     }
@@ -220,6 +218,8 @@ impl Config {
             .public_addresses
             .extend(self.parse_public_address()?);
         config.listen_address = Some(self.get_listen_address().to_owned());
+        config.rejects_remote_ipv6 =
+            !self.relay && self.listen.is_none() && !self.has_ipv6_public_address()?;
         config.discovery = !self.no_discovery;
         config.engine.app.is_relay = self.relay;
         config.engine.app.is_compression_disabled = self.no_compression;
@@ -279,16 +279,10 @@ mod tests {
         assert_eq!(file.merge(&options).unwrap(), expected);
     }
 
-    #[test]
-    fn device_accepts_only_ipv4_by_default() {
-        assert_eq!(Config::default().get_listen_address(), "0.0.0.0:7655");
-    }
-
     #[tokio::test]
-    async fn relay_listener_accepts_both_families_and_reports_plain_ipv4_sources() {
+    async fn default_listener_accepts_both_families_and_reports_plain_ipv4_sources() {
         use shardfeed_node::runtime::{TcpTransport, Transport};
-        let config: Config = toml::from_str("relay = true").unwrap();
-        let address = config.get_listen_address().replace("7655", "0");
+        let address = Config::default().get_listen_address().replace("7655", "0");
         let listener = TcpTransport::bind(&address).await.unwrap();
         let port = listener.get_listen_address().unwrap().port();
         let has_ipv6 = std::net::TcpListener::bind("[::1]:0").is_ok();

@@ -86,6 +86,9 @@ pub struct NodeConfig {
     pub engine: EngineConfig,
     /// The TCP address on which to accept peers. Port 0 picks a free port.
     pub listen_address: Option<String>,
+    /// Whether to close connections from global IPv6 addresses outside the local /64. No NAT hides
+    /// an IPv6 address, and any peer of a device can test whom its user follows.
+    pub rejects_remote_ipv6: bool,
     /// Whether to find peers on the local network by mDNS. It needs `listen_address`.
     pub discovery: bool,
     /// Replaces TCP; `listen_address` is then unused.
@@ -113,6 +116,7 @@ impl NodeConfig {
             data_directory: data_directory.into(),
             engine: EngineConfig::default(),
             listen_address: None,
+            rejects_remote_ipv6: false,
             discovery: false,
             transport: None,
             extra_listener: None,
@@ -134,13 +138,14 @@ impl Node {
                 (Some(transport), _) => (transport, None),
                 (None, None) => (Arc::new(TcpTransport::default()), None),
                 (None, Some(address)) => {
-                    let transport =
+                    let mut transport =
                         TcpTransport::bind(address)
                             .await
                             .map_err(|source| Error::Io {
                                 operation: format!("listen on {address}"),
                                 source,
                             })?;
+                    transport.rejects_remote_ipv6 = config.rejects_remote_ipv6;
                     if config.engine.app.is_relay {
                         transport.warn_without_bbr();
                     }

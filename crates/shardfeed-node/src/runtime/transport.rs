@@ -2,7 +2,7 @@
 
 use std::future::pending;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::pin::Pin;
 
 use socket2::{Domain, SockRef, Socket, Type};
@@ -37,6 +37,7 @@ pub trait Transport: Send + Sync {
 pub struct TcpTransport {
     listener: Option<TcpListener>,
     dialler: super::dial::Dialler,
+    pub(super) rejects_remote_ipv6: bool,
 }
 
 impl TcpTransport {
@@ -79,11 +80,27 @@ impl Transport for TcpTransport {
             let Some(listener) = &self.listener else {
                 return pending().await;
             };
-            let (stream, mut address) = listener.accept().await?;
-            address.set_ip(address.ip().to_canonical());
-            Ok((configure_stream(stream)?, address.to_string()))
+            loop {
+                let (stream, mut address) = listener.accept().await?;
+                address.set_ip(address.ip().to_canonical());
+                if !(self.rejects_remote_ipv6
+                    && is_remote_ipv6(address.ip(), stream.local_addr()?.ip()))
+                {
+                    return Ok((configure_stream(stream)?, address.to_string()));
+                }
+            }
         })
     }
+}
+
+/// Whether `source` is a global IPv6 address outside the /64 of `destination`.
+fn is_remote_ipv6(source: IpAddr, destination: IpAddr) -> bool {
+    let (IpAddr::V6(source), IpAddr::V6(destination)) = (source, destination) else {
+        return false;
+    };
+    let is_local =
+        source.is_loopback() || source.is_unique_local() || source.is_unicast_link_local();
+    !is_local && source.segments()[..4] != destination.segments()[..4]
 }
 
 /// Windows, the BSDs and some Linux systems accept only IPv6 on such a socket by default.
@@ -111,4 +128,23 @@ fn select_bbr(_socket: &SockRef<'_>) -> io::Result<()> {
     #[cfg(target_os = "linux")]
     _socket.set_tcp_congestion(b"bbr")?;
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn only_a_global_ipv6_source_in_another_subnet_is_remote() {
+        let destination = "2001:db8:0:1::2".parse().unwrap();
+        for (source, expected) in [
+            ("2001:db8:0:2::3", true),
+            ("2001:db8:0:1::3", false),
+            ("fd00::3", false),
+            ("fe80::3", false),
+            ("::1", false),
+            ("198.51.100.3", false),
+        ] {
+            let is_remote = super::is_remote_ipv6(source.parse().unwrap(), destination);
+            assert_eq!(is_remote, expected, "{source}");
+        }
+    }
 }
