@@ -6,8 +6,8 @@ use shardfeed_node::{
     api::Status,
     app::identity::{IdentitySource, LinkCode},
     engine::{
-        CatchUp, IncompatibleHosts, PeerAddress, PeerErrorCode, PeerSource, PeerStatus,
-        RefusedTopics, UpgradeSide,
+        CatchUp, IncompatibleHosts, NetworkMode, PeerAddress, PeerErrorCode, PeerSource,
+        PeerStatus, RefusedTopics, UpgradeSide,
     },
 };
 
@@ -58,6 +58,13 @@ struct Status {
     incompatible_hosts: IncompatibleHosts,
     catch_up: Option<CatchUp>,
     peers: Vec<PeerStatus>,
+}
+
+#[uniffi::remote(Record)]
+struct NetworkMode {
+    is_low_power: bool,
+    is_metered: bool,
+    serves_on_metered: bool,
 }
 
 #[uniffi::remote(Record)]
@@ -209,6 +216,16 @@ impl Node {
     /// Limits what this device forwards for others, for a metered network. Null removes the limit.
     async fn set_forwarding_limit(&self, bytes_per_hour: Option<u64>) -> Result<()> {
         Ok(self.0.set_forwarding_limit(bytes_per_hour).await?)
+    }
+
+    /// Returns how the node saves power and mobile data.
+    async fn get_network_mode(&self) -> Result<NetworkMode> {
+        Ok(self.0.get_network_mode().await?)
+    }
+
+    /// Sets how the node saves power and mobile data, until the next start.
+    async fn set_network_mode(&self, mode: NetworkMode) -> Result<()> {
+        Ok(self.0.set_network_mode(mode).await?)
     }
 
     /// Redials disconnected peers at once. Call it when the device regains a network.

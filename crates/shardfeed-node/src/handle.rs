@@ -9,7 +9,7 @@ use shardfeed_store::StoreError;
 use tokio::sync::{broadcast, mpsc, oneshot};
 
 use crate::engine::{
-    Engine, FLUSH_POLL_INTERVAL, PeerAddress, PeerSource, PeerStatus, TrafficCounters,
+    Engine, FLUSH_POLL_INTERVAL, NetworkMode, PeerAddress, PeerSource, PeerStatus, TrafficCounters,
 };
 use crate::{App, Error, Event, Result};
 
@@ -259,6 +259,19 @@ impl Node {
             Ok(())
         })
         .await
+    }
+
+    /// Returns how the node saves power and mobile data.
+    pub async fn get_network_mode(&self) -> Result<NetworkMode> {
+        self.call_engine(|engine| Ok(engine.get_network_mode()))
+            .await
+    }
+
+    /// Sets how the node saves power and mobile data, until the next start. Call it when the app moves
+    /// to or from the background, and when the device joins or leaves a Wi-Fi network.
+    pub async fn set_network_mode(&self, mode: NetworkMode) -> Result<()> {
+        self.call_engine(move |engine| engine.set_network_mode(mode))
+            .await
     }
 
     /// Returns the traffic totals.

@@ -35,7 +35,7 @@ pub(super) enum Command {
     /// List, add and remove peers
     #[command(subcommand)]
     Peer(PeerCommand),
-    /// Report a change of network, or suspend and resume syncing
+    /// Report a change of network, save power and mobile data, or suspend and resume syncing
     #[command(subcommand)]
     Network(NetworkCommand),
     /// Print change notifications as JSON lines until interrupted
@@ -64,6 +64,18 @@ pub(super) enum PeerCommand {
 pub(super) enum NetworkCommand {
     /// Dial disconnected peers at once, and replace the links that no longer answer
     Change,
+    /// Show or change how the node saves power and mobile data, until a restart
+    Mode {
+        /// Test idle links every few minutes instead of every few seconds
+        #[arg(long, value_name = "BOOL")]
+        low_power: Option<bool>,
+        /// Neither accept links, nor discover peers, nor forward
+        #[arg(long, value_name = "BOOL")]
+        metered: Option<bool>,
+        /// Do these three on a metered network too
+        #[arg(long, value_name = "BOOL")]
+        serve_on_metered: Option<bool>,
+    },
     /// Send what is unsent, and close all links until a resume or a restart
     Suspend {
         /// How long to wait for what is unsent, at most 60000 [default: 5000]
@@ -110,6 +122,23 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
         Command::Network(command) => {
             let (name, body, text) = match command {
                 NetworkCommand::Change => ("change", json!({}), "Testing all links"),
+                NetworkCommand::Mode {
+                    low_power,
+                    metered,
+                    serve_on_metered,
+                } => {
+                    let body = json!({
+                        "is_low_power": low_power,
+                        "is_metered": metered,
+                        "serves_on_metered": serve_on_metered,
+                    });
+                    let mode = client.put("/v1/network/mode", &body)?;
+                    let text = format!(
+                        "Low power: {}\nMetered: {}\nServes on metered: {}",
+                        mode["is_low_power"], mode["is_metered"], mode["serves_on_metered"]
+                    );
+                    return context.print_response(&mode, &text);
+                }
                 NetworkCommand::Suspend { flush_timeout_ms } => {
                     let body = json!({"flush_timeout_ms": flush_timeout_ms});
                     ("suspend", body, "Suspended syncing")

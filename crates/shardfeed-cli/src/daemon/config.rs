@@ -55,6 +55,9 @@ pub(crate) struct Config {
     /// The PEM file of that certificate's private key
     #[arg(long, value_name = "FILE", value_parser = parse_absolute_path)]
     pub(crate) tls_key: Option<PathBuf>,
+    /// Offer this package of the Android preview at /android on the web port
+    #[arg(long, value_name = "FILE", value_parser = parse_absolute_path)]
+    pub(crate) android_apk: Option<PathBuf>,
     /// Dial this HOST:PORT or KEY@HOST:PORT; repeatable
     #[arg(long = "peer", value_name = "ADDR")]
     #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -63,6 +66,21 @@ pub(crate) struct Config {
     #[arg(long)]
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub(crate) no_discovery: bool,
+    /// Start in low-power mode: under a twelfth of the idle packets, but a dead link is noticed only after minutes
+    #[arg(long)]
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) low_power: bool,
+    /// Start as on mobile data: neither accept links, nor discover peers, nor forward
+    #[arg(long)]
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) metered: bool,
+    /// Accept links, discover peers and forward on a metered network too
+    #[arg(long)]
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) serve_on_metered: bool,
+    /// Resolve the names of peers through the TCP service at this IP:PORT; see docs/android.md [default: the system]
+    #[arg(long, value_name = "ADDR")]
+    pub(crate) resolver: Option<SocketAddr>,
     /// Write this device's entries uncompressed, about three times as long; for measurements and tests
     #[arg(long, env = "SHARDFEED_NO_COMPRESSION")]
     #[serde(skip_serializing_if = "std::ops::Not::not")]
@@ -221,6 +239,12 @@ impl Config {
         config.rejects_remote_ipv6 =
             !self.relay && self.listen.is_none() && !self.has_ipv6_public_address()?;
         config.discovery = !self.no_discovery;
+        config.resolver_address = self.resolver;
+        config.engine.network_mode = shardfeed_node::engine::NetworkMode {
+            is_low_power: self.low_power,
+            is_metered: self.metered,
+            serves_on_metered: self.serve_on_metered,
+        };
         config.engine.app.is_relay = self.relay;
         config.engine.app.is_compression_disabled = self.no_compression;
         config.engine.app.push_origins = self.list_push_origins()?;

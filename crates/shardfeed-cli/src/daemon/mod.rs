@@ -2,6 +2,8 @@
 
 mod config;
 mod config_file;
+#[cfg(all(target_os = "linux", any(test, feature = "no-netlink")))]
+mod interfaces;
 mod log_filter;
 mod log_writer;
 mod server;
@@ -177,7 +179,7 @@ async fn serve_api(
         ));
     }
     if let Some(port) = public_port {
-        tokio::spawn(port.serve_connections());
+        tokio::spawn(port.serve_connections((!config.relay).then(|| node.clone())));
     }
     let peer_address = (state.peer_address_source)();
     let router = shardfeed_api::create_router(state, &endpoint.token, web_app::create_router());

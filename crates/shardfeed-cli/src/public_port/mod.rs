@@ -1,6 +1,7 @@
 //! A relay's public web port: the app that runs a device in a browser, and that device's links.
 //! The node's own API is never served here.
 
+mod android_app;
 mod app_files;
 mod links;
 mod tls;
@@ -13,6 +14,7 @@ use anyhow::{Context, Result, ensure};
 use axum::{Extension, Router, routing::get};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use shardfeed_node::Node;
 use shardfeed_node::engine::{AddressKind, PeerCode};
 use shardfeed_node::runtime::{BoxedStream, TcpTransport, Transport};
 use tokio::task::{AbortHandle, JoinSet};
@@ -52,6 +54,13 @@ impl PublicPort {
             config.tls_certificate.is_none() || config.web_listen.is_some(),
             "tls_certificate needs web_listen, such as [::]:8443"
         );
+        if let Some(path) = &config.android_apk {
+            ensure!(
+                config.web_url.is_some() || config.web_listen.is_some(),
+                "android_apk needs web_url or web_listen"
+            );
+            android_app::check_package(path)?;
+        }
         let Some(text) = &config.web_url else {
             return Ok(None);
         };
@@ -115,6 +124,13 @@ impl PublicPort {
         let router = Router::new()
             .route("/link", get(links::upgrade_request))
             .with_state(links)
+            .merge(
+                config
+                    .android_apk
+                    .as_deref()
+                    .map(android_app::create_router)
+                    .unwrap_or_default(),
+            )
             .merge(app_files::create_router());
         let url = url.unwrap_or_else(|| {
             format!(
@@ -142,8 +158,8 @@ impl PublicPort {
         code.get_address(AddressKind::Web).map(Into::into)
     }
 
-    /// Serves until it is dropped.
-    pub(crate) async fn serve_connections(self) {
+    /// Serves until it is dropped. It closes new connections while `device` is on a metered network.
+    pub(crate) async fn serve_connections(self, device: Option<Node>) {
         let mut tasks = JoinSet::new();
         let mut connections: Vec<(SocketAddr, AbortHandle)> = Vec::new();
         loop {
@@ -155,6 +171,14 @@ impl PublicPort {
                 tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
                 continue;
             };
+            if let Some(node) = &device
+                && !node
+                    .get_network_mode()
+                    .await
+                    .is_ok_and(|mode| mode.is_serving())
+            {
+                continue;
+            }
             while tasks.try_join_next().is_some() {}
             connections.retain(|(_, task)| !task.is_finished());
             if connections.len() >= MAX_CONNECTION_COUNT {

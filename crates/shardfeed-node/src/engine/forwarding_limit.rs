@@ -55,7 +55,11 @@ impl Engine {
             usage,
             ..
         } = self.forwarding_limit;
-        self.router.set_forwarding_limit(bytes_per_hour);
+        self.router
+            .set_forwarding_limit(match self.network_mode.is_serving() {
+                true => bytes_per_hour,
+                false => Some(0),
+            });
         self.router
             .charge_forwarding_limit(self.app.now, usage.byte_count);
     }

@@ -26,6 +26,7 @@ mod lifecycle;
 mod memory;
 mod mirror_overview;
 mod network_change;
+mod network_mode;
 mod peer;
 mod peer_address;
 pub(crate) mod peers;
@@ -74,6 +75,7 @@ use self::lifecycle::Lifecycle;
 pub use self::lifecycle::MAX_FLUSH_TIMEOUT;
 pub use self::memory::{DEVICE_MEMORY_BUDGET_BYTES, MAX_LINK_MEMORY_BYTES};
 pub use self::mirror_overview::{MirrorHealth, MirrorOverview, MirrorView, RelayView};
+pub use self::network_mode::NetworkMode;
 use self::peer::Peer;
 pub use self::peer::{DialConfig, PeerSource};
 pub use self::peer_address::{AddressKind, PeerAddress, PeerCode};
@@ -107,6 +109,8 @@ pub struct EngineConfig {
     pub max_upload_bytes_per_second: Option<u64>,
     /// The limit on bytes forwarded for other nodes. `Some(0)` disables forwarding.
     pub max_forward_bytes_per_hour: Option<u64>,
+    /// Whether to save power and mobile data.
+    pub network_mode: NetworkMode,
     /// How much input one step handles.
     pub step: StepConfig,
     /// The addresses that a relay gives out.
@@ -162,6 +166,7 @@ pub struct Engine {
     refused_hosts: versions::RefusedHosts,
     lifecycle: Lifecycle,
     link_probes: network_change::LinkProbes,
+    network_mode: NetworkMode,
     introductions: introductions::Introductions,
     dial_config: DialConfig,
     session_config: SessionConfig,
@@ -225,6 +230,7 @@ impl Engine {
             refused_hosts: Default::default(),
             lifecycle: Lifecycle::default(),
             link_probes: Default::default(),
+            network_mode: NetworkMode::default(),
             introductions: Default::default(),
             dial_config: config.dial,
             session_config: config.session,
@@ -263,6 +269,7 @@ impl Engine {
         };
         engine.load_forwarding_usage()?;
         engine.set_forwarding_limit(config.max_forward_bytes_per_hour);
+        engine.set_network_mode(config.network_mode)?;
         engine.load_saved_peers()?;
         engine.add_configured_peers(config.peers)?;
         match engine.run_step() {
@@ -386,6 +393,7 @@ impl Engine {
         self.open_receipt_circuits();
         self.advance_lifecycle();
         self.expire_link_probes();
+        self.apply_network_mode();
         self.run_dial_timers();
         self.request_introductions();
         log_failure("resolve pseudonyms", self.resolve_pseudonyms());

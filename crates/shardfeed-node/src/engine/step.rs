@@ -131,6 +131,7 @@ impl Engine {
                 ForwarderEvent::Rejected(failure) => self.reject_link_with(link, failure),
                 _ if self.links.get_link(link).is_none() => {}
                 ForwarderEvent::Established(peer) => {
+                    self.probe_low_power_links(peer.key);
                     self.handle_established(link, peer);
                     self.enforce_memory_limits(NEW_LINK_INPUT_BYTES);
                 }

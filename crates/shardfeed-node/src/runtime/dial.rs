@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, lookup_host};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -17,6 +18,9 @@ use crate::engine::Address;
 const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 /// How long the result of a lookup stays usable while no dial with it has finished.
 const LOOKUP_LIFETIME: Duration = Duration::from_secs(30);
+/// The time for the answer of [`NodeConfig::resolver_address`](super::NodeConfig::resolver_address).
+const RESOLVER_TIMEOUT: Duration = Duration::from_secs(60);
+const MAX_RESOLVER_ANSWER_BYTES: u64 = 4096;
 
 /// The result of a name lookup and when it arrived, or `None` while the lookup runs.
 type Lookup = watch::Receiver<Option<(Result<Vec<SocketAddr>, String>, Instant)>>;
@@ -25,12 +29,15 @@ type Lookup = watch::Receiver<Option<(Result<Vec<SocketAddr>, String>, Instant)>
 #[derive(Debug, Default)]
 pub(super) struct Dialler {
     lookups: Mutex<HashMap<String, Lookup>>,
+    pub(super) resolver_address: Option<SocketAddr>,
 }
 
 impl Dialler {
     /// Connects to `host:port`. A failed name lookup has the kind [`io::ErrorKind::NotFound`].
     pub(super) async fn connect_tcp(&self, address: &str) -> io::Result<TcpStream> {
-        let result = match self.wait_for_lookup(address, resolve_address).await {
+        let resolver_address = self.resolver_address;
+        let resolve = move |address| resolve_address(address, resolver_address);
+        let result = match self.wait_for_lookup(address, resolve).await {
             Ok(addresses) => {
                 race_addresses(interleave_families(addresses), TcpStream::connect).await
             }
@@ -73,15 +80,47 @@ impl Dialler {
 }
 
 /// Without brackets, the system's resolver also accepts the name of an interface as an IPv6 zone.
-async fn resolve_address(address: String) -> io::Result<Vec<SocketAddr>> {
+async fn resolve_address(
+    address: String,
+    resolver_address: Option<SocketAddr>,
+) -> io::Result<Vec<SocketAddr>> {
     if let Ok(address) = address.parse() {
         return Ok(vec![address]);
     }
     let address = Address::from(address);
     let port = (address.get_port())
         .ok_or_else(|| io::Error::other(format!("{address} is not a valid HOST:PORT")))?;
-    Ok(lookup_host((address.get_unbracketed_host(), port))
-        .await?
+    let host = address.get_unbracketed_host();
+    match resolver_address.filter(|_| !host.contains(':')) {
+        Some(resolver_address) => {
+            tokio::time::timeout(
+                RESOLVER_TIMEOUT,
+                query_resolver(resolver_address, host, port),
+            )
+            .await?
+        }
+        None => Ok(lookup_host((host, port)).await?.collect()),
+    }
+}
+
+async fn query_resolver(
+    resolver_address: SocketAddr,
+    host: &str,
+    port: u16,
+) -> io::Result<Vec<SocketAddr>> {
+    let mut stream = TcpStream::connect(resolver_address).await?;
+    stream.write_all(format!("{host}\n").as_bytes()).await?;
+    let mut answer = String::new();
+    (stream
+        .take(MAX_RESOLVER_ANSWER_BYTES)
+        .read_to_string(&mut answer))
+    .await?;
+    // A line without its end is truncated.
+    let lines = answer
+        .split_inclusive('\n')
+        .filter_map(|line| line.strip_suffix('\n'));
+    Ok(lines
+        .filter_map(|line| Some(SocketAddr::new(line.parse().ok()?, port)))
         .collect())
 }
 
@@ -162,6 +201,33 @@ mod tests {
         assert_eq!(results, [None, None, Some(Ok(vec![address]))]);
         tokio::time::sleep(LOOKUP_LIFETIME).await;
         assert_eq!(dial().await, None);
+    }
+
+    #[tokio::test]
+    async fn the_resolver_of_the_host_replaces_that_of_the_system() {
+        let bind = || tokio::net::TcpListener::bind("127.0.0.1:0");
+        let (resolver, relay) = (bind().await.unwrap(), bind().await.unwrap());
+        let dialler = Dialler {
+            resolver_address: resolver.local_addr().ok(),
+            ..Dialler::default()
+        };
+        let relay_address = relay.local_addr().unwrap();
+        for (answer, expected) in [
+            ("malformed\n127.0.0.1\n", Ok(relay_address)),
+            ("127.0.0.1", Err(io::ErrorKind::NotFound)),
+            ("", Err(io::ErrorKind::NotFound)),
+        ] {
+            let serve_query = async {
+                let (mut stream, mut query) = (resolver.accept().await.unwrap().0, [0; 10]);
+                stream.read_exact(&mut query).await.unwrap();
+                assert_eq!(&query, b"localhost\n");
+                stream.write_all(answer.as_bytes()).await.unwrap();
+            };
+            let address = format!("localhost:{}", relay_address.port());
+            let (result, ()) = tokio::join!(dialler.connect_tcp(&address), serve_query);
+            let actual = result.and_then(|stream| stream.peer_addr());
+            assert_eq!(actual.map_err(|error| error.kind()), expected);
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -8,9 +8,12 @@ use std::time::Duration;
 
 use mdns_sd::{IfKind, ResolvedService, ServiceDaemon, ServiceEvent, ServiceInfo};
 use rand::seq::SliceRandom;
+use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
+use super::clock::SystemClock;
 use super::connection::{InputSender, StreamEvent};
+use crate::engine::NetworkMode;
 
 const SERVICE_TYPE: &str = "_shardfeed._tcp.local.";
 /// On a crowded network each node dials this many others at random, which keeps them connected.
@@ -20,6 +23,8 @@ const INTERFACE_CHECK_INTERVAL_S: u32 = 2;
 /// A browse doubles the interval between its queries from 1 s up to an hour. Restarting it after
 /// this time keeps that interval below 30 s.
 const BROWSE_DURATION: Duration = Duration::from_secs(60);
+/// The time between two browses in low-power mode. The node answers other nodes' queries meanwhile.
+const LOW_POWER_BROWSE_INTERVAL: Duration = Duration::from_secs(1800);
 /// How often spare addresses that fail are replaced.
 const SELECTION_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -51,14 +56,33 @@ impl DiscoveredPeers {
     }
 }
 
-pub(super) struct Discovery {
+/// Advertises `listen_address` and reports peers whenever `mode` allows it.
+pub(super) async fn run_discovery(
+    listen_address: SocketAddr,
+    mut mode: watch::Receiver<NetworkMode>,
+    clock: SystemClock,
+    inputs: InputSender,
+) {
+    while mode.wait_for(|mode| mode.is_serving()).await.is_ok() {
+        let discovery = match Discovery::start(listen_address) {
+            Ok(discovery) => discovery,
+            Err(error) => return tracing::warn!(%error, "cannot start mDNS discovery"),
+        };
+        tokio::select! {
+            () = discovery.report_peers(mode.clone(), clock, &inputs) => return,
+            _ = mode.wait_for(|mode| !mode.is_serving()) => {}
+        }
+    }
+}
+
+struct Discovery {
     daemon: ServiceDaemon,
     own_name: String,
 }
 
 impl Discovery {
     /// Advertises `listen_address` and browses on the interfaces that it covers.
-    pub(super) fn start(listen_address: SocketAddr) -> mdns_sd::Result<Self> {
+    fn start(listen_address: SocketAddr) -> mdns_sd::Result<Self> {
         let daemon = ServiceDaemon::new()?;
         daemon.set_ip_check_interval(INTERFACE_CHECK_INTERVAL_S)?;
         if !listen_address.ip().is_unspecified() {
@@ -86,7 +110,12 @@ impl Discovery {
     }
 
     /// Reports the known addresses whenever they change, and periodically while some are spare.
-    pub(super) async fn report_peers(&self, inputs: InputSender) {
+    async fn report_peers(
+        &self,
+        mut mode: watch::Receiver<NetworkMode>,
+        clock: SystemClock,
+        inputs: &InputSender,
+    ) {
         let random_order = RandomState::new();
         let (mut known, mut reported) = (BTreeMap::new(), Vec::new());
         loop {
@@ -133,6 +162,16 @@ impl Discovery {
                     if inputs.send_input(event).is_err() {
                         return;
                     }
+                }
+            }
+            if mode.borrow().is_low_power {
+                drop(self.daemon.stop_browse(SERVICE_TYPE));
+                // Connected peers stay. The others must not be dialled until the next browse.
+                (known, reported) = Default::default();
+                drop(inputs.send_input(StreamEvent::Discovered(DiscoveredPeers(Vec::new()))));
+                tokio::select! {
+                    () = clock.sleep_until(clock.read_time() + LOW_POWER_BROWSE_INTERVAL) => {}
+                    _ = mode.wait_for(|mode| !mode.is_low_power) => {}
                 }
             }
         }

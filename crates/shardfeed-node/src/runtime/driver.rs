@@ -8,16 +8,16 @@ use std::time::Duration;
 
 use shardfeed_core::SeededRng;
 use shardfeed_store::{Store, StoreError};
-use tokio::sync::broadcast;
+use tokio::sync::{broadcast, watch};
 
 use super::clock::SystemClock;
 use super::connection::{accept_streams, dial_stream};
-use super::discovery::Discovery;
+use super::discovery::run_discovery;
 use super::streams::Streams;
 use super::{
     CommitObserver, Load, LoadObserver, NodeConfig, StepEvent, StepObserver, StepPart, Transport,
 };
-use crate::engine::{Engine, Forwarder, Output, Storer};
+use crate::engine::{Engine, Forwarder, NetworkMode, Output, Storer};
 use crate::handle::{CallBatch, CallQueue, run_blocking};
 use crate::{Error, Event, Node, Result};
 
@@ -36,6 +36,7 @@ pub(super) struct Driver {
     streams: Streams,
     step_started_at: tokio::time::Instant,
     events: broadcast::Sender<Event>,
+    network_mode: watch::Sender<NetworkMode>,
     commit_observer: Option<CommitObserver>,
     load: Load,
     load_observer: Option<LoadObserver>,
@@ -71,6 +72,7 @@ impl Driver {
             step_started_at: tokio::time::Instant::now(),
             extra_listener: config.extra_listener,
             events: calls.get_event_sender(),
+            network_mode: watch::Sender::new(config.engine.network_mode),
             commit_observer: config.commit_observer,
             load: Load::default(),
             load_observer: config.load_observer,
@@ -80,7 +82,11 @@ impl Driver {
     }
 
     /// Runs until the node stops. `calls` closes after the store and the listener.
-    pub(super) async fn run(self: Box<Self>, mut calls: CallQueue, discovery: Option<Discovery>) {
+    pub(super) async fn run(
+        self: Box<Self>,
+        mut calls: CallQueue,
+        discovery_address: Option<SocketAddr>,
+    ) {
         let listener = accept_streams(self.transport.clone(), self.streams.input_sender.clone());
         let extra_listener = self
             .extra_listener
@@ -92,9 +98,10 @@ impl Driver {
             }
         };
         let input_sender = self.streams.input_sender.clone();
+        let (network_mode, clock) = (self.network_mode.subscribe(), self.clock);
         let browser = async {
-            if let Some(discovery) = discovery {
-                discovery.report_peers(input_sender).await;
+            if let Some(address) = discovery_address {
+                run_discovery(address, network_mode, clock, input_sender).await;
             }
         };
         let steps = async {
@@ -169,6 +176,8 @@ impl Driver {
             self.handle_output(output);
         }
         self.streams.flush_output();
+        let mode = self.engine.get_network_mode();
+        (self.network_mode).send_if_modified(|previous| std::mem::replace(previous, mode) != mode);
         replies.send_replies(&result);
         (self.observe_step)(StepEvent::Finished(StepPart::Engine));
         if let Some(observer) = &self.load_observer {

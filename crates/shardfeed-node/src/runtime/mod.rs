@@ -19,7 +19,6 @@ pub use shardfeed_store::DEFAULT_BLOB_CACHE_BYTES;
 use shardfeed_sync::BytesByCause;
 use tracing::Instrument;
 
-use self::discovery::Discovery;
 use self::driver::Driver;
 pub use self::transport::{BoxedFuture, BoxedStream, Stream, TcpTransport, Transport};
 use crate::engine::EngineConfig;
@@ -91,6 +90,9 @@ pub struct NodeConfig {
     pub rejects_remote_ipv6: bool,
     /// Whether to find peers on the local network by mDNS. It needs `listen_address`.
     pub discovery: bool,
+    /// A TCP service that resolves names instead of the system. It reads one line with a host name, writes one
+    /// IP address per line, and closes the connection.
+    pub resolver_address: Option<std::net::SocketAddr>,
     /// Replaces TCP; `listen_address` is then unused.
     pub transport: Option<Arc<dyn Transport>>,
     /// A further source of incoming streams, under the same limits. Nothing is dialled through it.
@@ -118,6 +120,7 @@ impl NodeConfig {
             listen_address: None,
             rejects_remote_ipv6: false,
             discovery: false,
+            resolver_address: None,
             transport: None,
             extra_listener: None,
             cache_size_bytes: None,
@@ -136,7 +139,10 @@ impl Node {
         let (transport, listen_address): (Arc<dyn Transport>, _) =
             match (config.transport.take(), &config.listen_address) {
                 (Some(transport), _) => (transport, None),
-                (None, None) => (Arc::new(TcpTransport::default()), None),
+                (None, None) => (
+                    Arc::new(TcpTransport::default().with_resolver(config.resolver_address)),
+                    None,
+                ),
                 (None, Some(address)) => {
                     let mut transport =
                         TcpTransport::bind(address)
@@ -150,18 +156,16 @@ impl Node {
                         transport.warn_without_bbr();
                     }
                     let listen_address = transport.get_listen_address();
-                    (Arc::new(transport), listen_address)
+                    (
+                        Arc::new(transport.with_resolver(config.resolver_address)),
+                        listen_address,
+                    )
                 }
             };
         let discovery_address = listen_address.filter(|_| config.discovery);
         let open_driver = move || Driver::open(config, transport, listen_address);
         let (driver, node, calls) = run_blocking(open_driver).await.ok_or(Error::Stopped)??;
-        let discovery = discovery_address.and_then(|address| {
-            Discovery::start(address)
-                .inspect_err(|error| tracing::warn!(%error, "cannot start mDNS discovery"))
-                .ok()
-        });
-        tokio::spawn(driver.run(calls, discovery).in_current_span());
+        tokio::spawn(driver.run(calls, discovery_address).in_current_span());
         Ok(node)
     }
 }

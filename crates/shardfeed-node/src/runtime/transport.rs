@@ -56,6 +56,11 @@ impl TcpTransport {
         })
     }
 
+    pub(super) fn with_resolver(mut self, address: Option<SocketAddr>) -> Self {
+        self.dialler.resolver_address = address;
+        self
+    }
+
     pub(super) fn warn_without_bbr(&self) {
         if let Some(listener) = &self.listener
             && let Err(error) = select_bbr(&SockRef::from(listener))

@@ -125,6 +125,11 @@ impl Network {
         node
     }
 
+    /// Returns how many writes to streams `node` has sent or been sent.
+    pub fn get_write_count(&self, node: NodeIndex) -> u64 {
+        self.streams.write_counts.get(&node).copied().unwrap_or(0)
+    }
+
     /// Makes `dialler` dial `listener` from now on, also after restarts.
     pub fn connect(&mut self, dialler: NodeIndex, listener: NodeIndex) {
         let peer = PeerAddress {

@@ -76,6 +76,8 @@ pub(super) struct Streams {
     links: BTreeMap<(NodeIndex, StreamId), LinkId>,
     last_stream: StreamId,
     trace: blake3::Hasher,
+    /// How many writes each node has sent or been sent.
+    pub(super) write_counts: BTreeMap<NodeIndex, u64>,
 }
 
 impl Streams {
@@ -89,6 +91,7 @@ impl Streams {
             links: BTreeMap::new(),
             last_stream: 0,
             trace: blake3::Hasher::new(),
+            write_counts: BTreeMap::new(),
         }
     }
 
@@ -124,6 +127,9 @@ impl Streams {
             self.trace
                 .update(&(now - Instant::ZERO).as_micros().to_le_bytes())
                 .update(&bytes);
+            for node in [endpoint.0, remote.0] {
+                *self.write_counts.entry(node).or_default() += 1;
+            }
             let path = self.paths.entry((endpoint.0, remote.0)).or_default();
             let segment_bytes = path
                 .conditions

@@ -348,7 +348,9 @@ impl EgressScheduler {
         }
         let is_idle = |id| {
             (self.links.get(id)).is_some_and(|scheduled| {
-                !scheduled.is_backhaul && scheduled.share.is_idle(&scheduled.link.window)
+                !scheduled.is_backhaul
+                    && !scheduled.link.is_low_power()
+                    && scheduled.share.is_idle(&scheduled.link.window)
             })
         };
         let index = self.probe_order.iter().position(is_idle)?;

@@ -45,6 +45,6 @@ pub enum LinkError {
     #[error("data was sent, and nothing was received for {} s", .0.as_secs())]
     Unanswered(std::time::Duration),
     /// The peer or the path is dead.
-    #[error("nothing was received for {IDLE_TIMEOUT:?}")]
+    #[error("nothing was received for at least {IDLE_TIMEOUT:?}")]
     IdleTimeout,
 }

@@ -2,7 +2,10 @@
 //!
 //! A frame starts with one varint: `length << 5 | protocol << 3 | priority << 1 | is_last`.
 //! Protocol 0 with priority 0 is an acknowledgement of `length` plaintext bytes or, with `is_last`, a request for one.
+//! A request with a `length` also announces the sender's probe interval.
 //! An acknowledgement is followed by its [`Timestamp`].
+
+use std::time::Duration;
 
 use shardfeed_core::codec::{DecodeError, Reader, write_varint};
 
@@ -16,6 +19,8 @@ pub(super) const PRIORITIES: [Priority; 4] = [
 ];
 pub(super) const MAX_FRAGMENT_HEADER_BYTES: usize = 3;
 const ACKNOWLEDGEMENT_REQUEST: u8 = 1;
+/// The `length` of a request that ends low-power mode. A greater one is an interval in seconds.
+const NO_PROBE_INTERVAL: u64 = 1;
 const INTRODUCTION_PRIORITY_BITS: u64 = 3;
 
 /// Milliseconds since one end created the link, modulo 2^16.
@@ -53,6 +58,8 @@ pub(super) enum Frame<'a> {
     /// The byte count, and when the last of those bytes arrived.
     Acknowledgement(u64, Timestamp),
     AcknowledgementRequest,
+    /// A request that announces [`ProbePolicy::interval`](super::ProbePolicy::interval).
+    ProbeInterval(Option<Duration>),
     Fragment(Fragment<'a>),
 }
 
@@ -64,6 +71,10 @@ impl<'a> Frame<'a> {
                 output.extend(timestamp.to_le_bytes());
             }
             Self::AcknowledgementRequest => output.push(ACKNOWLEDGEMENT_REQUEST),
+            Self::ProbeInterval(interval) => {
+                let length = interval.map_or(NO_PROBE_INTERVAL, |interval| interval.as_secs());
+                write_varint(output, length << 5 | u64::from(ACKNOWLEDGEMENT_REQUEST));
+            }
             Self::Fragment(Fragment {
                 protocol,
                 priority,
@@ -87,6 +98,12 @@ impl<'a> Frame<'a> {
         let protocol = match header >> 3 & 3 {
             0 if header == u64::from(ACKNOWLEDGEMENT_REQUEST) => {
                 return Ok(Self::AcknowledgementRequest);
+            }
+            0 if header & 7 == u64::from(ACKNOWLEDGEMENT_REQUEST) => {
+                let interval = Duration::from_secs(length).min(super::MAX_PROBE_INTERVAL);
+                return Ok(Self::ProbeInterval(
+                    (length > NO_PROBE_INTERVAL).then_some(interval),
+                ));
             }
             0 if header >> 1 & 3 == Priority::CatchUp as u64 => Protocol::RelayInfo,
             0 if header >> 1 & 3 == INTRODUCTION_PRIORITY_BITS => Protocol::Introduction,

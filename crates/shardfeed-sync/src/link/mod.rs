@@ -32,7 +32,7 @@ pub use self::frame::Protocol;
 use self::frame::{Frame, Timestamp};
 use self::handshake::Handshake;
 use self::lanes::{Reassembler, SendLanes};
-pub use self::liveness::BacklogGuard;
+pub use self::liveness::{BacklogGuard, ProbePolicy};
 use self::liveness::{Liveness, Signal};
 pub use self::release::{Features, Release, Version};
 pub use self::uplink::UplinkLoad;
@@ -50,6 +50,8 @@ pub const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 pub const REPLY_DELAY: Duration = Duration::from_millis(1250);
 /// A link that received nothing for this long is dead.
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(24);
+/// The longest [`ProbePolicy::interval`].
+pub const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(3600);
 /// The handshake must complete within this time.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
 /// A link whose unsent messages exceed this many bytes is closed.
@@ -268,6 +270,24 @@ impl Link {
         self.liveness.set_heartbeat(has_heartbeat);
     }
 
+    /// Returns what [`set_probe_policy`](Self::set_probe_policy) has set.
+    pub fn get_probe_policy(&self) -> ProbePolicy {
+        self.liveness.policy
+    }
+
+    /// Sets how the established link is tested while it is idle, and announces a new interval to the peer.
+    pub fn set_probe_policy(&mut self, policy: ProbePolicy) {
+        self.liveness.policy = policy;
+        if self.liveness.needs_announcement() {
+            self.request_acknowledgement();
+        }
+    }
+
+    /// Whether either end has announced a probe interval, so that neither sends keepalives.
+    pub fn is_low_power(&self) -> bool {
+        self.liveness.is_low_power()
+    }
+
     /// Tests the link once.
     pub fn request_acknowledgement(&mut self) {
         self.signal = Some(Signal::AcknowledgementRequest);
@@ -353,7 +373,9 @@ impl Link {
             Frame::Acknowledgement(byte_count, timestamp).encode(&mut plaintext);
         }
         let is_request = self.signal.take() == Some(Signal::AcknowledgementRequest);
-        if is_request {
+        if is_request && self.liveness.needs_announcement() {
+            Frame::ProbeInterval(self.liveness.record_announcement(now)).encode(&mut plaintext);
+        } else if is_request {
             Frame::AcknowledgementRequest.encode(&mut plaintext);
         }
         if let Some(priority) = lowest_priority {
@@ -425,6 +447,10 @@ impl Link {
                         .record_acknowledged(now, byte_count, timestamp, &self.config)?
                 }
                 Frame::AcknowledgementRequest => self.acknowledgement_due = true,
+                Frame::ProbeInterval(interval) => {
+                    self.liveness.peer_interval = interval;
+                    self.acknowledgement_due = true;
+                }
                 Frame::Fragment(fragment) => {
                     self.liveness.record_data_received(now);
                     if let Some(message) = self.reassembler.push_fragment(&fragment)? {

@@ -45,6 +45,7 @@ mod mirror_refills;
 mod mirror_removals;
 mod mirror_replacement;
 mod mirrors;
+mod network_mode;
 mod new_device;
 mod order;
 mod paths;
