@@ -1,0 +1,1 @@
+<resources><string name="name">Shardfeed 预览版</string></resources>

@@ -1,0 +1,1 @@
+<resources><string name="name">Shardfeed Preview</string></resources>

@@ -1,0 +1,98 @@
+package org.shardfeed.core;
+
+import java.io.*;
+import java.net.URLEncoder;
+import java.util.*;
+import org.json.*;
+
+/** Turns the node's alert feed into notifications. See docs/alerts.md. */
+public final class AlertFeed {
+  private static final int MAX_BODY_LENGTH = 500;
+
+  /** The system's notifications. */
+  public interface Notifier {
+    Set<String> listShownIds();
+
+    /** Replaces the notification with {@code alertId}. If {@code isUpdate}, it must not sound again. */
+    void showAlert(String alertId, String groupId, String title, String body, boolean isSilent, boolean isUpdate);
+
+    void cancelAlert(String alertId);
+  }
+
+  private final Notifier notifier;
+  private final File cursorFile;
+  private String cursor;
+  /** The visible page plays its own sound. */
+  volatile boolean isAppVisible;
+
+  AlertFeed(Notifier notifier, File cursorFile) {
+    this.notifier = notifier;
+    this.cursorFile = cursorFile;
+    try {
+      cursor = Streams.readText(new FileInputStream(cursorFile));
+    } catch (IOException error) {
+      cursor = "";
+    }
+  }
+
+  /** Waits for the next changes and applies them. */
+  void pollChanges(NodeClient client) throws IOException, JSONException {
+    String query = "?wait_ms=" + NodeClient.MAX_WAIT_MS + "&after=" + URLEncoder.encode(cursor, "UTF-8");
+    JSONObject changes;
+    try {
+      changes = client.sendRequest("GET", "/v1/alerts" + (cursor.isEmpty() ? "" : query), null);
+    } catch (NodeClient.StatusException error) {
+      // The saved cursor is damaged.
+      if (error.status == 400) cursor = "";
+      throw error;
+    }
+    applyChanges(changes);
+    cursor = changes.getString("cursor");
+    Streams.writeText(cursor, new FileOutputStream(cursorFile));
+  }
+
+  void applyChanges(JSONObject changes) throws JSONException {
+    Set<String> shownIds = notifier.listShownIds();
+    Set<String> obsoleteIds = new TreeSet<>();
+    if (changes.getBoolean("is_snapshot")) obsoleteIds.addAll(shownIds);
+    JSONArray withdrawnIds = changes.getJSONArray("withdrawn_ids");
+    for (int index = 0; index < withdrawnIds.length(); index++) obsoleteIds.add(withdrawnIds.getString(index));
+    JSONArray alerts = changes.getJSONArray("alerts");
+    for (int index = 0; index < alerts.length(); index++) {
+      JSONObject alert = alerts.getJSONObject(index);
+      String alertId = alert.getString("alert_id");
+      obsoleteIds.remove(alertId);
+      boolean isNew = alert.getBoolean("is_new") && !isAppVisible;
+      if (isNew || shownIds.contains(alertId)) showAlert(alert, !isNew);
+    }
+    for (String alertId : obsoleteIds) notifier.cancelAlert(alertId);
+  }
+
+  private void showAlert(JSONObject alert, boolean isUpdate) throws JSONException {
+    JSONObject preview = alert.optJSONObject("preview");
+    JSONObject entry = preview == null ? null : preview.optJSONObject("entry");
+    String kind = alert.getString("kind");
+    String title = "Shardfeed";
+    StringBuilder body = new StringBuilder();
+    int unreadCount = alert.getInt("unread_count");
+    if (unreadCount > 1) body.append(Text.UNREAD_COUNT.format(unreadCount)).append(' ');
+    if (kind.equals("mention")) body.append(Text.MENTION.format()).append(' ');
+    if (preview != null) {
+      title = readString(preview, "user_name", Text.UNNAMED_USER);
+      if (!preview.isNull("group_name")) {
+        body.append(title).append(": ");
+        title = readString(preview, "group_name", Text.UNNAMED_GROUP);
+      }
+    }
+    Text fallback = kind.equals("invitation") ? Text.INVITATION : Text.NEW_MESSAGE;
+    body.append(readString(entry == null ? null : entry.optJSONObject("content"), "text", fallback));
+    if (body.codePointCount(0, body.length()) > MAX_BODY_LENGTH) body.setLength(body.offsetByCodePoints(0, MAX_BODY_LENGTH));
+    notifier.showAlert(alert.getString("alert_id"), alert.getString("group_id"), title, body.toString(),
+        alert.getBoolean("is_silent"), isUpdate);
+  }
+
+  private static String readString(JSONObject object, String name, Text fallback) {
+    Object value = object == null ? null : object.opt(name);
+    return value instanceof String && !value.equals("") ? (String) value : fallback.format();
+  }
+}
