@@ -4,6 +4,7 @@ pub mod harness;
 
 mod accounts;
 mod alerts;
+mod android;
 mod any_path;
 mod api;
 mod blobs;

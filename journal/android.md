@@ -1,0 +1,38 @@
+# The Android preview
+
+## Problem
+
+A closed browser does not sync, and Android browsers in mainland China get no push. No Android system was available, so whatever needs one had to stay small.
+An idle link exchanged 24 packets a minute, which keeps a mobile radio awake.
+
+## Idle links
+
+A packet is a TCP segment, so each record counts twice. The target was 2 a minute, and a direct message within 60 s.
+
+| Option | Packets a minute | Result |
+|---|--:|---|
+| Disconnect, and reconnect every 60 s | Over 10, by count | The TCP and Noise handshakes alone exceed the target. Not built. |
+| One unanswered keepalive a minute | 2, by count | Nothing is left for a second link, and the phone learns of a dead path only from TCP. Not built. |
+| **A request and its answer every 180 s, and hourly on other links** | 1.45; 1.87 with six neighbours | Chosen. Measured over two simulated hours. Messages arrive within 2 s, because the link stays open. |
+
+The price is that a silent failure takes up to 190 s to find, so the 60 s hold only on a working path. 180 s is a guess at what carriers' NATs tolerate.
+
+Three other rules assumed keepalives:
+
+- A device whose parent is a low-power phone would have waited an hour for one that had left. It probes after 15 s, and so keeps its 24 s.
+- A neighbour that returns could lose its new link to the dead duplicate. A new link now probes the older one.
+- A busy relay measures its uplink by probing idle links. It skips low-power ones.
+
+## The node on Android
+
+| Decision | Reason |
+|---|---|
+| A static musl executable as a child process, not JNI | No NDK was available, and SQLite and ring need its headers. Android 12 may kill a busy child, so JNI is better once an NDK is at hand. |
+| Not static glibc | It calls `rseq` and `set_robust_list`, which Android's seccomp policy lacks |
+| `getifaddrs` is replaced by symbol, with `SIOCGIFCONF` | Android refuses `RTM_GETLINK`, and the mDNS library calls the function itself. It is the only unsafe code of the command line, and only in builds with `no-netlink`. |
+| Names are resolved by the parent over loopback TCP | musl needs `/etc/resolv.conf`. Passing DNS servers instead would bypass Private DNS and VPNs. |
+| A fixed API port, and a new token at each start | Drafts belong to the origin. Another app can take the port while the node is down, and the token that it then sees is already void. |
+| Java without lambdas, and reflection for API 26 | Debian has only the dexer dx, in bullseye, and the `android.jar` of API 23 |
+| Target SDK 34, service type `connectedDevice` | Debian's framework resources lack `specialUse` |
+
+The test under QEMU compares a trace with the policy instead of enforcing it, because a filter would see QEMU's own calls. It covers only the paths that the test takes.
