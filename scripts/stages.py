@@ -102,6 +102,7 @@ STAGES = {
         ("bindings", "lint-scripts"),
     ),
     "binding-tests": Stage("scripts/test-bindings", ("bindings", "test-tools")),
+    "android-tests": Stage("android/test-java", ("binaries", "system-tools", "test-tools")),
     "full-disk-tests": Stage("scripts/test-full-disk", ("binaries",)),
     "50-seeds": Stage(f"nice {LAB} simulate --count 50", ("binaries",)),
     "500-seeds": Stage(f"nice {LAB} simulate --count 500", ("binaries",)),
@@ -112,6 +113,7 @@ SUITES = {
     "lint": (*QUICK_LINTS, "rustdoc", "lint-packages", "mypy"),
     "test": (
         *("rust-tests", "full-disk-tests", "binding-tests", "web-tests", "lan-tests", "500-seeds"),
+        "android-tests",
         *("reproductions", "slow-backup", "slow-upgrade", "village-faults", "village-rejoin"),
     ),
 }

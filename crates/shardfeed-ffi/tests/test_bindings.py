@@ -12,6 +12,7 @@ from shardfeed import (
     BundleOptions,
     ChatSettingsUpdate,
     GroupState,
+    NetworkMode,
     NewEntry,
     NewGroup,
     Node,
@@ -72,6 +73,16 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
         await author.publish_entry(NewEntry(purpose="posts", content='{"text": "Awake"}'))
         await author.resume_sync()
         await wait_for_text(follower, "Awake")
+
+    async def test_post_reaches_a_low_power_node_on_a_metered_network(self) -> None:
+        author = await self.start_node()
+        follower = await self.start_node(author)
+        mode = NetworkMode(is_low_power=True, is_metered=True, serves_on_metered=False)
+        await follower.set_network_mode(mode)
+        self.assertEqual(await follower.get_network_mode(), mode)
+        await follower.follow_user((await author.get_status()).user_id, ["posts"])
+        await author.publish_entry(NewEntry(purpose="posts", content='{"text": "Rain"}'))
+        await wait_for_text(follower, "Rain")
 
     async def test_group_message_and_file_reach_a_member(self) -> None:
         admin = await self.start_node()
