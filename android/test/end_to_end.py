@@ -1,7 +1,7 @@
 """Two phones on one Wi-Fi network. android/test-node starts it in namespaces of its own.
 
 A phone is the app's supervisor on a desktop JVM, and the APK's node under QEMU without netlink
-and with an empty /etc.
+and with an empty /etc and environment.
 """
 
 import json
@@ -22,7 +22,8 @@ TIMEOUT_S = 120
 OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 # Each start of a node writes its own trace.
 LAUNCHER = f"""mount -t tmpfs none /etc
-exec ./refuse-netlink {QEMU} -strace -D "trace-$$" ./libshardfeed.so "$@" """
+exec env -i TMPDIR="$TMPDIR" ./refuse-netlink {QEMU} -strace -D "trace-$$" \
+    ./libshardfeed.so "$@" """
 
 
 def run_commands(text):
@@ -139,7 +140,9 @@ def check_kills(phones, group_id):
         for phone in phones:
             for index in range(5):
                 expected.append(f"{phone.name} {round_index} {index}")
-                phone.call_api("/entries", {"group_id": group_id, "content": {"text": expected[-1]}})
+                phone.call_api(
+                    "/entries", {"group_id": group_id, "content": {"text": expected[-1]}}
+                )
             phone.kill_node()
         wait_until(
             f"both have {len(expected)} messages after a kill",

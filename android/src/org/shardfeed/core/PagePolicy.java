@@ -28,7 +28,10 @@ public final class PagePolicy {
 
   /** Returns the script that opens a chat, or null. Any app can send {@code groupId} in an intent. */
   public static String createOpenScript(String groupId) {
-    return groupId != null && groupId.matches("[0-9a-f]{64}") ? "location.hash = '#/groups/" + groupId + "'" : null;
+    if (groupId == null || !groupId.matches("[0-9a-f]{64}")) return null;
+    // The page reads its token from the fragment some time after it has loaded.
+    return "(function openChat() { if (location.hash.startsWith('#token=')) setTimeout(openChat, 100); "
+        + "else location.hash = '#/groups/" + groupId + "'; })()";
   }
 
   /** Whether the maker's own task killer ignores Android's exemption from battery optimization. */

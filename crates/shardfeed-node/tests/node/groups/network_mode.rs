@@ -160,6 +160,28 @@ fn a_device_notices_the_loss_of_its_low_power_parent_as_soon_as_of_any_other() {
 }
 
 #[test]
+fn a_neighbour_that_returns_replaces_its_dead_link() {
+    // Which end closes a duplicate link depends on the order of their keys.
+    for returning_index in 0..2 {
+        let mut network = Network::new(1);
+        let relay = network.add_relay();
+        let phones = [(); 2].map(|()| network.add_device());
+        let (returning, staying) = (phones[returning_index], phones[1 - returning_index]);
+        for phone in phones {
+            network.connect(phone, relay);
+            set_mode(&mut network, phone, LOW_POWER);
+        }
+        network.connect(staying, returning);
+        network.run_for(MINUTE * 5);
+        let store = network.crash_node(returning);
+        network.start_node(returning, store).unwrap();
+        network.connect(returning, staying);
+        network.run_for(MINUTE);
+        assert_eq!(phones.map(|phone| count_links(&network, phone)), [2, 2]);
+    }
+}
+
+#[test]
 fn a_metered_phone_accepts_no_link_and_forwards_nothing_unless_its_user_allows_it() {
     let mut fixture = Fixture::new(1);
     let phone = fixture.network.add_device();
