@@ -171,11 +171,13 @@ fn a_neighbour_that_returns_replaces_its_dead_link() {
             network.connect(phone, relay);
             set_mode(&mut network, phone, LOW_POWER);
         }
-        network.connect(staying, returning);
+        network.connect(returning, staying);
         network.run_for(MINUTE * 5);
         let store = network.crash_node(returning);
+        // This time the other phone dials, and learns the key only from the handshake.
+        network.get_config_mut(returning).peers.pop();
         network.start_node(returning, store).unwrap();
-        network.connect(returning, staying);
+        network.connect(staying, returning);
         network.run_for(MINUTE);
         assert_eq!(phones.map(|phone| count_links(&network, phone)), [2, 2]);
     }
