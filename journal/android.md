@@ -23,6 +23,18 @@ Three other rules assumed keepalives:
 - A neighbour that returns could lose its new link to the dead duplicate. A new link now probes the older one.
 - A busy relay measures its uplink by probing idle links. It skips low-power ones.
 
+### With real sockets
+
+A low-power, metered device and a relay on a veth pair, one run each:
+
+| Last action | Measured | TCP segments | Other frames, presumably ARP | Frames a minute |
+|---|---|--:|--:|--:|
+| A post, 25 s earlier | 9 minutes | 10 | 12 | 2.4 |
+| Creating a group without other members, 40 s earlier | 12 minutes | 43 | 8 | 4.25 |
+
+The simulation shows the cause of the second row. The relay opens two circuits to the device, which ends them at once, 1, 2, 4, ... 2,048 s after the creation.
+Each round is five records, and the doubling makes them rare after a quarter of an hour. Why the relay keeps trying was not investigated.
+
 ## The node on Android
 
 | Decision | Reason |
