@@ -15,6 +15,8 @@ use crate::plan::{EntryIndex, NodeIndex, Plan};
 const FRAGMENT_BYTES: usize = 12;
 /// The same for the start of a content from a text corpus.
 const CORPUS_FRAGMENT_BYTES: std::ops::RangeInclusive<usize> = 16..=48;
+/// Every file of the `[files]` table starts with this many equal bytes.
+const FILE_FILLER_BYTES: usize = 16;
 
 /// Returns the part of the content of `entry` that is searched for, in its stored form.
 fn find_fragment(plan: &Plan, entry: EntryIndex) -> Option<Vec<u8>> {
@@ -58,6 +60,12 @@ pub(super) fn find_leak(plan: &Plan, relay: NodeIndex, directory: &Path) -> Resu
         patterns.extend(
             (chunk.get(..FRAGMENT_BYTES)).map(|bytes| (bytes.to_vec(), describe_part("file"))),
         );
+        for (part_index, size) in plan.list_file_parts(index) {
+            let size = size.min((FILE_FILLER_BYTES + FRAGMENT_BYTES) as u32);
+            let start = plan.generate_file(index, (part_index, size));
+            let fragment = start.get(FILE_FILLER_BYTES..FILE_FILLER_BYTES + FRAGMENT_BYTES);
+            patterns.extend(fragment.map(|bytes| (bytes.to_vec(), describe_part("file"))));
+        }
     }
     let controls = (plan.traffic.list_entries())
         .filter(|(_, entry)| {
@@ -110,6 +118,24 @@ mod tests {
             std::fs::write(directory.path().join("data"), bytes).unwrap();
             let leak = find_leak(&plan, relay, directory.path()).unwrap();
             assert!(leak.unwrap().starts_with(expected));
+        }
+    }
+
+    #[test]
+    fn each_attachment_of_the_files_table_is_found() {
+        let overrides = ["files.share=0.5".into()];
+        let scenario = Scenario::parse(include_str!("../../tests/lab/sleep.toml"), &overrides);
+        let plan = Plan::generate(scenario.unwrap()).unwrap();
+        let (index, relay) = (plan.traffic.list_entries())
+            .filter(|(index, _)| plan.list_file_parts(*index).len() == 2)
+            .find_map(|(index, entry)| Some((index, plan.find_mirror(entry.target.as_group()?)?)))
+            .unwrap();
+        let directory = tempfile::tempdir().unwrap();
+        for part in plan.list_file_parts(index) {
+            let file = plan.generate_file(index, part);
+            std::fs::write(directory.path().join("data"), file).unwrap();
+            let leak = find_leak(&plan, relay, directory.path()).unwrap();
+            assert!(leak.unwrap().starts_with("the file"));
         }
     }
 
