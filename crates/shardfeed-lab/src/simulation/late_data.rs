@@ -317,7 +317,7 @@ impl Simulation<'_> {
         Ok(())
     }
 
-    /// Whether the author of a message was excluded, and an admin has dismissed it or every admin
+    /// Whether an exclusion ended the admission of a message, and an admin has dismissed it or every admin
     /// among `members` lists it. An author that was invited again shows it regardless.
     pub(super) fn awaits_admins_decision(
         &self,
@@ -328,13 +328,14 @@ impl Simulation<'_> {
         let (model, entry) = (&self.model, &self.model.entries[index]);
         let (group_model, author) = (&model.groups[&group], entry.author.user);
         let mut admins = (members.iter()).filter(|&&node| model.is_admin(node, group));
-        group_model.has_change(author, ChangeKind::Exclusion)
-            && ((group_model.dismissals).contains_key(&(author, entry.admission))
-                || admins.all(|node| {
-                    model.nodes[node].view.groups[&group]
-                        .late_messages
-                        .contains(&index)
-                }))
+        (group_model.list_changes(author)).any(|change| {
+            change.kind == ChangeKind::Exclusion && change.admission >= entry.admission
+        }) && ((group_model.dismissals).contains_key(&(author, entry.admission))
+            || admins.all(|node| {
+                model.nodes[node].view.groups[&group]
+                    .late_messages
+                    .contains(&index)
+            }))
     }
 
     /// Checks that the settled `witnesses` show a message that was kept or that a retired device
