@@ -76,7 +76,8 @@ fn copy_node(original: &TestNode) -> TestNode {
 
 #[test]
 fn unsent_entries_survive_damage_to_any_redundant_page() {
-    let mut original = TestNode::start(&[]);
+    // The longer texts must reach overflow pages.
+    let mut original = TestNode::start(&["--no-compression"]);
     let group_id = original.create_group("notes");
     let texts = Vec::from_iter((1..=30).map(|index| format!("{index:02}").repeat(index * 100)));
     for text in &texts {

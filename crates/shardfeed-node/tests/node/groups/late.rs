@@ -137,6 +137,27 @@ fn mirror_witnesses_what_only_it_had_stored() {
     fixture.wait_for_texts(FOUNDER, &["stored"]);
 }
 
+/// The mirror may have got the roster only from the author, so the message may need a decision.
+#[test]
+fn message_that_only_a_new_mirror_had_stored_is_shown_or_listed() {
+    let mut fixture = Fixture::new(5);
+    let author = fixture.add_member(RIGHT_RELAY);
+    let invite_code = fixture.call_with_user(FOUNDER, App::add_mirror, RIGHT_RELAY);
+    fixture.call(RIGHT_RELAY, |app, _| app.join_group_by_code(&invite_code));
+    fixture.start_partition();
+    fixture.send_message(author, "stored");
+    fixture.call_with_user(FOUNDER, App::exclude_member, author);
+    fixture.end_partition();
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.call(FOUNDER, |app, group_id| {
+        let late = app.list_late_messages(group_id, &Default::default())?;
+        let entry_ids = Vec::from_iter(late.entries.iter().map(|late| late.entry.entry_id));
+        println!("{} listed", entry_ids.len());
+        app.keep_late_messages(group_id, &entry_ids)
+    });
+    fixture.wait_for_texts(FOUNDER, &["stored"]);
+}
+
 #[test]
 fn invitee_of_a_revoked_device_waits_for_confirmation() {
     let mut fixture = Fixture::new(6);
