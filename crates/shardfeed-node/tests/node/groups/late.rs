@@ -152,7 +152,6 @@ fn message_that_only_a_new_mirror_had_stored_is_shown_or_listed() {
     fixture.call(FOUNDER, |app, group_id| {
         let late = app.list_late_messages(group_id, &Default::default())?;
         let entry_ids = Vec::from_iter(late.entries.iter().map(|late| late.entry.entry_id));
-        println!("{} listed", entry_ids.len());
         app.keep_late_messages(group_id, &entry_ids)
     });
     fixture.wait_for_texts(FOUNDER, &["stored"]);
