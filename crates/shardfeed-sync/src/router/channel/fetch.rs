@@ -10,6 +10,8 @@ use crate::Priority;
 
 /// Further labels of a `FetchGap` are ignored.
 const MAX_GAP_LABELS: usize = 64;
+/// Bounds the work for one `FetchGap`. A gap in later chunks waits for the `Fetch`.
+const MAX_SEARCHED_LABELS: usize = 32 * 1024;
 
 /// What a phone fetches from its parent for its ports.
 #[derive(Default)]
@@ -130,14 +132,19 @@ impl Channel {
         let fill = self.fills.find_for_port(port);
         let version = fill.map(|fill| fill.version).or(port.version);
         let updates = self.log.iter_after(version.unwrap_or(0));
-        let mut sent_bytes = 0;
+        let (mut sent_bytes, mut searched_count, mut missing) = (0, 0, LabelSet::default());
+        missing.insert_labels(labels);
         for chunk in (fill.into_iter().flat_map(|fill| &fill.chunks))
             .chain(updates.map(|(_, update)| update))
+            .take_while(|chunk| {
+                searched_count += chunk.get_labels().len().max(1);
+                searched_count <= MAX_SEARCHED_LABELS
+            })
             .filter(|chunk| {
                 chunk
                     .get_labels()
                     .iter()
-                    .any(|label| labels.contains(label))
+                    .any(|label| missing.contains(label))
             })
         {
             let update = Update {

@@ -132,6 +132,22 @@ fn a_gap_is_fetched_ahead_of_the_backlog() {
 }
 
 #[test]
+fn a_gap_beyond_the_searched_labels_waits_for_the_fetch() {
+    const LARGE_COUNT: u32 = 40_000;
+    let (mut network, relay, _) = create_valley(1, LARGE_COUNT);
+    let member = add_idle_member(&mut network, relay, &[0]);
+    network.run_for(seconds(5));
+    for (entry, is_expected) in [(30_000, true), (39_000, false)] {
+        network.nodes[member].request_gap(network.now, entry);
+        network.run_for(seconds(1) / 2);
+        let entries = network.nodes[member].get_entries(0).unwrap();
+        assert_eq!(entries.contains(&entry), is_expected, "entry {entry}");
+    }
+    run_fetch(&mut network, member, u32::MAX);
+    assert_exact_delivery(&network, member, LARGE_COUNT);
+}
+
+#[test]
 fn an_entry_without_an_update_does_not_restart_the_fills() {
     let mut network = Network::new(1);
     let relay = network.add_relay(&[]);
