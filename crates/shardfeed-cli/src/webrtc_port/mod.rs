@@ -9,7 +9,7 @@ mod session;
 
 use std::collections::{HashMap, VecDeque};
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 
 use is::stun::StunMessage;
@@ -25,7 +25,7 @@ use crate::link_listener::LinkListener;
 /// A browser that knows the node's key names this many of its hexadecimal digits as the username.
 const USERNAME_DIGIT_COUNT: usize = 24;
 const MAX_DATAGRAM_BYTES: usize = 1500;
-/// One more closes the oldest session whose data channel is not open yet.
+/// The limit on sessions whose data channel is not open yet. One more closes the oldest of the host with the most.
 const MAX_PENDING_SESSION_COUNT: usize = 256;
 /// Further datagrams of a session are dropped, and SCTP sends them again.
 const MAX_QUEUED_DATAGRAM_COUNT: usize = 128;
@@ -129,13 +129,25 @@ impl WebRtcPort {
         }
     }
 
+    /// Removes the oldest pending source of the host that has the most.
+    fn take_evicted_source(&mut self) -> Option<SocketAddr> {
+        let mut counts = HashMap::<_, usize>::new();
+        for source in &self.pending_sources {
+            *counts.entry(get_host_prefix(source)).or_default() += 1;
+        }
+        let max_count = *counts.values().max()?;
+        let mut sources = self.pending_sources.iter();
+        let index = sources.position(|source| counts[&get_host_prefix(source)] == max_count)?;
+        self.pending_sources.remove(index)
+    }
+
     fn start_session(
         &mut self,
         source: SocketAddr,
         events: mpsc::UnboundedSender<(SocketAddr, SessionEvent)>,
     ) {
         if self.pending_sources.len() >= MAX_PENDING_SESSION_COUNT
-            && let Some(oldest) = self.pending_sources.pop_front()
+            && let Some(oldest) = self.take_evicted_source()
         {
             self.sessions.remove(&oldest);
         }
@@ -159,6 +171,14 @@ impl WebRtcPort {
             drop(session.await);
             drop(events.send((source, SessionEvent::Closed)));
         });
+    }
+}
+
+/// Returns the IPv4 address or the IPv6 /64 of `source`, all of which one host may control.
+fn get_host_prefix(source: &SocketAddr) -> IpAddr {
+    match source.ip().to_canonical() {
+        IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() >> 64 << 64).into(),
+        ip => ip,
     }
 }
 
@@ -226,6 +246,22 @@ mod tests {
                 None
             );
         }
+    }
+
+    #[tokio::test]
+    async fn handshakes_from_one_host_evict_none_from_another() {
+        let mut port =
+            WebRtcPort::bind("127.0.0.1:0".parse().unwrap(), None, Arc::default()).unwrap();
+        let (event_sender, _events) = mpsc::unbounded_channel();
+        let bind_client = |address| std::net::UdpSocket::bind(address).unwrap();
+        let mut clients = vec![bind_client("127.0.0.2:0")];
+        clients.extend((0..MAX_PENDING_SESSION_COUNT).map(|_| bind_client("127.0.0.1:0")));
+        let sources = Vec::from_iter(clients.iter().map(|client| client.local_addr().unwrap()));
+        for &source in &sources {
+            port.handle_datagram(source, &[DTLS_HANDSHAKE_BYTE, 1, 2], &event_sender);
+        }
+        let has_session = |index: usize| port.sessions.contains_key(&sources[index]);
+        assert_eq!([0, 1, 2].map(has_session), [true, false, true]);
     }
 
     #[tokio::test]
