@@ -34,6 +34,16 @@ Relays send a device only the start ids, 7 bytes each as before, and a history w
   seen `pending` for as long. They now move by 8 to 16 s at a time while the overload lasts.
 - An audit that was due while the device had no link was sent with the first link, ahead of the catch-up. It now waits for the link and for the session to be synced.
 
+## False histories
+
+A history is unsigned. By reading, a neighbouring relay that claims hop count 0 can forge one that includes every answer. Members then extend their audits, and do not compare a later true history with the same start id.
+
+| Option | Result |
+|---|---|
+| Accept histories only from pinned relays | Not kept. A mirror that dials a relay is not pinned there, so all 24 members audited it after each restart in `members_ask_once_after_a_rollback_of_the_mirror_and_not_after_a_restart`. |
+| Compare every later history | Not built. A device requests a history only for a new start id, so it would need one request per link. |
+| Sign the history, or prove each number with a hash chain | Not built. It would fix the cause. |
+
 ## The response cache
 
 A mirror exported a group's backlog for each member, while it encoded a user's backlog once. Exports and their planning were a quarter of the serial time in the profile above.
