@@ -12,13 +12,13 @@ The reviewer had written none of the code.
 
 ## Open
 
-These rest on reading, and have no test or attempted fix.
+These rest on reading, and have no test.
 
 | Fault | Proposed fix |
 |---|---|
 | The first fault remains while the relay is congested. | |
-| The start histories in hints are unsigned, and a neighbouring relay can claim a hop count of 0. Once `extend_audit` has stored a start id, a later true history with that id is not compared. | Compare every received history with the completed audits. |
-| A peer can leave a fill of 16 MiB of labels in its own channel. Each `FetchGap` scans all of them, and is charged at most 256 bytes. | Limit the labels per fill, and charge the scan. |
-| Any datagram that starts like a DTLS handshake takes one of 256 pending sessions, before the cookie and without a limit per source. | Require a STUN check first. |
+| The start histories in hints are unsigned, and a neighbouring relay can claim a hop count of 0. Once `extend_audit` has stored a start id, a later true history with that id is not compared. | Sign the history. [One attempt failed](../mirror-audits.md#false-histories). |
+| A peer can leave a fill of 16 MiB of labels in its own channel. A `FetchGap` now searches only 32,768, but each evaluation still walks the whole fill for a port that waits. | Limit the labels per fill, and keep a running count of the pending bytes. |
+| Any datagram that starts like a DTLS handshake takes one of 256 pending sessions, before the cookie. One host now evicts only its own, but forged source addresses evict any. | Check the cookie before a session exists. |
 | A relay with waiting downloads forwards no `Keep` to a device, so files of unmirrored groups get no second copy meanwhile. | |
 | Former members can use up a group's 512 copied revocations, and cause as many epochs. | |
