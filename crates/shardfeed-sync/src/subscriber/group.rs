@@ -191,6 +191,7 @@ impl GroupSubscriber {
     /// An offer comes from a relay, which has this node's writes. Publishing them again to its sibling
     /// would repeat them to every subscriber whose fill includes them.
     pub(super) fn handle_offer(&mut self, context: &mut Context<'_>, byte_count: usize) {
+        tracing::trace!(channel = ?self.channel, byte_count, "a backlog was offered");
         self.progress.confirm_writes(context.now);
         self.fetch.get_or_insert_default().remaining_bytes = byte_count;
         self.advance_fetch(context);
@@ -321,6 +322,7 @@ impl GroupSubscriber {
     }
 
     fn send_request(&self, context: &mut Context<'_>, max_bytes: usize) {
+        tracing::trace!(channel = ?self.channel, max_bytes, "fetching");
         let position = self.progress.base.position;
         let held = list_held_sequences(context.store, &self.subscription, position);
         let held = log_failure("list the entries beyond a base", held).unwrap_or_default();
@@ -336,6 +338,7 @@ impl GroupSubscriber {
 
     /// Takes the parent's `InStep`, and returns whether it ended a backlog or a join.
     pub(super) fn confirm_state(&mut self, context: &mut Context<'_>) -> bool {
+        tracing::trace!(channel = ?self.channel, is_fetching = self.is_fetching(), self.backlog_bytes, "in step");
         let is_joining = self.progress.base.state == StateId::default();
         self.progress.confirm_state(context.now);
         let topic = self.subscription.topic;

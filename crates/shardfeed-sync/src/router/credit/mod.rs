@@ -207,6 +207,7 @@ impl Credit {
             (sent, head) => sent == head,
         };
         if !is_current {
+            tracing::trace!(?head, ?request, "requesting credit");
             self.sent_request = head;
             outbox.send_control(grantor, &Frame::Credit(CreditSignal::Request(head)));
         }

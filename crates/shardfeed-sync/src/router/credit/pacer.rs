@@ -101,6 +101,7 @@ impl GrantPacer {
 
     pub(super) fn record_grant(&mut self, now: Instant, byte_count: u32) {
         let byte_count = u64::from(byte_count.min(MAX_COUNTED_BYTES));
+        tracing::trace!(?self.load, self.budget_factor, self.recent_bytes, "counting a grant");
         self.recent_bytes += byte_count;
         (self.recent_grants).push_back((now + GRANT_DURATION, byte_count));
     }

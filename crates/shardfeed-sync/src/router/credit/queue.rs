@@ -100,6 +100,10 @@ impl DemandQueue {
     /// Removes the next request, and charges its requester.
     pub(super) fn pop_request(&mut self, now: Instant) -> Option<(Requester, CreditRequest)> {
         let (requester, request) = self.peek_request()?;
+        if let Some((_, rank, since)) = self.accounts[&requester].request {
+            let (request_count, wait) = (self.by_rank.len(), now - since);
+            tracing::trace!(?requester, ?request, ?rank, ?wait, request_count, "granting credit");
+        }
         self.remove_request(requester);
         self.grant_count = (self.grant_count + 1) % OLDEST_REQUEST_INTERVAL;
         let account = self.accounts.get_mut(&requester)?;

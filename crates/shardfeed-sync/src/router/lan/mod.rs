@@ -143,6 +143,7 @@ impl Router {
     pub fn request_claim(&mut self, now: Instant, channel: ChannelId, request: ClaimRequest) {
         self.now = now;
         let claimant = request.claimant;
+        tracing::trace!(channel = channel.0, ?claimant, request.byte_count, "requesting a claim");
         if self.lan.own.get_claim_mut(channel).is_none() {
             let is_joining = (self
                 .channels
@@ -223,6 +224,7 @@ impl Router {
     pub fn release_claim(&mut self, now: Instant, channel: ChannelId, claimant: Claimant) {
         self.now = now;
         if let Some(claim) = self.lan.own.get_claim_mut(channel) {
+            tracing::trace!(channel = channel.0, ?claimant, state = ?claim.get_state(), "releasing a claim");
             claim.claimants.retain(|other| *other != claimant);
             if claim.claimants.is_empty() && !claim.is_deferring {
                 self.end_claim(channel);
