@@ -187,6 +187,7 @@ impl ChannelHost<'_> {
             ParentMessage::Fill(FillMessage::Request {
                 id,
                 format,
+                max_bytes,
                 summary,
                 ..
             }) => RouterEvent::FillRequested {
@@ -194,6 +195,7 @@ impl ChannelHost<'_> {
                 request: FillRequest {
                     id,
                     format,
+                    max_bytes,
                     summary: self.key?.open_batch(summary).unwrap_or_default(),
                 },
             },
@@ -288,6 +290,10 @@ impl Host for ChannelHost<'_> {
 
     fn admit_fill(&mut self) -> bool {
         (self.fill_budget).admit_fill(self.id, self.config.max_held_bytes)
+    }
+
+    fn admit_small_fill(&mut self) -> Option<u32> {
+        (self.fill_budget).admit_small_fill(self.id, self.config.max_held_bytes)
     }
 
     fn get_admission_time(&self) -> Instant {

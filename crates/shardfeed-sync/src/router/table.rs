@@ -8,7 +8,7 @@ use shardfeed_core::{Instant, Selection, Subscription, Topic};
 
 use super::ChannelId;
 use super::channel::{Channel, Pairing};
-use super::fill_budget::FillBudget;
+use super::fill_budget::{FillBudget, OpenFills};
 use super::keys::{ChannelKey, ChannelName};
 use super::local::LocalSubscription;
 use crate::LinkId;
@@ -34,7 +34,7 @@ pub(super) struct ChannelEntry {
     /// Whether `evaluation_at` is a turn among the large channels, and cannot be brought forward.
     has_turn: bool,
     held_bytes: usize,
-    open_fill_count: usize,
+    open_fills: OpenFills,
 }
 
 impl ChannelEntry {
@@ -137,7 +137,7 @@ impl ChannelTable {
                 evaluation_at: None,
                 has_turn: false,
                 held_bytes: 0,
-                open_fill_count: 0,
+                open_fills: OpenFills::default(),
             })
         });
         (id, entry)
@@ -148,7 +148,7 @@ impl ChannelTable {
             self.ids.remove(&entry.name);
             self.holders.remove(&(entry.held_bytes, id));
             self.fill_budget.held_bytes -= entry.held_bytes;
-            self.fill_budget.open_count -= entry.open_fill_count;
+            (self.fill_budget).replace_open_fills(entry.open_fills, OpenFills::default());
             if let Some(deadline) = entry.evaluation_at {
                 self.evaluations.remove(&(deadline, id));
             }
@@ -167,7 +167,7 @@ impl ChannelTable {
             *id
         }));
         for id in &ids {
-            if self[*id].held_bytes + self[*id].open_fill_count > 0 {
+            if self[*id].held_bytes + self[*id].open_fills.count_all() > 0 {
                 self.request_evaluation(now, *id);
             }
         }
@@ -247,9 +247,8 @@ impl ChannelTable {
         let Some(entry) = self.entries.get_mut(&id) else {
             return;
         };
-        self.fill_budget.open_count -= entry.open_fill_count;
-        entry.open_fill_count = entry.state.count_open_fills();
-        self.fill_budget.open_count += entry.open_fill_count;
+        let previous = std::mem::replace(&mut entry.open_fills, entry.state.count_open_fills());
+        (self.fill_budget).replace_open_fills(previous, entry.open_fills);
         let byte_count = entry.state.count_held_bytes();
         let previous = std::mem::replace(&mut entry.held_bytes, byte_count);
         if previous != byte_count {

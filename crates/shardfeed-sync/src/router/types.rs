@@ -49,6 +49,8 @@ pub struct FillRequest {
     pub id: u8,
     /// What the receivers can import.
     pub format: BatchFormat,
+    /// A larger fill ends with [`FillOutcome::TooLarge`](super::FillOutcome::TooLarge), and has no chunks.
+    pub max_bytes: Option<u32>,
     /// What that subscriber passed to `send_summary`; empty if the seal was invalid.
     pub summary: Vec<u8>,
 }

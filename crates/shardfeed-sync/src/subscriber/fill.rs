@@ -117,10 +117,10 @@ pub(super) fn send_fill(
         let byte_count: usize = chunks.iter().map(|chunk| chunk.batch.len()).sum();
         byte_tokens.consume_tokens(now, byte_count.max(MIN_CHARGED_BYTES) as u64);
     }
-    for chunk in chunks
-        .into_iter()
-        .filter(|_| outcome != FillOutcome::Refused)
-    {
+    if matches!(outcome, FillOutcome::Refused | FillOutcome::TooLarge) {
+        chunks.clear();
+    }
+    for chunk in chunks {
         (context.router).send_fill_chunk(now, channel, request.id, &chunk.batch, &chunk.heads);
     }
     context.router.end_fill(now, channel, request.id, outcome);
@@ -162,6 +162,9 @@ fn export_fill(
         byte_count += chunk.batch.len();
         if byte_count > max_bytes || chunk.batch.len() > MAX_UPDATE_BYTES {
             return Ok(FillOutcome::Refused);
+        }
+        if (request.max_bytes).is_some_and(|max_bytes| byte_count > max_bytes as usize) {
+            return Ok(FillOutcome::TooLarge);
         }
         // A fill of one chunk needs no excerpt.
         chunks.extend(newest_entry.take().filter(|_| !export.is_complete()));

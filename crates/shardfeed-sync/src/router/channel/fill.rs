@@ -20,6 +20,7 @@ use super::message::{
 use super::port::{Port, PortId, PortKind, PortSyncState};
 use super::repair::MAX_SMALL_PORT_COUNT;
 use super::{Channel, Declaration, Host};
+use crate::router::fill_budget::OpenFills;
 use crate::router::limits::{MAX_FILL_BYTES, MAX_FILLS_PER_CHANNEL};
 use crate::router::outbox::Class;
 use crate::{LinkId, Priority};
@@ -70,6 +71,8 @@ pub(super) struct Fill {
     base: Digest,
     format: BatchFormat,
     is_urgent: bool,
+    /// Set if the requesting relay has memory only for a small fill.
+    max_bytes: Option<u32>,
     requester: Option<Requester>,
     /// The only source of a publication.
     publisher: Option<PortId>,
@@ -155,6 +158,8 @@ pub(super) struct Fills {
     last_id: u8,
     /// The head's version at the last compaction.
     compacted_version: Version,
+    /// The bases of waiting ports whose fills are not small.
+    large_bases: Vec<Digest>,
 }
 
 impl Fills {
@@ -164,13 +169,18 @@ impl Fills {
     }
 
     /// A pinned relay delays its summary until it has memory itself, so counting that could deadlock.
-    pub(super) fn count_open_fills(&self) -> usize {
+    pub(super) fn count_open_fills(&self) -> OpenFills {
         let is_open = |fill: &&Fill| match fill.stage {
             Stage::Describing { is_backhaul, .. } => !is_backhaul,
             Stage::Complete | Stage::Failed(_) => false,
             Stage::Unassigned | Stage::Arriving(_) => true,
         };
-        self.fills.iter().filter(is_open).count()
+        let fills = self.fills.iter().filter(is_open);
+        let small_count = (fills.clone().filter(|fill| fill.max_bytes.is_some())).count();
+        OpenFills {
+            unlimited_count: fills.count() - small_count,
+            small_count,
+        }
     }
 
     pub(super) fn has_publication(&self) -> bool {
@@ -268,6 +278,7 @@ impl Fills {
             base: Digest::default(),
             format,
             is_urgent: false,
+            max_bytes: None,
             requester: None,
             publisher: None,
             summary: Box::default(),
@@ -287,6 +298,19 @@ impl Fills {
             is_from_parent: false,
             is_base_ahead: false,
         })
+    }
+
+    /// Returns the `max_bytes` of a fill for `port`, if one may be requested now.
+    fn admit_fill(&self, port: &Port, host: &mut impl Host) -> Option<Option<u32>> {
+        if self.fills.len() >= MAX_FILLS_PER_CHANNEL {
+            None
+        } else if port.is_urgent() || port.kind == PortKind::Backhaul || host.admit_fill() {
+            Some(None)
+        } else if self.large_bases.contains(&port.report.base) {
+            None
+        } else {
+            host.admit_small_fill().map(Some)
+        }
     }
 
     fn find_arriving(&self, source: Peer, id: u8) -> Option<usize> {
@@ -330,13 +354,14 @@ impl Channel {
                 id,
                 format,
                 is_urgent,
+                max_bytes,
                 summary,
             } => {
                 // A child needs everything that this node has been given in fills.
                 let needs_parent = peer.is_some() && self.is_outdated(self.head.version, host);
                 let fill = self.fills.create_fill(now, self.log.get_floor(), format);
                 (fill.is_urgent, fill.needs_parent) = (is_urgent, needs_parent);
-                fill.summary = summary.into();
+                (fill.max_bytes, fill.summary) = (max_bytes, summary.into());
                 fill.requester = Some(Requester {
                     peer,
                     id,
@@ -412,8 +437,13 @@ impl Channel {
                 fill.is_base_ahead = outcome == FillOutcome::RequesterAhead;
                 (fill.is_from_parent, fill.failure_cost) = (source.is_none(), 0);
                 (fill.stage, fill.earlier_labels) = (Stage::Complete, LabelSet::default());
-                host.record_fill_size(fill.byte_count);
+                if fill.max_bytes.is_none() {
+                    host.record_fill_size(fill.byte_count);
+                }
                 self.backlog_at = now;
+            }
+            FillOutcome::TooLarge if fill.max_bytes.is_some() => {
+                fill.stage = Stage::Failed(outcome)
             }
             FillOutcome::Undecodable if fill.requester.is_some() => {
                 fill.stage = Stage::Failed(outcome)
@@ -422,7 +452,9 @@ impl Channel {
                 (fill.is_retry, fill.summary) = (true, Box::default());
                 fill.set_stage(now, Stage::Unassigned);
             }
-            FillOutcome::Undecodable | FillOutcome::Refused => fill.fail_source(source, 1),
+            FillOutcome::Undecodable | FillOutcome::Refused | FillOutcome::TooLarge => {
+                fill.fail_source(source, 1)
+            }
         }
     }
 
@@ -448,6 +480,10 @@ impl Channel {
     fn start_fills(&mut self, host: &mut impl Host) {
         let now = host.get_time();
         let is_backlog_passing = self.get_retention_deadline(host).is_some();
+        let is_waiting = |base: &Digest| {
+            (self.ports.iter()).any(|port| port.version.is_none() && port.report.base == *base)
+        };
+        self.fills.large_bases.retain(is_waiting);
         for port in &mut self.ports {
             let fill_ids = self.fills.fills.iter().map(|fill| fill.id);
             port.fill_position
@@ -465,11 +501,10 @@ impl Channel {
             } else if port.report.demand == Demand::Deferred {
             } else if is_backlog_passing && !port.is_urgent() {
                 port.start_repair(now, "a fill would repeat the passing backlog");
-            } else if self.fills.fills.len() < MAX_FILLS_PER_CHANNEL
-                && (port.is_urgent() || port.kind == PortKind::Backhaul || host.admit_fill())
-            {
+            } else if let Some(max_bytes) = self.fills.admit_fill(port, host) {
                 let fill = (self.fills).create_fill(now, self.log.get_floor(), port.report.format);
                 (fill.base, fill.is_urgent) = (port.report.base, port.is_urgent());
+                fill.max_bytes = max_bytes;
             } else {
                 // While the uplink is busy or other channels get their turn, a circuit would only add bytes.
                 let since = match host.is_congested() {
@@ -634,6 +669,10 @@ impl Channel {
                 self.send_fill_message(*peer, Priority::Control, message, host);
                 false
             }
+            (Stage::Failed(FillOutcome::TooLarge), None) => {
+                self.fills.large_bases.push(fill.base);
+                false
+            }
             (Stage::Failed(_), None) => {
                 tracing::debug!(id = fill.id, fill.failure_cost, ?fill.failed_sources, "a fill failed");
                 for port in (self.ports.iter_mut()).filter(|port| fill.is_useful_to(port)) {
@@ -783,6 +822,7 @@ impl Channel {
             id: fill.id,
             format: fill.format,
             is_urgent: fill.is_urgent,
+            max_bytes: fill.max_bytes,
             summary: &fill.summary,
         };
         self.send_fill_message(source, Priority::Control, message, host);

@@ -172,16 +172,19 @@ pub enum FillOutcome {
     Undecodable,
     /// The fill is too large, or the source is over its rate limit.
     Refused,
+    /// It exceeds the request's `max_bytes`.
+    TooLarge,
 }
 
 /// A message about a fill, in either direction. The requester chooses `id`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(in crate::router) enum FillMessage<'a> {
-    /// Asks for what a subscriber with the sealed `summary` lacks.
+    /// Asks for what a subscriber with the sealed `summary` lacks, unless that exceeds `max_bytes`.
     Request {
         id: u8,
         format: BatchFormat,
         is_urgent: bool,
+        max_bytes: Option<u32>,
         summary: &'a [u8],
     },
     Chunk {

@@ -38,6 +38,7 @@ pub(super) use self::port::{PortId, PortKind};
 pub(super) use self::repair::{Pairing, PartnerChoice};
 use self::stalls::Stalls;
 use super::RepairConfig;
+use super::fill_budget::OpenFills;
 use super::outbox::Class;
 use super::wire::Alias;
 use crate::{LinkId, Priority};
@@ -89,6 +90,8 @@ pub(super) trait Host {
     fn is_memory_short(&self) -> bool;
     /// Whether memory allows a further fill. If not, the channel is evaluated again at its turn.
     fn admit_fill(&mut self) -> bool;
+    /// The same for a fill of limited size. Returns that size.
+    fn admit_small_fill(&mut self) -> Option<u32>;
     /// Returns when a channel that waited for memory last got its turn.
     fn get_admission_time(&self) -> Instant;
     /// Whether many fills are arriving, so that each may wait for the others.
@@ -176,8 +179,10 @@ impl Channel {
     }
 
     /// Counts the fills whose chunks are about to take memory.
-    pub(super) fn count_open_fills(&self) -> usize {
-        self.fills.count_open_fills() + usize::from(self.parent.fill_deadline.is_some())
+    pub(super) fn count_open_fills(&self) -> OpenFills {
+        let mut open_fills = self.fills.count_open_fills();
+        open_fills.unlimited_count += usize::from(self.parent.fill_deadline.is_some());
+        open_fills
     }
 
     /// Iterates over the child links that have subscribers, with their aliases.

@@ -102,7 +102,14 @@ impl DemandQueue {
         let (requester, request) = self.peek_request()?;
         if let Some((_, rank, since)) = self.accounts[&requester].request {
             let (request_count, wait) = (self.by_rank.len(), now - since);
-            tracing::trace!(?requester, ?request, ?rank, ?wait, request_count, "granting credit");
+            tracing::trace!(
+                ?requester,
+                ?request,
+                ?rank,
+                ?wait,
+                request_count,
+                "granting credit"
+            );
         }
         self.remove_request(requester);
         self.grant_count = (self.grant_count + 1) % OLDEST_REQUEST_INTERVAL;

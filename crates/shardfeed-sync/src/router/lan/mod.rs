@@ -143,7 +143,12 @@ impl Router {
     pub fn request_claim(&mut self, now: Instant, channel: ChannelId, request: ClaimRequest) {
         self.now = now;
         let claimant = request.claimant;
-        tracing::trace!(channel = channel.0, ?claimant, request.byte_count, "requesting a claim");
+        tracing::trace!(
+            channel = channel.0,
+            ?claimant,
+            request.byte_count,
+            "requesting a claim"
+        );
         if self.lan.own.get_claim_mut(channel).is_none() {
             let is_joining = (self
                 .channels

@@ -219,6 +219,11 @@ impl Node {
             Err(outcome) => return self.router.end_fill(now, channel, id, outcome),
         };
         let mut missing = Vec::from_iter(entries.difference(&base).copied());
+        if (request.max_bytes)
+            .is_some_and(|max_bytes| encode_value(&missing).len() > max_bytes as usize)
+        {
+            return (self.router).end_fill(now, channel, id, FillOutcome::TooLarge);
+        }
         missing.truncate(match self.behaviour {
             Behaviour::Declining | Behaviour::Lying => 0,
             Behaviour::Truncating => missing.len() / 2,

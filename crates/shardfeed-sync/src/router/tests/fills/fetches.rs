@@ -298,3 +298,26 @@ fn a_port_that_does_not_fetch_pins_no_memory() {
     assert!((10..GROUP_COUNT).all(|group| network.is_converged(group)));
     assert_eq!(network.nodes[member].opened_circuit_count, 0);
 }
+
+#[test]
+fn a_short_backlog_does_not_wait_for_the_memory_that_long_ones_occupy() {
+    let (mut network, relay) = create_groups(BACKLOG_BYTES / 2);
+    let long_member = add_returning_member(&mut network, relay, 0..GROUP_COUNT);
+    network.nodes[long_member].dropped_offer_count = usize::MAX;
+    network.run_for(seconds(2));
+    let held_bytes = count_held_bytes(&network);
+    assert!(held_bytes >= BACKLOG_BYTES / 4, "held_bytes {held_bytes}");
+
+    let short_member = network.add_phone(&[relay]);
+    for group in 0..GROUP_COUNT {
+        network.add_entries(short_member, group, &Vec::from_iter(0..=ENTRY_COUNT - 10));
+    }
+    network.run_for(seconds(2));
+    assert_eq!(
+        (
+            network.nodes[short_member].received_entry_count,
+            network.count_circuits()
+        ),
+        (10 * GROUP_COUNT as usize, 0)
+    );
+}
