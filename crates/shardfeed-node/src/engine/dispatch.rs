@@ -1,7 +1,7 @@
 //! Passes events between the router, the replicator and the application.
 
 use shardfeed_core::Topic;
-use shardfeed_sync::router::{ChannelId, CloseReason, DemandClass, RouterEvent};
+use shardfeed_sync::router::{ChannelId, CloseReason, RouterEvent};
 use shardfeed_sync::session::{ReplicatorEvent, SessionError, SessionId, UpdateProgress};
 use shardfeed_sync::{CircuitId, LinkId};
 
@@ -109,15 +109,37 @@ impl Engine {
                 byte_count,
             } => match self.channels.subscribed.get(&topic).copied() {
                 Some(channel) => self.run_subscribers(|subscribers, context| {
-                    subscribers.request_fetch_lease(context, channel, session, byte_count)
+                    subscribers.request_fetch_lease(context, channel, topic, session, byte_count)
                 }),
                 None => self
                     .replicator
                     .handle_fetch_lease_answer(now, session, &topic, true),
             },
-            ReplicatorEvent::FetchLeaseExpedited { topic } => {
-                if let Some(channel) = self.channels.subscribed.get(&topic) {
-                    self.router.set_claim_class(*channel, DemandClass::Urgent);
+            ReplicatorEvent::FetchLeaseAdvanced {
+                session,
+                topic,
+                byte_count,
+                is_truncated,
+            } => match self.channels.subscribed.get(&topic).copied() {
+                Some(channel) => self.run_subscribers(|subscribers, context| {
+                    subscribers.advance_fetch_lease(
+                        context,
+                        channel,
+                        topic,
+                        session,
+                        byte_count,
+                        is_truncated,
+                    )
+                }),
+                None => self
+                    .replicator
+                    .handle_fetch_lease_answer(now, session, &topic, true),
+            },
+            ReplicatorEvent::FetchLeaseExpedited { session, topic } => {
+                if let Some(&channel) = self.channels.subscribed.get(&topic) {
+                    self.run_subscribers(|subscribers, context| {
+                        subscribers.expedite_fetch_lease(context, channel, session)
+                    });
                 }
             }
             ReplicatorEvent::FetchLeaseReleased { session, topic } => {

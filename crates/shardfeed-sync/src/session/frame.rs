@@ -11,6 +11,7 @@ use shardfeed_core::replica::{RECENT_LOG_COUNT, RefusalReason};
 use shardfeed_core::{Topic, UserId};
 
 use super::fragment::BatchPrefix;
+use super::part::PullPart;
 use super::recency::RecencyLimit;
 use super::table::{Answer, SlotId, SlotProposal};
 use crate::ByteCause;
@@ -70,6 +71,7 @@ pub(super) struct PullOptions {
     pub(super) recency: Option<RecencyLimit>,
     /// Whether a user who has just joined waits for all of the response.
     pub(super) is_urgent: bool,
+    pub(super) part: Option<PullPart>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]

@@ -22,6 +22,7 @@ mod negotiate;
 mod node;
 mod opening;
 mod outbox;
+mod part;
 mod prefetch;
 mod pull;
 mod recency;
@@ -39,6 +40,7 @@ mod tests;
 mod types;
 
 pub use self::locks::UpdateProgress;
+pub use self::part::PullPart;
 pub use self::table::count_purposes;
 pub use config::SessionConfig;
 pub use replicator::Replicator;

@@ -9,6 +9,7 @@ use shardfeed_core::replica::{Head, LogRequest};
 use shardfeed_core::{Hash, Topic};
 
 use super::limits::MAX_RESPONSE_CACHE_BYTES;
+use super::part::PullPart;
 
 /// The memory of a cached response besides its batches.
 const ENTRY_OVERHEAD_BYTES: usize = 256;
@@ -47,6 +48,7 @@ pub(super) struct Variant {
     pub(super) fingerprint: Hash,
     pub(super) is_packed: bool,
     pub(super) has_excerpts: bool,
+    pub(super) part: Option<PullPart>,
 }
 
 /// The batches of one response, in order.
@@ -185,6 +187,7 @@ mod tests {
         fingerprint: Hash([0; 32]),
         is_packed: false,
         has_excerpts: false,
+        part: None,
     };
     const RANGE: Range = Range::WeightDifference(1);
 

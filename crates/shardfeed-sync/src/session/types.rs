@@ -133,8 +133,22 @@ pub enum ReplicatorEvent {
         /// The expected size of the response.
         byte_count: usize,
     },
+    /// The pull of a fetch lease has stored a part, or another origin has while it waited. It waits for
+    /// another answer.
+    FetchLeaseAdvanced {
+        /// The session.
+        session: SessionId,
+        /// The topic.
+        topic: Topic,
+        /// The expected size of the rest.
+        byte_count: usize,
+        /// Whether the response reached the `max_bytes` of its part.
+        is_truncated: bool,
+    },
     /// A live entry waits for the pull that requested a fetch lease of this topic, if there is one.
     FetchLeaseExpedited {
+        /// The session.
+        session: SessionId,
         /// The topic.
         topic: Topic,
     },

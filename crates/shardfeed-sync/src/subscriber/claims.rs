@@ -4,9 +4,10 @@ use shardfeed_core::Subscription;
 use shardfeed_core::replica::{Origin, Replica, ReplicaError, get_fingerprint_weight};
 
 use super::changes::Encoding;
+use super::parts::Part;
 use super::{Context, Deferred, Subscribers, log_failure};
 use crate::router::{
-    ChannelId, ClaimEvent, ClaimRequest, Claimant, DemandClass, MAX_SHARED_BYTES, SharedChanges,
+    ChannelId, ClaimEvent, ClaimRequest, Claimant, MAX_SHARED_BYTES, SharedChanges,
 };
 use crate::session::SessionId;
 
@@ -26,55 +27,29 @@ impl From<SessionId> for Claimant {
 }
 
 impl Context<'_> {
-    /// Claims `channel`. The other phones get what arrives after `position`, or from now on without one.
-    pub(super) fn request_claim(
+    /// Claims the next `part` of a backlog of `remaining_bytes`. The other phones get what arrives after
+    /// `position`, or from now on without one.
+    pub(super) fn claim_part(
         &mut self,
         channel: ChannelId,
         claimant: Claimant,
-        byte_count: usize,
+        part: Part,
+        remaining_bytes: usize,
         position: Option<u64>,
     ) {
         let request = ClaimRequest {
             claimant,
-            byte_count,
+            byte_count: part.byte_count,
             position: position.unwrap_or(self.store.get_cursor().position),
             user_id: self.user_id,
         };
         self.router.request_claim(self.now, channel, request);
+        self.router.set_claim_class(channel, part.class);
+        (self.router).set_later_bytes(channel, remaining_bytes.saturating_sub(part.byte_count));
     }
 }
 
 impl Subscribers {
-    /// Claims `channel` for a pull of about `byte_count` bytes in `session`.
-    pub fn request_fetch_lease(
-        &mut self,
-        context: &mut Context<'_>,
-        channel: ChannelId,
-        session: SessionId,
-        byte_count: usize,
-    ) {
-        context.request_claim(channel, session.into(), byte_count, None);
-        if (self.groups.get(&channel)).is_some_and(|group| group.is_urgent()) {
-            context.router.set_claim_class(channel, DemandClass::Urgent);
-        }
-        if !self.is_fetching(channel) {
-            self.meter.set_backlog(context.now, channel, byte_count);
-        }
-    }
-
-    /// Ends what [`Self::request_fetch_lease`] began.
-    pub fn release_fetch_lease(
-        &mut self,
-        context: &mut Context<'_>,
-        channel: ChannelId,
-        session: SessionId,
-    ) {
-        (context.router).release_claim(context.now, channel, session.into());
-        if !self.is_fetching(channel) {
-            self.meter.set_backlog(context.now, channel, 0);
-        }
-    }
-
     /// Handles [`RouterEvent::Claim`](crate::router::RouterEvent::Claim).
     pub fn handle_claim_event(
         &mut self,
@@ -96,9 +71,9 @@ impl Subscribers {
                         return self.deferred.push((channel, Deferred::Grant));
                     }
                 };
-                context
-                    .replicator
-                    .handle_fetch_lease_answer(now, session, &topic, is_granted);
+                let lease = self.leases.get_mut(&(channel, session));
+                let part = lease.and_then(|lease| lease.grant_part(context.router.is_metered()));
+                (context.replicator).answer_fetch_lease(now, session, &topic, is_granted, part);
             }
             ClaimEvent::Awaited(is_awaited) => {
                 context.replicator.set_awaited(now, topic, is_awaited)

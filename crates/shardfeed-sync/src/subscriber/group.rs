@@ -7,24 +7,17 @@ use shardfeed_core::replica::{ReplicaError, TopicChange};
 use shardfeed_core::{Instant, Subscription};
 
 use super::base::{Progress, Snapshot};
-use super::changes::{CHUNK_BYTES, Encoding, MAX_PUBLISHED_BYTES};
+use super::changes::{Encoding, MAX_PUBLISHED_BYTES};
 use super::fill::{BaseSummary, list_held_sequences};
+use super::parts::{Backlog, METERED_PART_BYTES, Part, is_outdated};
 use super::{Context, log_failure};
-use crate::router::{BatchFormat, ChannelId, Claimant, Demand, DemandClass, StateId, UpdateKind};
+use crate::router::{BatchFormat, ChannelId, Claimant, Demand, StateId, UpdateKind};
 use crate::session::UpdateProgress;
 
-/// The size of one fetch on credit. Each has its own claim, whose waiters get it before the next begins.
-const METERED_PART_BYTES: usize = 64 * 1024;
-/// The same without credit. The reply to its claim stays within [`MAX_SHARED_BYTES`](crate::router::MAX_SHARED_BYTES).
-const PART_BYTES: usize = 128 * 1024;
 /// The size of the chunks of this node's own backlog. Every subscriber needs all of them.
 const UPLOAD_CHUNK_BYTES: usize = 8 * 1024;
 /// The expected size of a history whose size no offer has told.
 const JOIN_BYTES: usize = 128 * 1024;
-/// If the newest entry of the base is older, the backlog's newest entry is fetched before the rest.
-const LONG_OUTAGE_MS: u64 = 12 * 3_600_000;
-/// The expected size of that entry with its announcement.
-const NEWEST_ENTRY_BYTES: usize = 512;
 
 /// The parent answers a first loss with a fill, and a second with circuits. Further updates follow the
 /// same gap until that fill arrives, and a gap that remains shows in the digest.
@@ -220,8 +213,7 @@ impl GroupSubscriber {
         let Some(fetch) = &self.fetch else {
             return;
         };
-        // A holder that delivers little keeps the claim's count of rounds running.
-        let is_part = stored_bytes > 0 && stored_bytes >= self.plan_part(context, fetch).1 / 2;
+        let is_part = self.plan_part(context, fetch).is_delivered(stored_bytes);
         let can_request = fetch.requested_bytes.is_none();
         if is_part && fetch.claim == Some(Claim::Requested) && !fetch.is_join {
             self.end_part(context);
@@ -242,38 +234,23 @@ impl GroupSubscriber {
 
     fn update_claim_class(&self, context: &mut Context<'_>) {
         if let Some(fetch) = &self.fetch {
-            let (class, _) = self.plan_part(context, fetch);
+            let Part { class, .. } = self.plan_part(context, fetch);
             context.router.set_claim_class(self.channel, class);
         }
     }
 
     fn needs_newest_entry(&self, context: &Context<'_>) -> bool {
-        let Snapshot { activity_ms, .. } = self.progress.base;
-        activity_ms > 0 && context.wall_clock_ms.saturating_sub(activity_ms) > LONG_OUTAGE_MS
+        is_outdated(self.progress.base.activity_ms, context.wall_clock_ms)
     }
 
-    /// Returns the class and the size of the next part.
-    fn plan_part(&self, context: &Context<'_>, fetch: &Fetch) -> (DemandClass, usize) {
-        let is_metered = context.router.is_metered();
-        let byte_count = fetch.remaining_bytes.min(match is_metered {
-            true => METERED_PART_BYTES,
-            false => PART_BYTES,
-        });
-        if fetch.is_join || self.is_urgent() {
-            (DemandClass::Urgent, byte_count)
-        } else if is_metered && fetch.part_position.is_none() && self.needs_newest_entry(context) {
-            let is_whole = byte_count <= CHUNK_BYTES;
-            let byte_count = if is_whole {
-                byte_count
-            } else {
-                NEWEST_ENTRY_BYTES
-            };
-            (DemandClass::Newest, byte_count)
-        } else if fetch.is_expedited && byte_count == fetch.remaining_bytes {
-            (DemandClass::Newest, byte_count)
-        } else {
-            (DemandClass::Backlog, byte_count)
-        }
+    fn plan_part(&self, context: &Context<'_>, fetch: &Fetch) -> Part {
+        let backlog = Backlog {
+            remaining_bytes: fetch.remaining_bytes,
+            is_urgent: fetch.is_join || self.is_urgent(),
+            needs_newest_entry: fetch.part_position.is_none() && self.needs_newest_entry(context),
+            is_expedited: fetch.is_expedited,
+        };
+        backlog.plan_part(context.router.is_metered())
     }
 
     /// Claims the next part, or requests it once the claim is granted. One request is open at a time.
@@ -282,28 +259,30 @@ impl GroupSubscriber {
         else {
             return;
         };
-        let (class, byte_count) = self.plan_part(context, fetch);
+        let part = self.plan_part(context, fetch);
         match fetch.claim {
             Some(Claim::Granted) if self.needs_circuit => {}
             Some(Claim::Granted) => {
-                let max_bytes = match byte_count {
+                let max_bytes = match part.byte_count {
                     _ if fetch.is_join => u32::MAX as usize,
                     // The first chunk alone
-                    _ if byte_count == NEWEST_ENTRY_BYTES && byte_count < fetch.remaining_bytes => {
-                        1
-                    }
+                    _ if part.is_newest_entry => 1,
                     // The backlog may have doubled since its offer.
-                    _ if byte_count == fetch.remaining_bytes => METERED_PART_BYTES.max(byte_count),
-                    _ => byte_count,
+                    count if count == fetch.remaining_bytes => METERED_PART_BYTES.max(count),
+                    count => count,
                 };
                 self.request_fetch(context, max_bytes);
             }
             None | Some(Claim::Requested) => {
                 let position = fetch.part_position.unwrap_or(self.progress.base.position);
-                context.request_claim(self.channel, Claimant::Offer, byte_count, Some(position));
-                context.router.set_claim_class(self.channel, class);
-                let later_bytes = fetch.remaining_bytes.saturating_sub(byte_count);
-                context.router.set_later_bytes(self.channel, later_bytes);
+                let (claimant, remaining_bytes) = (Claimant::Offer, fetch.remaining_bytes);
+                context.claim_part(
+                    self.channel,
+                    claimant,
+                    part,
+                    remaining_bytes,
+                    Some(position),
+                );
                 self.fetch.get_or_insert_default().claim = Some(Claim::Requested);
             }
         }

@@ -8,7 +8,9 @@ mod changes;
 mod claims;
 mod fill;
 mod group;
+mod leases;
 mod meter;
+mod parts;
 mod unattached;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,13 +24,14 @@ use shardfeed_core::{Instant, Subscription, Topic, UserId};
 
 use self::changes::{Encoding, MAX_PUBLISHED_BYTES};
 use self::group::GroupSubscriber;
+use self::leases::FetchLease;
 use self::meter::CatchUpMeter;
 pub use self::meter::CatchUpProgress;
 use self::unattached::UnattachedBatches;
 use crate::router::{
     ChannelId, DemandClass, FillOutcome, FillRequest, ReceivedUpdate, Router, StateId, UpdateKind,
 };
-use crate::session::{Replicator, UpdateProgress};
+use crate::session::{Replicator, SessionId, UpdateProgress};
 use crate::{CircuitId, LinkId, TokenBucket};
 
 /// A change of more logs than this is not sent live.
@@ -114,6 +117,7 @@ enum Deferred {
 /// [`Self::set_state`] and [`Self::handle_commit`] in this order. It then drains [`Self::poll_receipt_request`].
 pub struct Subscribers {
     groups: BTreeMap<ChannelId, GroupSubscriber>,
+    leases: BTreeMap<(ChannelId, SessionId), FetchLease>,
     deferred: Vec<(ChannelId, Deferred)>,
     receipt_requests: Vec<(ChannelId, ReceiptCause)>,
     unsaved: BTreeSet<ChannelId>,
@@ -130,6 +134,7 @@ impl Default for Subscribers {
     fn default() -> Self {
         Self {
             groups: BTreeMap::new(),
+            leases: BTreeMap::new(),
             deferred: Vec::new(),
             receipt_requests: Vec::new(),
             unsaved: BTreeSet::new(),
@@ -237,6 +242,7 @@ impl Subscribers {
         is_replaced: bool,
     ) {
         self.meter.set_backlog(context.now, channel, 0);
+        self.leases.retain(|(other, _), _| *other != channel);
         if let Some(mut group) = self.groups.remove(&channel) {
             self.unattached.remove_channel(channel);
             group.end_fetch(context);
@@ -375,6 +381,7 @@ impl Subscribers {
             && (result.as_ref())
                 .is_ok_and(|outcome| outcome.unlinked_count + outcome.refused_count == 0);
         let outcome = result.unwrap_or_default();
+        tracing::debug!(?link, ?kind, topic = ?subscription.topic, batch_bytes = batch.len(), ?outcome, "imported an update");
         self.counters.duplicate_update_record_count += outcome.duplicate_count as u64;
         if *kind != UpdateKind::Preview {
             let is_stored = is_stored

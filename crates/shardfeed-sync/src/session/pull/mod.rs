@@ -18,6 +18,7 @@ use super::fragment::PartialBatch;
 use super::frame::{Digest, Target, TopicFrame, TopicState};
 use super::limits::{MAX_PENDING_TOPICS, WorkBudget, check_limit};
 use super::node::NodeState;
+use super::part::PullPart;
 use super::recency::PullScope;
 use super::state::{Session, SessionKind, SharedTopic};
 use super::{ReplicatorEvent, Result};
@@ -236,9 +237,31 @@ impl Session {
         match self.pulls.get_phase(shared.target) {
             None => return Ok(false),
             Some(Phase::Active) => self.invalidate_active_pull(node, replica, shared)?,
+            Some(Phase::AwaitingFetchLease) => {
+                self.report_lease_progress(node, replica, shared, false)?
+            }
             Some(_) => _ = self.check_pull(node, replica, shared)?,
         }
         Ok(true)
+    }
+
+    /// Reports what remains of a pull that waits for its fetch lease, or resolves the pull.
+    fn report_lease_progress(
+        &mut self,
+        node: &mut NodeState,
+        replica: &mut dyn Replica,
+        shared: &SharedTopic,
+        is_truncated: bool,
+    ) -> Result {
+        if let Some((local, remote)) = self.check_pull(node, replica, shared)? {
+            node.events.push_back(ReplicatorEvent::FetchLeaseAdvanced {
+                session: self.id,
+                topic: shared.subscription.topic,
+                byte_count: estimate_missing_bytes(node, local, remote),
+                is_truncated,
+            });
+        }
+        Ok(())
     }
 
     /// Returns the local and the remote state if the pending pull is still needed; otherwise resolves it.
@@ -369,8 +392,12 @@ impl Session {
                 topic,
                 byte_count,
             });
-            node.events
-                .extend(is_interactive.then_some(ReplicatorEvent::FetchLeaseExpedited { topic }));
+            node.events.extend(
+                is_interactive.then_some(ReplicatorEvent::FetchLeaseExpedited {
+                    session: self.id,
+                    topic,
+                }),
+            );
             return Ok(());
         }
         if !self.pulls.has_active_pulls() {
@@ -387,11 +414,14 @@ impl Session {
         node: &mut NodeState,
         shared: &SharedTopic,
         is_granted: bool,
+        part: Option<PullPart>,
     ) {
-        if self.pulls.get_phase(shared.target) != Some(Phase::AwaitingFetchLease) {
+        let pull = self.pulls.queue.get_pull_mut(shared.target);
+        let Some(pull) = pull.filter(|pull| pull.phase == Phase::AwaitingFetchLease) else {
             return;
-        }
+        };
         if is_granted {
+            pull.part = part;
             self.pulls.queue.queue_pull(shared.target, 0, 0);
         } else {
             node.counters.deferred_circuit_count += 1;
@@ -434,9 +464,14 @@ impl Session {
             return;
         };
         if std::mem::take(&mut pull.has_fetch_lease) {
+            pull.part = None;
             node.events
                 .push_back(ReplicatorEvent::FetchLeaseReleased { session, topic });
         }
+        self.deactivate_pull(node, topic);
+    }
+
+    fn deactivate_pull(&mut self, node: &mut NodeState, topic: Topic) {
         if let Some(active) = self.pulls.active.remove(&topic) {
             self.pulls.active_bytes -= active.byte_count;
             if let Some(limit) = active.recency {
@@ -446,6 +481,6 @@ impl Session {
         if let Some(batch) = self.pulls.partial_batches.remove(&topic) {
             node.partial_batches.insert(topic, batch);
         }
-        node.locks.release_lock(topic, session);
+        node.locks.release_lock(topic, self.id);
     }
 }

@@ -4,6 +4,7 @@ use shardfeed_core::Topic;
 
 use crate::Scheduler;
 use crate::session::frame::{Target, TopicState};
+use crate::session::part::PullPart;
 use crate::session::table::SlotId;
 use crate::session::target_map::TargetMap;
 
@@ -41,6 +42,8 @@ pub(super) struct PendingPull {
     pub(super) is_remote_ahead: bool,
     /// Whether a fetch lease must be released.
     pub(super) has_fetch_lease: bool,
+    /// What the fetch lease limits the pull to.
+    pub(super) part: Option<PullPart>,
     pub(super) class: PullClass,
     pub(super) phase: Phase,
 }
@@ -106,6 +109,7 @@ impl PullQueue {
             remote,
             is_remote_ahead: false,
             has_fetch_lease: false,
+            part: None,
             class,
             phase: Phase::Blocked,
         };

@@ -17,6 +17,7 @@ use crate::session::frame::{
 };
 use crate::session::limits::{MAX_PARTIAL_BATCHES, check_limit};
 use crate::session::node::NodeState;
+use crate::session::part::PullPart;
 use crate::session::recency::RecencyLimit;
 use crate::session::state::{Session, SessionKind, SharedTopic};
 use crate::session::{Result, SessionError};
@@ -26,6 +27,10 @@ pub(super) struct ActivePull {
     /// What the pull counts against the window.
     pub(super) byte_count: usize,
     pub(super) recency: Option<RecencyLimit>,
+    part: Option<PullPart>,
+    /// The size of the response so far.
+    received_bytes: usize,
+    has_stored_records: bool,
     is_exact: bool,
     include_excerpts: bool,
     /// `None` while the pull rests on the cursor.
@@ -89,8 +94,9 @@ impl Session {
                 ..ActivePull::default()
             },
         );
-        let (_, pull) = self.pulls.get_active(shared)?;
+        let (active, pull) = self.pulls.get_active(shared)?;
         (pull.phase, pull.is_remote_ahead) = (Phase::Active, false);
+        active.part = pull.part.take();
         self.pulls.total_count += 1;
         node.counters.pull_count += 1;
         if recency.is_some() {
@@ -144,6 +150,9 @@ impl Session {
         // A link that fails often must not carry the same excerpts and nothing else.
         let is_repeated =
             node.excerpted_topics.contains(&topic) && (prefix.is_some() || !is_interactive);
+        // The next part would repeat the excerpts, which is worth it only for a topic that shows nothing yet.
+        let is_repeated = is_repeated
+            || active.part.is_some() && active.missing_entry_count < pull.remote.weight as usize;
         active.include_excerpts = active.recency.is_some()
             || is_prefix_delayed && !is_repeated && !active.is_exact && !node.config.is_relay;
         let request = PullRequest {
@@ -156,6 +165,7 @@ impl Session {
                 recency: active.recency,
                 is_interactive,
                 is_urgent,
+                part: active.part,
             },
             basis,
         };
@@ -393,6 +403,8 @@ impl Session {
         outcome: ImportOutcome,
     ) -> Result {
         let (active, pull) = self.pulls.get_active(shared)?;
+        active.received_bytes += batch.len();
+        active.has_stored_records |= outcome.stored_count > 0;
         active.has_unlinked_records |= outcome.unlinked_count > 0;
         active.has_refused_records |= outcome.refused_count > 0;
         active.has_unrequested_records |=
@@ -470,7 +482,10 @@ impl Session {
         self.handle_advertisement(node, replica, shared, remote, false)?;
         if is_unlinked {
             node.events
-                .push_back(crate::session::ReplicatorEvent::FetchLeaseExpedited { topic });
+                .push_back(crate::session::ReplicatorEvent::FetchLeaseExpedited {
+                    session: self.id,
+                    topic,
+                });
             self.pulls
                 .promote_pull(shared.target, PullClass::Interactive);
         }
@@ -537,6 +552,9 @@ impl Session {
             is_advertised_again,
             is_cancelled,
             recency,
+            part,
+            received_bytes,
+            has_stored_records,
             ..
         } = *active;
         self.pulls
@@ -561,6 +579,18 @@ impl Session {
         if is_cancelled || recency.is_some() || is_refusal_outdated {
             self.requeue_pull(node, shared);
             return Ok(());
+        }
+        // A part without effect is treated like a whole response, so pulls terminate.
+        if let Some(part) = part.filter(|_| !has_unlinked_records && !has_refused_records)
+            && (has_stored_records || is_local_changed || part.max_log_count.is_some())
+        {
+            if is_local_ahead {
+                self.advertisements.queue_topic(shared.target, true);
+            }
+            self.deactivate_pull(node, topic);
+            (self.pulls).set_phase(shared.target, Phase::AwaitingFetchLease);
+            let is_truncated = received_bytes >= part.max_bytes as usize;
+            return self.report_lease_progress(node, replica, shared, is_truncated);
         }
 
         let is_explained = local_digest == served_digest

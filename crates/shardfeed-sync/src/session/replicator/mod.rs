@@ -13,6 +13,7 @@ use super::advertise::CommittedChange;
 use super::frame::Target;
 use super::limits::{MAX_UNPINNED_RELAY_SESSIONS, check_limit};
 use super::node::NodeState;
+use super::part::PullPart;
 use super::pull::queue::PullClass;
 use super::recency::FirstFetch;
 use super::state::{Session, SessionKind};
@@ -144,11 +145,24 @@ impl Replicator {
         topic: &Topic,
         is_granted: bool,
     ) {
+        self.answer_fetch_lease(now, session, topic, is_granted, None);
+    }
+
+    /// Like [`Self::handle_fetch_lease_answer`]. [`ReplicatorEvent::FetchLeaseAdvanced`] follows a `part`
+    /// that leaves a rest.
+    pub fn answer_fetch_lease(
+        &mut self,
+        now: Instant,
+        session: SessionId,
+        topic: &Topic,
+        is_granted: bool,
+        part: Option<PullPart>,
+    ) {
         self.node.now = now;
         self.ready.insert(session);
         self.run_or_report(session, |session, node| {
             if let Some(shared) = session.find_topic(node, topic) {
-                session.handle_fetch_lease_answer(node, &shared, is_granted);
+                session.handle_fetch_lease_answer(node, &shared, is_granted, part);
             }
             Ok(())
         });

@@ -238,16 +238,21 @@ impl Session {
         let digest = self.convert_fingerprint(&fingerprint).digest;
         let digest = (is_exact || digest as u8 != digest_hint).then_some(digest);
         let is_interactive = options.is_interactive || shared.is_interactive();
-        let has_refusals = !options.refusals.is_empty();
+        let (has_refusals, part) = (!options.refusals.is_empty(), options.part);
         let mut transfer = Transfer::new(shared, digest, options);
         let is_cacheable = self.kind == SessionKind::Downlink
-            && transfer.options == PullOptions::default()
+            && transfer.options
+                == PullOptions {
+                    part,
+                    ..PullOptions::default()
+                }
             && !is_interactive
             && !is_exact;
         let variant = Variant {
             fingerprint,
             is_packed: has_read_key && replica.has_read_key(&topic),
             has_excerpts: include_excerpts,
+            part,
         };
         let cursor_range = match basis {
             PullBasis::Cursor { weight_difference } if is_cacheable => {
@@ -314,6 +319,12 @@ impl Session {
                     .queue_topic_frame(shared.target, TopicFrame::Times(times));
             }
         }
+        if let Some(part) = part {
+            // The plan covers every log, and the requester may repeat it for each of them.
+            self.request_budget
+                .charge_request(node.now, export.pending.len());
+            part.apply_to(replica, &mut export)?;
+        }
         if export.is_complete() {
             self.outbox.queue_frame(&transfer.create_done_frame(&[]));
         } else if is_interactive
@@ -324,7 +335,8 @@ impl Session {
         } else {
             let is_first_fetch = cursor_range.is_none() && self.is_first_fetch(&export);
             self.is_circuit_source = self.kind == SessionKind::Circuit;
-            transfer.is_extensible = transfer.options.recency.is_none() && self.is_join(&export);
+            transfer.is_extensible =
+                transfer.options.recency.is_none() && part.is_none() && self.is_join(&export);
             transfer.start_export(replica, export, is_first_fetch)?;
             if let Some(range) = range.filter(|_| !is_first_fetch)
                 && let Some(batches) =

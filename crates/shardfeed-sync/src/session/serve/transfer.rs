@@ -26,7 +26,7 @@ pub(super) enum ResponseClass {
 pub(super) struct Transfer {
     pub(super) target: Target,
     pub(super) topic: Topic,
-    /// `is_interactive` and `prefix` apply to the next batch only.
+    /// `is_interactive` and `prefix` apply to the next batch only. `part` has the bytes that remain of it.
     pub(super) options: PullOptions,
     /// The batches that are already encoded, and how many of them have been sent.
     pub(super) encoded: (EncodedBatches, usize),
@@ -127,8 +127,7 @@ impl Transfer {
     ) -> Result<Option<EncodedBatches>> {
         let mut batches = Vec::new();
         while batches.len() < MAX_CACHED_BATCHES
-            && let Some(export) = &mut self.export
-            && let Some(batch) = replica.export_batch(export, batch_bytes)?
+            && let Some(batch) = self.export_batch(replica, batch_bytes)?
         {
             batches.push(batch.into());
         }
@@ -177,12 +176,28 @@ impl Transfer {
             self.encoded.1 += 1;
             return Ok(batch.to_vec());
         }
-        let Some(export) = &mut self.export else {
-            return Ok(Vec::new());
-        };
-        let batch = replica.export_batch(export, target_bytes)?;
+        let batch = self.export_batch(replica, target_bytes)?;
         self.update_activity(replica)?;
         Ok(batch.unwrap_or_default())
+    }
+
+    /// Encodes the next batch of the export, and ends the export with the last batch of a part.
+    fn export_batch(
+        &mut self,
+        replica: &mut dyn Replica,
+        target_bytes: usize,
+    ) -> Result<Option<Vec<u8>>> {
+        let Some(export) = &mut self.export else {
+            return Ok(None);
+        };
+        let Some(part) = &mut self.options.part else {
+            return Ok(replica.export_batch(export, target_bytes)?);
+        };
+        let batch = replica.export_batch(export, target_bytes.min(part.max_bytes as usize))?;
+        let byte_count = batch.as_ref().map_or(0, Vec::len);
+        part.max_bytes = part.max_bytes.saturating_sub(byte_count as u32);
+        self.export.take_if(|_| part.max_bytes == 0);
+        Ok(batch)
     }
 
     /// Puts the logs of live `changes` ahead of the export, so that they do not wait for its end, and
