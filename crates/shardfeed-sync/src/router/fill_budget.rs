@@ -1,8 +1,8 @@
 //! Admits fills by the node's memory. Short of it, fewer channels are filled, and the others wait
 //! without a timeout until those have been delivered.
 //!
-//! That can take minutes, and a device with a short backlog needs all of its channels. Fills of limited
-//! size therefore have further memory and their own queue.
+//! That can take minutes, and a device with a short backlog needs all of its channels. The smaller the
+//! size limit of a fill, the more of the memory it may therefore use.
 
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use shardfeed_core::Instant;
 
 use super::ChannelId;
 
-/// What is reserved for a fill before any has been measured.
+/// What is reserved for a fill without a limit before any has been measured.
 const INITIAL_FILL_BYTES: usize = 256 * 1024;
 /// The mean size follows about this many fills.
 const MEAN_FILL_COUNT: usize = 16;
@@ -21,25 +21,55 @@ const MAX_OPEN_COUNT: usize = 1024;
 const MIN_BUSY_COUNT: usize = 16;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// The size of a small fill is limited to this, and to a share of the node's memory.
-const MAX_SMALL_FILL_BYTES: usize = 64 * 1024;
-const SMALL_FILL_DIVISOR: usize = 128;
+/// The size limit of a fill. Only its source knows the size, so a port tries the classes in this order.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum SizeClass {
+    Small,
+    Medium,
+    Unlimited,
+}
+
+impl SizeClass {
+    pub(super) fn get_next(self) -> Self {
+        match self {
+            Self::Small => Self::Medium,
+            Self::Medium | Self::Unlimited => Self::Unlimited,
+        }
+    }
+
+    pub(super) fn compute_max_bytes(self, max_held_bytes: usize) -> Option<u32> {
+        match self {
+            Self::Small => Some((max_held_bytes / 128).min(64 * 1024) as u32),
+            Self::Medium => Some((max_held_bytes / 16).min(512 * 1024) as u32),
+            Self::Unlimited => None,
+        }
+    }
+
+    /// Returns the memory up to which such fills are requested. The rest is for updates and urgent fills.
+    fn compute_threshold(self, max_held_bytes: usize) -> usize {
+        match self {
+            Self::Small => max_held_bytes / 8 * 7,
+            Self::Medium => max_held_bytes / 4 * 3,
+            Self::Unlimited => max_held_bytes / 2,
+        }
+    }
+}
 
 /// The fills that have been requested and have not ended.
 #[derive(Clone, Copy, Default)]
 pub(super) struct OpenFills {
-    pub(super) unlimited_count: usize,
-    pub(super) small_count: usize,
+    pub(super) total_count: usize,
+    unlimited_count: usize,
+    /// The sum of the size limits of the others.
+    limited_bytes: usize,
 }
 
 impl OpenFills {
-    pub(super) fn count_all(self) -> usize {
-        self.unlimited_count + self.small_count
+    pub(super) fn add_fill(&mut self, max_bytes: Option<u32>) {
+        self.total_count += 1;
+        self.unlimited_count += usize::from(max_bytes.is_none());
+        self.limited_bytes += max_bytes.unwrap_or(0) as usize;
     }
-}
-
-fn compute_small_fill_bytes(max_bytes: usize) -> usize {
-    (max_bytes / SMALL_FILL_DIVISOR).min(MAX_SMALL_FILL_BYTES)
 }
 
 pub(super) struct FillBudget {
@@ -52,8 +82,8 @@ pub(super) struct FillBudget {
     pub(super) received_at: Instant,
     /// The mean of the fills without a limit.
     mean_fill_bytes: usize,
-    queue: LinkedHashSet<ChannelId>,
-    small_queue: LinkedHashSet<ChannelId>,
+    /// By [`SizeClass`].
+    queues: [LinkedHashSet<ChannelId>; 3],
 }
 
 impl Default for FillBudget {
@@ -64,8 +94,7 @@ impl Default for FillBudget {
             admitted_at: Instant::ZERO,
             received_at: Instant::ZERO,
             mean_fill_bytes: INITIAL_FILL_BYTES,
-            queue: LinkedHashSet::new(),
-            small_queue: LinkedHashSet::new(),
+            queues: Default::default(),
         }
     }
 }
@@ -73,68 +102,57 @@ impl Default for FillBudget {
 impl FillBudget {
     /// Replaces one channel's share of the open fills.
     pub(super) fn replace_open_fills(&mut self, previous: OpenFills, current: OpenFills) {
-        let total = &mut self.open_fills;
-        total.unlimited_count =
-            total.unlimited_count - previous.unlimited_count + current.unlimited_count;
-        total.small_count = total.small_count - previous.small_count + current.small_count;
+        let sum = &mut self.open_fills;
+        sum.total_count = sum.total_count - previous.total_count + current.total_count;
+        sum.unlimited_count =
+            sum.unlimited_count - previous.unlimited_count + current.unlimited_count;
+        sum.limited_bytes = sum.limited_bytes - previous.limited_bytes + current.limited_bytes;
     }
 
-    /// Returns the held bytes once the open fills without a limit have arrived.
-    fn estimate_held_bytes(&self) -> usize {
-        self.held_bytes + self.open_fills.unlimited_count * self.mean_fill_bytes
-    }
-
-    /// Whether a fill of any size may be requested. Such fills get half of `max_bytes`.
-    pub(super) fn has_capacity(&self, max_bytes: usize) -> bool {
-        self.open_fills.unlimited_count < MAX_OPEN_COUNT
-            && self.estimate_held_bytes() < max_bytes / 2
-    }
-
-    /// Whether a small fill may be requested. An eighth of `max_bytes` is left for updates and urgent fills.
-    fn has_small_capacity(&self, max_bytes: usize) -> bool {
-        let OpenFills { small_count, .. } = self.open_fills;
-        small_count < MAX_OPEN_COUNT
-            && self.estimate_held_bytes() + small_count * compute_small_fill_bytes(max_bytes)
-                < max_bytes / 8 * 7
+    /// Whether another fill of `class` may be requested.
+    pub(super) fn has_capacity(&self, class: SizeClass, max_held_bytes: usize) -> bool {
+        let open_fills = self.open_fills;
+        let expected_bytes = self.held_bytes
+            + open_fills.unlimited_count * self.mean_fill_bytes
+            + open_fills.limited_bytes
+            + class.compute_max_bytes(max_held_bytes).unwrap_or(0) as usize;
+        // While reservations take most of the memory, the wait for an unlimited fill is short.
+        (class == SizeClass::Unlimited || self.held_bytes >= max_held_bytes / 4)
+            && open_fills.total_count < MAX_OPEN_COUNT
+            && expected_bytes < class.compute_threshold(max_held_bytes)
     }
 
     pub(super) fn is_busy(&self, now: Instant) -> bool {
-        self.open_fills.count_all() >= MIN_BUSY_COUNT && now < self.received_at + IDLE_TIMEOUT
+        self.open_fills.total_count >= MIN_BUSY_COUNT && now < self.received_at + IDLE_TIMEOUT
     }
 
     /// Like [`Self::has_capacity`]. If not, `channel` is queued.
-    pub(super) fn admit_fill(&mut self, channel: ChannelId, max_bytes: usize) -> bool {
-        let has_capacity = self.has_capacity(max_bytes);
+    pub(super) fn admit_fill(
+        &mut self,
+        channel: ChannelId,
+        class: SizeClass,
+        max_held_bytes: usize,
+    ) -> bool {
+        let has_capacity = self.has_capacity(class, max_held_bytes);
         if !has_capacity {
-            self.queue.replace(channel);
+            // Unlike `insert`, this keeps the position of a queued channel.
+            self.queues[class as usize].replace(channel);
         }
         has_capacity
-    }
-
-    /// Returns the size limit of a small fill if one may be requested. If not, `channel` is queued.
-    pub(super) fn admit_small_fill(&mut self, channel: ChannelId, max_bytes: usize) -> Option<u32> {
-        let has_capacity = self.has_small_capacity(max_bytes);
-        if !has_capacity {
-            self.small_queue.replace(channel);
-        }
-        has_capacity.then_some(compute_small_fill_bytes(max_bytes) as u32)
     }
 
     /// Returns the first queued channel that may request a fill now.
     pub(super) fn poll_admitted_channel(
         &mut self,
         now: Instant,
-        max_bytes: usize,
+        max_held_bytes: usize,
     ) -> Option<ChannelId> {
-        let channel = if !self.queue.is_empty() && self.has_capacity(max_bytes) {
-            self.queue.pop_front()?
-        } else if self.has_small_capacity(max_bytes) {
-            self.small_queue.pop_front()?
-        } else {
-            return None;
-        };
+        let mut classes = [SizeClass::Unlimited, SizeClass::Small, SizeClass::Medium].into_iter();
+        let class = classes.find(|class| {
+            !self.queues[*class as usize].is_empty() && self.has_capacity(*class, max_held_bytes)
+        })?;
         self.admitted_at = now;
-        Some(channel)
+        self.queues[class as usize].pop_front()
     }
 
     pub(super) fn record_fill_size(&mut self, byte_count: usize) {

@@ -9,7 +9,7 @@ use super::channel::{
     PortId, Update,
 };
 use super::circuit::Circuits;
-use super::fill_budget::FillBudget;
+use super::fill_budget::{FillBudget, SizeClass};
 use super::fragments::{Fragment, Reassembler};
 use super::keys::ChannelKey;
 use super::meter::ForwardingMeter;
@@ -285,15 +285,11 @@ impl Host for ChannelHost<'_> {
     }
 
     fn is_memory_short(&self) -> bool {
-        !self.fill_budget.has_capacity(self.config.max_held_bytes)
+        !(self.fill_budget).has_capacity(SizeClass::Unlimited, self.config.max_held_bytes)
     }
 
-    fn admit_fill(&mut self) -> bool {
-        (self.fill_budget).admit_fill(self.id, self.config.max_held_bytes)
-    }
-
-    fn admit_small_fill(&mut self) -> Option<u32> {
-        (self.fill_budget).admit_small_fill(self.id, self.config.max_held_bytes)
+    fn admit_fill(&mut self, class: SizeClass) -> bool {
+        (self.fill_budget).admit_fill(self.id, class, self.config.max_held_bytes)
     }
 
     fn get_admission_time(&self) -> Instant {

@@ -167,7 +167,7 @@ impl ChannelTable {
             *id
         }));
         for id in &ids {
-            if self[*id].held_bytes + self[*id].open_fills.count_all() > 0 {
+            if self[*id].held_bytes + self[*id].open_fills.total_count > 0 {
                 self.request_evaluation(now, *id);
             }
         }

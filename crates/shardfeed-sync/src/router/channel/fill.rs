@@ -20,7 +20,7 @@ use super::message::{
 use super::port::{Port, PortId, PortKind, PortSyncState};
 use super::repair::MAX_SMALL_PORT_COUNT;
 use super::{Channel, Declaration, Host};
-use crate::router::fill_budget::OpenFills;
+use crate::router::fill_budget::{OpenFills, SizeClass};
 use crate::router::limits::{MAX_FILL_BYTES, MAX_FILLS_PER_CHANNEL};
 use crate::router::outbox::Class;
 use crate::{LinkId, Priority};
@@ -41,6 +41,11 @@ const COMPACTION_GAIN_BYTES: usize = 64;
 
 /// A larger publication would repeat too much to ports with a newer base. They get fills of their own.
 const MAX_PUBLICATION_BYTES: usize = 16 * 1024;
+
+/// Circuits need no credit. A congested relay therefore repairs the ports of a channel without fills in
+/// this many groups, one per interval. Most get the change meanwhile, over their LAN or in another channel.
+const STAGGER_GROUP_COUNT: u32 = 6;
+const STAGGER_INTERVAL: Duration = Duration::from_secs(3);
 
 /// A port, or `None` for the parent.
 type Peer = Option<PortId>;
@@ -71,7 +76,9 @@ pub(super) struct Fill {
     base: Digest,
     format: BatchFormat,
     is_urgent: bool,
-    /// Set if the requesting relay has memory only for a small fill.
+    /// What this node has admitted it as.
+    size_class: SizeClass,
+    /// The limit of that class, or of the requester.
     max_bytes: Option<u32>,
     requester: Option<Requester>,
     /// The only source of a publication.
@@ -158,8 +165,8 @@ pub(super) struct Fills {
     last_id: u8,
     /// The head's version at the last compaction.
     compacted_version: Version,
-    /// The bases of waiting ports whose fills are not small.
-    large_bases: Vec<Digest>,
+    /// The bases of waiting ports whose fill has exceeded its limit, and the class to try next.
+    size_classes: Vec<(Digest, SizeClass)>,
 }
 
 impl Fills {
@@ -175,12 +182,15 @@ impl Fills {
             Stage::Complete | Stage::Failed(_) => false,
             Stage::Unassigned | Stage::Arriving(_) => true,
         };
-        let fills = self.fills.iter().filter(is_open);
-        let small_count = (fills.clone().filter(|fill| fill.max_bytes.is_some())).count();
-        OpenFills {
-            unlimited_count: fills.count() - small_count,
-            small_count,
+        let mut open_fills = OpenFills::default();
+        for fill in self.fills.iter().filter(is_open) {
+            // A requester may name any limit.
+            open_fills.add_fill(
+                fill.max_bytes
+                    .filter(|_| fill.size_class != SizeClass::Unlimited),
+            );
         }
+        open_fills
     }
 
     pub(super) fn has_publication(&self) -> bool {
@@ -278,6 +288,7 @@ impl Fills {
             base: Digest::default(),
             format,
             is_urgent: false,
+            size_class: SizeClass::Unlimited,
             max_bytes: None,
             requester: None,
             publisher: None,
@@ -300,21 +311,35 @@ impl Fills {
         })
     }
 
-    /// Returns the `max_bytes` of a fill for `port`, if one may be requested now.
-    fn admit_fill(&self, port: &Port, host: &mut impl Host) -> Option<Option<u32>> {
+    /// Returns the class in which a fill for `port` may be requested now.
+    fn admit_fill(&self, port: &Port, host: &mut impl Host) -> Option<SizeClass> {
         if self.fills.len() >= MAX_FILLS_PER_CHANNEL {
-            None
-        } else if port.is_urgent() || port.kind == PortKind::Backhaul || host.admit_fill() {
-            Some(None)
-        } else if self.large_bases.contains(&port.report.base) {
-            None
-        } else {
-            host.admit_small_fill().map(Some)
+            return None;
         }
+        if port.is_urgent() || port.kind == PortKind::Backhaul {
+            return Some(SizeClass::Unlimited);
+        }
+        let next_class = (self.size_classes.iter())
+            .find(|(base, _)| *base == port.report.base)
+            .map_or(SizeClass::Small, |(_, class)| *class);
+        [SizeClass::Unlimited, next_class]
+            .into_iter()
+            .find(|class| host.admit_fill(*class))
     }
 
     fn find_arriving(&self, source: Peer, id: u8) -> Option<usize> {
         (self.fills.iter()).position(|fill| (fill.stage, fill.id) == (Stage::Arriving(source), id))
+    }
+}
+
+impl Port {
+    /// Whether the delay has passed by which a congested relay staggers the repairs of a large channel.
+    fn has_waited_for_repair(&self, host: &mut impl Host) -> bool {
+        let delay = STAGGER_INTERVAL * (1 + (self.shuffle(0) >> 32) as u32 % STAGGER_GROUP_COUNT);
+        self.is_urgent()
+            || self.report.is_applicant
+            || self.kind != PortKind::Device
+            || host.has_passed(self.counted_at + delay)
     }
 }
 
@@ -480,10 +505,16 @@ impl Channel {
     fn start_fills(&mut self, host: &mut impl Host) {
         let now = host.get_time();
         let is_backlog_passing = self.get_retention_deadline(host).is_some();
-        let is_waiting = |base: &Digest| {
+        // No other path brings the key of a new epoch, whose holders are urgent.
+        let has_new_key =
+            |port: &Port| port.has_urgent_change() && port.report.digest == self.head.digest;
+        let is_staggered = host.is_congested()
+            && self.ports.len() > MAX_SMALL_PORT_COUNT
+            && !self.ports.iter().any(has_new_key);
+        let is_waiting = |(base, _): &(Digest, _)| {
             (self.ports.iter()).any(|port| port.version.is_none() && port.report.base == *base)
         };
-        self.fills.large_bases.retain(is_waiting);
+        self.fills.size_classes.retain(is_waiting);
         for port in &mut self.ports {
             let fill_ids = self.fills.fills.iter().map(|fill| fill.id);
             port.fill_position
@@ -495,16 +526,19 @@ impl Channel {
                 continue;
             }
             if port.report.format == BatchFormat::Unsupported {
-                port.start_repair(now, "its channel has no fills");
+                if !is_staggered || port.has_waited_for_repair(host) {
+                    port.start_repair(now, "its channel has no fills");
+                }
             } else if port.fill_count >= MAX_INEFFECTIVE_FILL_COUNT {
                 port.start_repair(now, "its fills bring nothing");
             } else if port.report.demand == Demand::Deferred {
             } else if is_backlog_passing && !port.is_urgent() {
                 port.start_repair(now, "a fill would repeat the passing backlog");
-            } else if let Some(max_bytes) = self.fills.admit_fill(port, host) {
+            } else if let Some(size_class) = self.fills.admit_fill(port, host) {
                 let fill = (self.fills).create_fill(now, self.log.get_floor(), port.report.format);
                 (fill.base, fill.is_urgent) = (port.report.base, port.is_urgent());
-                fill.max_bytes = max_bytes;
+                fill.size_class = size_class;
+                fill.max_bytes = size_class.compute_max_bytes(host.get_config().max_held_bytes);
             } else {
                 // While the uplink is busy or other channels get their turn, a circuit would only add bytes.
                 let since = match host.is_congested() {
@@ -670,7 +704,9 @@ impl Channel {
                 false
             }
             (Stage::Failed(FillOutcome::TooLarge), None) => {
-                self.fills.large_bases.push(fill.base);
+                let size_classes = &mut self.fills.size_classes;
+                size_classes.retain(|(base, _)| *base != fill.base);
+                size_classes.push((fill.base, fill.size_class.get_next()));
                 false
             }
             (Stage::Failed(_), None) => {

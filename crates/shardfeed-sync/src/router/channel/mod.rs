@@ -38,7 +38,7 @@ pub(super) use self::port::{PortId, PortKind};
 pub(super) use self::repair::{Pairing, PartnerChoice};
 use self::stalls::Stalls;
 use super::RepairConfig;
-use super::fill_budget::OpenFills;
+use super::fill_budget::{OpenFills, SizeClass};
 use super::outbox::Class;
 use super::wire::Alias;
 use crate::{LinkId, Priority};
@@ -86,12 +86,10 @@ pub(super) trait Host {
     /// Whether this node is a relay, and its parent is one that it has pinned.
     fn has_backhaul_parent(&self) -> bool;
     fn get_activity(&self, port: PortId) -> LinkActivity;
-    /// Whether memory would allow no further fill.
+    /// Whether memory would allow no further fill without a size limit.
     fn is_memory_short(&self) -> bool;
     /// Whether memory allows a further fill. If not, the channel is evaluated again at its turn.
-    fn admit_fill(&mut self) -> bool;
-    /// The same for a fill of limited size. Returns that size.
-    fn admit_small_fill(&mut self) -> Option<u32>;
+    fn admit_fill(&mut self, class: SizeClass) -> bool;
     /// Returns when a channel that waited for memory last got its turn.
     fn get_admission_time(&self) -> Instant;
     /// Whether many fills are arriving, so that each may wait for the others.
@@ -181,7 +179,9 @@ impl Channel {
     /// Counts the fills whose chunks are about to take memory.
     pub(super) fn count_open_fills(&self) -> OpenFills {
         let mut open_fills = self.fills.count_open_fills();
-        open_fills.unlimited_count += usize::from(self.parent.fill_deadline.is_some());
+        if self.parent.fill_deadline.is_some() {
+            open_fills.add_fill(None);
+        }
         open_fills
     }
 

@@ -8,6 +8,7 @@ use super::message::{ChildMessage, Digest, ParentMessage};
 use super::port::{Port, PortId, PortKind};
 use super::{Channel, Host};
 use crate::Priority;
+use crate::router::fill_budget::SizeClass;
 
 /// After this many ports have failed, the parent gets a refusal.
 const MAX_FAILURE_COUNT: u8 = 2;
@@ -122,7 +123,9 @@ impl Channel {
         let needs_memory =
             host.is_relay() && !self.parent.has_answered && self.parent.fill_deadline.is_none();
         if query.request.is_none()
-            && (!needs_memory || self.ports.iter().any(Port::is_urgent) || host.admit_fill())
+            && (!needs_memory
+                || self.ports.iter().any(Port::is_urgent)
+                || host.admit_fill(SizeClass::Unlimited))
         {
             let now = host.get_time();
             port.request_summary(query.is_retry, host);

@@ -438,3 +438,41 @@ fn a_repair_waits_for_a_multicast_unless_the_change_was_a_backlog() {
         assert_eq!(network.is_converged(0), is_backlog);
     }
 }
+
+/// Runs `network` for `duration` while `relay` is congested.
+fn run_congested(network: &mut Network, relay: NodeIndex, duration: Duration) {
+    for _ in 0..duration.as_secs() {
+        super::credit::set_pending_bytes(network, relay, u64::from(u32::MAX));
+        network.run_for(seconds(1));
+    }
+}
+
+#[test]
+fn a_congested_relay_opens_no_circuit_for_a_change_that_arrives_by_another_path() {
+    let (mut network, relay, members) = create_star(60);
+    run_congested(&mut network, relay, seconds(1));
+    network.add_entries(members[0], 0, &[1]);
+    run_congested(&mut network, relay, seconds(4));
+    for member in &members {
+        network.add_entries(*member, 0, &[1]);
+    }
+    run_congested(&mut network, relay, seconds(30));
+    assert_eq!(network.count_circuits(), 0);
+}
+
+#[test]
+fn a_congested_relay_staggers_the_circuits_for_a_change_unless_it_is_urgent() {
+    for is_urgent in [false, true] {
+        let (mut network, relay, members) = create_star(60);
+        run_congested(&mut network, relay, seconds(1));
+        network.add_entries(members[0], 0, &[1]);
+        let node = &mut network.nodes[members[0]];
+        (node.router).set_urgent(network.now, node.channels[&0], is_urgent);
+        run_congested(&mut network, relay, seconds(7));
+        let circuit_count = network.count_circuits();
+        assert_eq!(network.is_converged(0), is_urgent);
+        assert!(is_urgent || circuit_count < 20, "{circuit_count} circuits");
+        run_congested(&mut network, relay, seconds(16));
+        assert!(network.is_converged(0));
+    }
+}
