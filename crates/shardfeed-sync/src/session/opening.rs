@@ -190,6 +190,11 @@ impl Session {
                 && replica.get_topic_position(&shared.subscription.topic)? > cursor
             {
                 self.advertisements.queue_topic(target, false);
+                // The first topics then have the first page of the device's timeline.
+                if self.kind == SessionKind::Downlink {
+                    let activity_ms = replica.get_latest_activity(&shared.subscription.topic)?;
+                    self.advertisements.order_by_activity(target, activity_ms);
+                }
             }
         }
         self.opening = Opening::Auditing(Box::new(Audit {

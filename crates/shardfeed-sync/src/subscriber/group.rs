@@ -232,6 +232,13 @@ impl GroupSubscriber {
         }
     }
 
+    /// Plans the part again if its claim has not been granted.
+    pub(super) fn review_claim(&mut self, context: &mut Context<'_>) {
+        if (self.fetch.as_ref()).is_some_and(|fetch| fetch.claim == Some(Claim::Requested)) {
+            self.advance_fetch(context);
+        }
+    }
+
     fn update_claim_class(&self, context: &mut Context<'_>) {
         if let Some(fetch) = &self.fetch {
             let Part { class, .. } = self.plan_part(context, fetch);

@@ -1,6 +1,7 @@
 //! Fetch leases: the claims of the pulls in sessions. On credit, a lease covers one part at a time.
 
 use shardfeed_core::Topic;
+use shardfeed_core::replica::RECENT_LOG_COUNT;
 
 use super::parts::{Backlog, NEWEST_ENTRY_BYTES, Part, is_outdated};
 use super::{Context, Subscribers, log_failure};
@@ -90,7 +91,13 @@ impl Subscribers {
         session: SessionId,
         byte_count: usize,
     ) {
-        let needs_newest_entry = !topic.is_public()
+        if self.leases.is_empty() {
+            self.public_lease_count = 0;
+        }
+        self.public_lease_count += usize::from(topic.is_public());
+        // A relay advertises the newest topics first, so the first ones fill a page of the timeline.
+        let needs_newest_entry = (!topic.is_public()
+            || self.public_lease_count <= RECENT_LOG_COUNT)
             && log_failure(
                 "read a topic's activity",
                 context.store.get_latest_activity(&topic),
@@ -174,6 +181,22 @@ impl Subscribers {
         self.leases.remove(&(channel, session));
         (context.router).release_claim(context.now, channel, session.into());
         self.record_pull_backlog(context, channel, 0);
+    }
+
+    /// Plans the waiting claims again once the relay has begun to meter, which changes their parts and classes.
+    pub(super) fn review_claims(&mut self, context: &mut Context<'_>) {
+        let is_metered = context.router.is_metered();
+        if std::mem::replace(&mut self.is_metered, is_metered) || !is_metered {
+            return;
+        }
+        for (&(channel, session), lease) in &mut self.leases {
+            if lease.grant.is_none() {
+                lease.claim_part(context, channel, session);
+            }
+        }
+        for group in self.groups.values_mut() {
+            group.review_claim(context);
+        }
     }
 
     /// An offer tells the size exactly, so it takes precedence.

@@ -118,6 +118,10 @@ enum Deferred {
 pub struct Subscribers {
     groups: BTreeMap<ChannelId, GroupSubscriber>,
     leases: BTreeMap<(ChannelId, SessionId), FetchLease>,
+    /// The leases of public topics that have been requested since there were no leases.
+    public_lease_count: usize,
+    /// Whether the claims were last planned on credit.
+    is_metered: bool,
     deferred: Vec<(ChannelId, Deferred)>,
     receipt_requests: Vec<(ChannelId, ReceiptCause)>,
     unsaved: BTreeSet<ChannelId>,
@@ -135,6 +139,8 @@ impl Default for Subscribers {
         Self {
             groups: BTreeMap::new(),
             leases: BTreeMap::new(),
+            public_lease_count: 0,
+            is_metered: false,
             deferred: Vec::new(),
             receipt_requests: Vec::new(),
             unsaved: BTreeSet::new(),
@@ -479,6 +485,7 @@ impl Subscribers {
     /// Acknowledges and exports what the last commit made durable.
     pub fn handle_commit(&mut self, context: &mut Context<'_>) {
         let now = context.now;
+        self.review_claims(context);
         for (channel, deferred) in std::mem::take(&mut self.deferred) {
             match (deferred, self.groups.get_mut(&channel)) {
                 (Deferred::Acknowledge { is_stored }, _) => {
