@@ -164,8 +164,10 @@ impl Channel {
     pub(super) fn start_deliveries(&mut self, host: &mut impl Host) {
         let newest = self.log.get_version();
         let is_retaining = self.get_retention_deadline(host).is_some();
+        let is_growing = host.is_congested() && self.has_relay_upload();
         self.withdraw_outdated_offers();
         for index in 0..self.ports.len() {
+            self.end_outdated_fetch(index, host);
             let port = &self.ports[index];
             // `InStep` must overtake neither the backlog nor an offer.
             let priority = match port.is_acknowledged() {
@@ -224,7 +226,7 @@ impl Channel {
                 _ if byte_count == 0 || port.id == PortId::Local => {
                     while self.send_backlog(index, priority, host) {}
                 }
-                _ if !is_final && byte_count < MIN_PARTIAL_OFFER_BYTES => {}
+                _ if (!is_final || is_growing) && byte_count < MIN_PARTIAL_OFFER_BYTES => {}
                 _ if byte_count <= host.get_config().max_unoffered_bytes
                     && !self.parent.is_filling() =>
                 {
@@ -238,6 +240,21 @@ impl Channel {
                     );
                 }
             }
+        }
+    }
+
+    /// Ends the `Fetch` of a port that has been sent chunks and now needs another fill. That fill would
+    /// repeat them, so the port must name its labels first.
+    fn end_outdated_fetch(&mut self, index: usize, host: &mut impl Host) {
+        let port = &self.ports[index];
+        if port.has_unnamed_chunks
+            && port.fetch_bytes > Some(0)
+            && port.fill_position.is_none()
+            && is_on_offer(port, host)
+            && (port.version.is_none() || self.fills.find_for_port(port).is_some())
+        {
+            let byte_count = self.count_pending_bytes(port).map_or(0, |(count, _)| count);
+            self.send_offer(index, byte_count, Priority::CatchUp, host);
         }
     }
 
@@ -339,6 +356,7 @@ impl Channel {
             self.send_chunks(index, max_bytes, priority, host),
         );
         let port = &mut self.ports[index];
+        tracing::trace!(port = ?port.id, sent_bytes, fetch_bytes, port.version, ?port.fill_position, label_count = port.held_labels.as_slice().len(), "sent backlog");
         if let Some(fetch_bytes) = fetch_bytes {
             port.fetch_bytes = Some(fetch_bytes.saturating_sub(sent_bytes as u32));
         }
@@ -393,7 +411,7 @@ impl Channel {
             if is_needed && admit_update(chunk.source, Some(port.id), update.chunk.sealed, host) {
                 send_update(port, priority, update, chunk.is_fill, host);
                 port.count_update(host.get_time());
-                port.has_backlog_in_flight = true;
+                (port.has_backlog_in_flight, port.has_unnamed_chunks) = (true, true);
                 sent_bytes += chunk.count_sealed_bytes();
                 self.backlog_at = host.get_time();
             }
@@ -439,8 +457,14 @@ impl Channel {
 
     /// Tells a port with the newest version that it is in step, unless this node is not.
     fn confirm_port(&mut self, index: usize, priority: Priority, host: &mut impl Host) {
+        // Each device would take another base, and need a fill of its own.
+        let is_premature = self.ports[index].kind == PortKind::Device
+            && host.is_congested()
+            && self.has_relay_upload();
         let port = &mut self.ports[index];
-        if self.parent.is_in_step(host.is_relay()) && port.report.format != BatchFormat::Unsupported
+        if self.parent.is_in_step(host.is_relay())
+            && !is_premature
+            && port.report.format != BatchFormat::Unsupported
         {
             let has_head = port.is_forwarder() && port.version == Some(self.head.version);
             let head = has_head.then_some((self.head.digest, port.update_count));

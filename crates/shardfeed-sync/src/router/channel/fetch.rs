@@ -65,6 +65,7 @@ impl Channel {
         if !labels.is_empty() {
             add_labels(&mut port.held_labels, &mut self.held_label_count, labels);
         }
+        port.has_unnamed_chunks = false;
         port.fetch_bytes = port.fetch_bytes.max(Some(max_bytes));
         if !matches!(port.delivery, Delivery::Queued { .. }) {
             port.delivery = Delivery::Unconfirmed;

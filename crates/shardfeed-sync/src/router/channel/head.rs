@@ -38,6 +38,20 @@ impl Channel {
         }
     }
 
+    /// Whether another relay is sending a backlog, or is about to.
+    pub(super) fn is_relay_backlog_due(&self) -> bool {
+        self.parent.is_sending_backlog() || self.has_relay_upload()
+    }
+
+    /// Whether a pinned relay among the ports has a backlog that the others lack.
+    pub(super) fn has_relay_upload(&self) -> bool {
+        self.ports.iter().any(|port| {
+            port.kind == PortKind::Backhaul
+                && port.is_reliable()
+                && (port.is_uploading() || port.is_relay_ahead())
+        })
+    }
+
     /// Makes the port at `index` the head, although no update leads to its digest. All others need a fill.
     pub(super) fn move_head(&mut self, index: usize, host: &mut impl Host) {
         tracing::debug!(port = ?self.ports[index].id, port_count = self.ports.len(), "the head moved without an update");
@@ -159,6 +173,8 @@ impl Channel {
         let is_voter = |port: &&Port| {
             port.is_acknowledged()
                 && !matches!(port.kind, PortKind::Shared | PortKind::Partial)
+                // It acknowledges first, and no update leads to its digest.
+                && !port.is_relay_ahead()
                 && match &port.sync_state {
                     PortSyncState::Repairing(repair) => repair.is_persistent(),
                     _ => true,
@@ -221,6 +237,7 @@ impl Channel {
         // the other ports off from the updates.
         let is_newest = version == self.log.get_version()
             && (self.get_hold_deadline(host)).is_none_or(|deadline| host.has_passed(deadline));
+        let is_backlog_due = host.is_congested() && self.is_relay_backlog_due();
         let (mut successor, has_source) = (None, self.has_refill_source(now));
         for (index, port) in self.ports.iter_mut().enumerate() {
             if port.report.digest == digest {
@@ -237,12 +254,13 @@ impl Channel {
                 }
                 continue;
             }
-            if !is_compared(port) {
+            // A device's LAN may have got from another relay what is on its way here.
+            if !is_compared(port) || is_backlog_due && port.kind == PortKind::Device {
                 continue;
             }
             // A needless fill costs little, so congestion does not postpone it.
-            let diverged_timeout = match has_source && port.can_refill() && !host.is_inbound_busy()
-            {
+            let can_refill = has_source && port.can_refill(host.is_congested());
+            let diverged_timeout = match can_refill && !host.is_inbound_busy() {
                 true => timeout.min(MAX_REFILL_DELAY),
                 false => timeout,
             };
@@ -255,7 +273,7 @@ impl Channel {
             }
             match port.sync_state {
                 PortSyncState::Diverged(since) if host.has_passed(since + diverged_timeout) => {
-                    port.start_refill(now, has_source, "its digest differs")
+                    port.start_refill(now, can_refill, "its digest differs")
                 }
                 PortSyncState::Ahead(since)
                     if is_unanimous

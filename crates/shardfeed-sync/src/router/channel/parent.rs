@@ -89,6 +89,11 @@ impl Parent {
             && self.fill_version == self.received_version
     }
 
+    /// Whether the parent has sent a part of a backlog, and has yet to say that it is complete.
+    pub(super) fn is_sending_backlog(&self) -> bool {
+        self.supply == Supply::Pending
+    }
+
     /// Records that the parent has more, or has yet to say that it does not.
     pub(super) fn expect_backlog(&mut self) {
         self.supply = Supply::Pending;

@@ -110,6 +110,8 @@ pub(super) struct Port {
     pub(super) fetch_bytes: Option<u32>,
     /// What the port has said that it holds since it was last in step.
     pub(super) held_labels: LabelSet,
+    /// Whether it has been sent chunks since it last named labels.
+    pub(super) has_unnamed_chunks: bool,
     /// The circuits in which the port serves another one.
     pub(super) partner_count: u16,
     /// The open circuits of repairs between the port and this node.
@@ -158,6 +160,7 @@ impl Port {
             fill_position: None,
             fetch_bytes: None,
             held_labels: LabelSet::default(),
+            has_unnamed_chunks: false,
             partner_count: 0,
             local_circuit_count: 0,
             selected_pass: None,
@@ -208,16 +211,23 @@ impl Port {
         self.is_base_ahead && (!is_congested || self.kind == PortKind::Backhaul)
     }
 
-    pub(super) fn can_refill(&self) -> bool {
-        self.refill == Refill::Unused
+    /// Whether it is a pinned relay with entries that no update has brought here yet.
+    pub(super) fn is_relay_ahead(&self) -> bool {
+        self.kind == PortKind::Backhaul
+            && (self.is_base_ahead || matches!(self.sync_state, PortSyncState::Ahead(_)))
+    }
+
+    /// Under congestion a port differs for as long as its backlog takes, so it gets fills while they help.
+    pub(super) fn can_refill(&self, is_congested: bool) -> bool {
+        (self.refill == Refill::Unused || is_congested && self.refill == Refill::Stored)
             && self.version.is_some()
             && self.report.format != BatchFormat::Unsupported
             && !self.is_repairing()
     }
 
-    /// Starts a fill for what the port lacks unexpectedly, or a repair if it has had one or has no source.
-    pub(super) fn start_refill(&mut self, now: Instant, has_source: bool, cause: &str) {
-        if !has_source || !self.can_refill() {
+    /// Starts a fill for what the port lacks unexpectedly, or a repair without `can_refill`.
+    pub(super) fn start_refill(&mut self, now: Instant, can_refill: bool, cause: &str) {
+        if !can_refill {
             return self.start_repair(now, cause);
         }
         tracing::debug!(port = ?self.id, cause, "refilling a port");
