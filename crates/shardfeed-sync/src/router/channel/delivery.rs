@@ -437,8 +437,8 @@ impl Channel {
                 port.refill = Refill::Sent;
             }
             port.fill_count = port.fill_count.saturating_add(1);
-            // The parent's source may have stored updates that are still in this log.
-            if fill.is_from_parent {
+            // The source may have stored updates that it has not acknowledged, and that are still in this log.
+            if fill.is_from_parent || host.is_relay() && fill.version < self.log.get_version() {
                 let labels = fill.chunks.iter().flat_map(HeldChunk::get_labels);
                 add_labels(&mut port.held_labels, &mut self.held_label_count, labels);
             }

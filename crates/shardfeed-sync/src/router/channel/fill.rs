@@ -39,7 +39,8 @@ const MIN_BYTES_PER_SECOND: u64 = 4096;
 /// About what a small update costs beyond its share of a packed chunk.
 const COMPACTION_GAIN_BYTES: usize = 64;
 
-/// A larger publication would repeat too much to ports with a newer base. They get fills of their own.
+/// The limit on a device's publication. It has probably got more from another relay, which is sending
+/// the same here. A pinned relay has no limit, because each base would need a copy over the backhaul.
 const MAX_PUBLICATION_BYTES: usize = 16 * 1024;
 
 /// Circuits need no credit. A congested relay therefore repairs the ports of a channel without fills in
@@ -397,15 +398,18 @@ impl Channel {
                 let Some(index) = self.fills.find_arriving(peer, id) else {
                     return;
                 };
+                let is_from_relay = (peer.and_then(|id| self.find_port(id)))
+                    .is_some_and(|index| self.ports[index].kind == PortKind::Backhaul);
                 let (fill, chunk) = (
                     &mut self.fills.fills[index],
                     HeldChunk::new(peer, 0, true, chunk),
                 );
                 (fill.active_at, self.backlog_at) = (now, now);
                 host.record_fill_chunk();
-                let max_bytes = fill
-                    .publisher
-                    .map_or(2 * MAX_FILL_BYTES, |_| MAX_PUBLICATION_BYTES);
+                let max_bytes = match fill.publisher.is_some() && !is_from_relay {
+                    true => MAX_PUBLICATION_BYTES,
+                    false => 2 * MAX_FILL_BYTES,
+                };
                 if fill.byte_count + chunk.count_held_bytes() > max_bytes {
                     fill.failure_cost = MAX_FAILURE_COST;
                 } else if !fill.earlier_labels.covers_chunk(&chunk) {
@@ -595,7 +599,7 @@ impl Channel {
 
     /// Asks the port at `index`, which is ahead, for what it has beyond the head. Returns `false` if the
     /// head must move without updates instead.
-    pub(super) fn start_publication(&mut self, index: usize, host: &impl Host) -> bool {
+    pub(super) fn start_publication(&mut self, index: usize, host: &mut impl Host) -> bool {
         if self.fills.has_publication() {
             return true;
         }
@@ -607,7 +611,8 @@ impl Channel {
             && self.parent.report.format != BatchFormat::Unsupported
             && self.fills.fills.len() < MAX_FILLS_PER_CHANNEL
             && self.ports.iter().any(|port| self.can_describe_head(port));
-        if is_possible {
+        let needs_memory = self.ports[index].kind == PortKind::Backhaul;
+        if is_possible && (!needs_memory || host.admit_fill(SizeClass::Unlimited)) {
             let fill =
                 (self.fills).create_fill(host.get_time(), self.head.version, BatchFormat::Compact);
             (fill.base, fill.publisher) = (self.head.digest, Some(self.ports[index].id));
@@ -643,6 +648,9 @@ impl Channel {
             self.update_head(host);
         } else if port.version == Some(version) && (port.is_acknowledged() || is_relay_ahead) {
             self.move_head(index, host);
+        } else if port.kind == PortKind::Backhaul {
+            // It is compared again once it has acknowledged the log.
+            port.sync_state = PortSyncState::Following;
         }
     }
 

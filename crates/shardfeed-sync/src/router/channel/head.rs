@@ -28,13 +28,24 @@ impl Channel {
         }
         // While updates keep passing, no port can be compared with the head.
         let is_ahead = |port: &Port| {
-            port.is_known_ahead(host.is_congested()) && port.is_reliable() && port.version.is_some()
+            (port.is_known_ahead(host.is_congested())
+                || port.is_relay_ahead() && host.is_congested())
+                && port.is_reliable()
+                && port.version.is_some()
         };
         if let Some(index) = self.ports.iter().position(is_ahead)
             && !self.fills.has_publication()
-            && self.start_publication(index, host)
         {
-            self.ports[index].sync_state = PortSyncState::Ahead(host.get_time());
+            if self.start_publication(index, host) {
+                self.ports[index].sync_state = PortSyncState::Ahead(host.get_time());
+            } else if self.ports[index].is_relay_ahead()
+                && self.ports[index].acknowledged_version == Some(self.log.get_version())
+                && host.is_congested()
+                && !self.is_outdated(self.head.version, host)
+            {
+                // The devices would need credit to reach its version, at which they are compared.
+                self.move_head(index, host);
+            }
         }
     }
 

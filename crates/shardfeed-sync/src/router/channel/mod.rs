@@ -277,7 +277,7 @@ impl Channel {
         };
 
         match message {
-            ChildMessage::Report(report) => self.handle_report(now, index, report),
+            ChildMessage::Report(report) => self.handle_report(index, report, host),
             ChildMessage::Update(update) => {
                 if update.kind != UpdateKind::Preview {
                     self.ports[index].count_update(now);
@@ -301,8 +301,14 @@ impl Channel {
         }
     }
 
-    fn handle_report(&mut self, now: Instant, index: usize, report: Report) {
-        let is_loss = self.ports[index].report.loss_parity != report.loss_parity;
+    fn handle_report(&mut self, index: usize, report: Report, host: &impl Host) {
+        let (now, port) = (host.get_time(), &self.ports[index]);
+        // Under congestion, a live update overtakes a backlog that another relay has yet to send. The
+        // subscriber keeps it, and a gap that remains shows in the digest.
+        let is_loss = port.report.loss_parity != report.loss_parity
+            && !(host.is_congested()
+                && port.kind == PortKind::Device
+                && report.format != BatchFormat::Unsupported);
         let has_source = is_loss && self.has_refill_source(now);
         let port = &mut self.ports[index];
         tracing::trace!(port = ?port.id, ?report, "a port reported");
@@ -347,7 +353,8 @@ impl Channel {
         let mut has_declined =
             previous.demand == Demand::Deferred && report.demand != previous.demand;
         if is_loss {
-            port.start_refill(now, has_source, "it lost an update");
+            let can_refill = has_source && port.can_refill(host.is_congested());
+            port.start_refill(now, can_refill, "it lost an update");
             // Without updates, a loss means that earlier circuits were refused. Any ancestor may
             // have spliced them.
             if report.format == BatchFormat::Unsupported {
