@@ -396,7 +396,7 @@ impl Channel {
         priority: Priority,
         host: &mut impl Host,
     ) -> usize {
-        let mut sent_bytes = 0;
+        let (mut sent_bytes, is_relay) = (0, host.is_relay());
         // Returns whether the port has passed `chunk`.
         let mut send_chunk = |port: &mut Port, chunk: &HeldChunk| {
             let is_needed = needs_chunk(port, chunk);
@@ -438,7 +438,7 @@ impl Channel {
             }
             port.fill_count = port.fill_count.saturating_add(1);
             // The source may have stored updates that it has not acknowledged, and that are still in this log.
-            if fill.is_from_parent || host.is_relay() && fill.version < self.log.get_version() {
+            if fill.is_from_parent || is_relay && fill.version < self.log.get_version() {
                 let labels = fill.chunks.iter().flat_map(HeldChunk::get_labels);
                 add_labels(&mut port.held_labels, &mut self.held_label_count, labels);
             }
