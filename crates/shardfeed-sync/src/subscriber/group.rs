@@ -246,7 +246,7 @@ impl GroupSubscriber {
         }
     }
 
-    fn needs_newest_entry(&self, context: &Context<'_>) -> bool {
+    pub(super) fn needs_newest_entry(&self, context: &Context<'_>) -> bool {
         is_outdated(self.progress.base.activity_ms, context.wall_clock_ms)
     }
 

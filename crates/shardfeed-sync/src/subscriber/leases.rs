@@ -95,14 +95,16 @@ impl Subscribers {
             self.public_lease_count = 0;
         }
         self.public_lease_count += usize::from(topic.is_public());
-        // A relay advertises the newest topics first, so the first ones fill a page of the timeline.
-        let needs_newest_entry = (!topic.is_public()
-            || self.public_lease_count <= RECENT_LOG_COUNT)
-            && log_failure(
+        let needs_newest_entry = match self.groups.get(&channel) {
+            Some(group) => group.needs_newest_entry(context),
+            // A relay advertises the newest topics first, so the first ones fill a page of the timeline.
+            None if self.public_lease_count > RECENT_LOG_COUNT => false,
+            None => log_failure(
                 "read a topic's activity",
                 context.store.get_latest_activity(&topic),
             )
-            .is_some_and(|activity_ms| is_outdated(activity_ms, context.wall_clock_ms));
+            .is_some_and(|activity_ms| is_outdated(activity_ms, context.wall_clock_ms)),
+        };
         let backlog = Backlog {
             remaining_bytes: byte_count,
             is_urgent: (self.groups.get(&channel)).is_some_and(|group| group.is_urgent()),
