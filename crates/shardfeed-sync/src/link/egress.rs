@@ -11,6 +11,9 @@ use super::uplink::{LinkShare, UplinkLoad, UplinkWindow};
 use super::{Link, LinkError, TransportConfig};
 use crate::{LinkId, Priority, Scheduler, TokenBucket};
 
+/// Under a bandwidth limit, the backlog for other relays gets this many times the share of that for devices.
+const LIMITED_BACKHAUL_FACTOR: u16 = 2;
+
 /// What produces backlog on demand, so that it need not wait in a link's memory.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Producer {
@@ -119,7 +122,15 @@ impl EgressScheduler {
             .into_iter()
             .chain(producing)
             .flat_map(|(work, weight)| {
-                [true, false].map(|is_backhaul| (Class { work, is_backhaul }, weight))
+                // Under one limit for all links, another relay's devices wait for what its link carries.
+                let factor = match (work, max_bytes_per_second) {
+                    (Work::Produce(_) | Work::Send(Priority::CatchUp), Some(_)) => {
+                        LIMITED_BACKHAUL_FACTOR
+                    }
+                    _ => 1,
+                };
+                [(true, weight * factor), (false, weight)]
+                    .map(|(is_backhaul, weight)| (Class { work, is_backhaul }, weight))
             });
         Self {
             links: HashMap::new(),

@@ -12,6 +12,8 @@ pub struct PullPart {
     pub max_bytes: u32,
     /// The response has only this many logs, those with the newest entries, and what they depend on.
     pub max_log_count: Option<u8>,
+    /// Whether the older entries of such a log follow the excerpt that a long one starts with.
+    pub includes_prefix: bool,
 }
 
 impl PullPart {
@@ -35,7 +37,11 @@ impl PullPart {
         export.pending.truncate(retained_count);
         // A log that exceeds `max_bytes` must still show its newest entry.
         export.excerpts.since_ms = export.excerpts.since_ms.max(since_ms);
-        (export.excerpts).add_logs(max_log_count.into(), ExcerptMode::BeforePrefix);
+        let mode = match self.includes_prefix {
+            true => ExcerptMode::BeforePrefix,
+            false => ExcerptMode::WithoutPrefix,
+        };
+        export.excerpts.add_logs(max_log_count.into(), mode);
         Ok(())
     }
 }

@@ -3,7 +3,7 @@
 use shardfeed_core::Topic;
 use shardfeed_core::replica::RECENT_LOG_COUNT;
 
-use super::parts::{Backlog, NEWEST_ENTRY_BYTES, Part, is_outdated};
+use super::parts::{Backlog, METERED_PART_BYTES, NEWEST_ENTRY_BYTES, Part, is_outdated};
 use super::{Context, Subscribers, log_failure};
 use crate::router::{ChannelId, DemandClass};
 use crate::session::{PullPart, SessionId};
@@ -67,13 +67,14 @@ impl FetchLease {
             true => Some(PullPart {
                 max_bytes: MAX_NEWEST_LOG_BYTES as u32,
                 max_log_count: Some(self.live_entry_count.max(1)),
+                includes_prefix: self.live_entry_count > 0 || self.has_long_gap,
             }),
-            false => {
-                (is_metered && part.byte_count < self.backlog.remaining_bytes).then_some(PullPart {
-                    max_bytes: part.byte_count as u32,
-                    max_log_count: None,
-                })
-            }
+            // The size is only an estimate. After a long outage, the relay is likely to meter soon.
+            false => (is_metered || self.backlog.needs_newest_entry).then_some(PullPart {
+                max_bytes: METERED_PART_BYTES as u32,
+                max_log_count: None,
+                includes_prefix: true,
+            }),
         };
         let live_entry_count = std::mem::take(&mut self.live_entry_count);
         self.grant = Some((limit, live_entry_count));
