@@ -2,6 +2,7 @@
 
 mod long_backlogs;
 mod mass_return;
+mod priorities;
 
 use std::time::Duration;
 

@@ -17,7 +17,7 @@ const GROUP_COUNT: usize = 6;
 const MESSAGE_COUNT: usize = 400;
 const MESSAGE_BYTES: usize = 250;
 const HOUSEHOLD_COUNT: usize = 8;
-const ACCESS_LINK: PathConditions = PathConditions {
+pub(super) const ACCESS_LINK: PathConditions = PathConditions {
     delay: Duration::from_millis(50),
     jitter: Duration::ZERO,
     bytes_per_second: 125_000,
@@ -160,6 +160,7 @@ fn measure_return(seed: u64, is_mirrored: bool) -> [u64; 2] {
             break;
         }
     }
+    assert_eq!(valley.count_missing_entries(), 0);
     let mut byte_counts = [0; 2];
     for (cause, byte_count) in read_bytes(&valley).iter_changes(initial_bytes) {
         match cause {
@@ -180,7 +181,6 @@ fn assert_little_waste(is_mirrored: bool) {
 }
 
 #[test]
-#[should_panic(expected = "repeats and circuits add")]
 fn a_long_return_repeats_under_a_tenth_of_its_backlog() {
     [false, true].into_iter().for_each(assert_little_waste);
 }
