@@ -34,7 +34,7 @@ pub(super) fn admit_update(
 fn select_class(port: &Port) -> Class {
     if port.is_urgent() {
         Class::Urgent
-    } else if port.report.weight >= MIN_SHARED_WEIGHT {
+    } else if port.report.weight >= MIN_SHARED_WEIGHT || port.kind == PortKind::Backhaul {
         Class::Shared
     } else {
         Class::Backlog
@@ -220,6 +220,14 @@ impl Channel {
             };
             match port.id {
                 PortId::Link(link) if byte_count > 0 && !needs_offer(port, host) => {
+                    // The relay must not confirm its devices while the backlog waits for its turn here.
+                    if port.kind == PortKind::Backhaul
+                        && byte_count > TURN_BYTES
+                        && host.is_congested()
+                    {
+                        let message = ParentMessage::Offer(byte_count as u32);
+                        host.send_to_port(port.id, port.alias, Priority::Interactive, message);
+                    }
                     host.request_turn(link, select_class(port));
                     self.ports[index].delivery = Delivery::Queued { is_urgent };
                 }
