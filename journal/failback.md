@@ -30,6 +30,6 @@ The failback delay doubles after each return whose link lasted under 60 s. A dev
 |---|---|---|
 | 40 devices, 250 ms per dial | 31 return in one second | At most 8 per second, and each always has a relay |
 | A relay that fails every 20 s for 10 minutes | 28 returns | At most 6 |
-| A metering relay hangs | The device has the sibling within 5 s | The same, so the test does not show the first case |
+| A metering relay hangs while a device waits for its backlog | The device has no sibling after 5 s | It has one |
 
 The lab's failovers were not timed with and without this change: 200 devices per relay are too few for a delay of 1 s.

@@ -5,8 +5,9 @@ use std::time::Duration;
 use shardfeed_node::App;
 use shardfeed_node::app::feed::Audience;
 use shardfeed_node::app::identity::IdentitySource;
-use shardfeed_node::engine::PeerSource;
+use shardfeed_node::engine::{Engine, PeerSource};
 use shardfeed_node::testing::Network;
+use shardfeed_sync::link::Protocol;
 
 use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY, RIGHT_RELAY};
 use super::mirrors::create_mirrored_group;
@@ -77,6 +78,15 @@ fn a_member_that_waits_only_for_a_group_leaves_an_overloaded_relay_that_hangs() 
         |fixture: &mut Fixture| fixture.network.get_engine(member).list_peers()[0].synced;
     fixture.wait_for_value(true, is_synced);
     fixture.network.run_for(Duration::from_secs(2));
+    // The report after a chunk would expose the dead link too, so the member must get nothing while it waits.
+    let withhold_backlog = |engine: &mut Engine| {
+        engine.set_message_filter(Some(Box::new(|protocol, message| {
+            Vec::from_iter((protocol != Protocol::Router).then_some(message))
+        })));
+        Ok(())
+    };
+    (fixture.network.call_engine(LEFT_RELAY, withhold_backlog)).unwrap();
+    fixture.network.run_for(Duration::from_secs(4));
     assert!(fixture.count_ciphertexts(member) < 600);
 
     fixture.network.set_paused(LEFT_RELAY, true);
