@@ -271,6 +271,7 @@ impl Host for ChannelHost<'_> {
         };
         LinkActivity {
             round_trip_time: neighbour.round_trip_time,
+            connected_at: neighbour.connected_at,
             active_at,
             is_sending: neighbour.kind != LinkKind::Backhaul
                 && neighbour

@@ -26,6 +26,7 @@ pub(super) struct Neighbour {
     pub(super) is_unchosen_relay: bool,
     /// The round-trip time without queueing.
     pub(super) round_trip_time: Duration,
+    pub(super) connected_at: Instant,
     /// Names this link in proofs of possession.
     pub(super) binding: Hash,
     /// The hash of a declaration whose proof was verified ahead of its message.
@@ -66,6 +67,7 @@ impl Neighbour {
             binding: compute_hash("link binding", &[&peer.handshake_hash.0]),
             responsiveness: Responsiveness::new(peer.round_trip_time),
             round_trip_time: peer.round_trip_time,
+            connected_at: now,
             verified_declaration: None,
             aliases: BTreeMap::new(),
             next_uplink_alias: 0,

@@ -124,6 +124,7 @@ impl Channel {
             hop_count,
             ..update
         };
+        self.recent_updates.record_update(source, update, host);
         self.forward_live_to_parent(source, previous, update, host);
         for index in 0..self.ports.len() {
             let port = &mut self.ports[index];

@@ -17,6 +17,7 @@ mod message;
 mod parent;
 mod port;
 mod repair;
+mod replay;
 mod stalls;
 mod summary;
 
@@ -36,6 +37,7 @@ use self::parent::Parent;
 use self::port::{Delivery, Port, PortSyncState, Refill};
 pub(super) use self::port::{PortId, PortKind};
 pub(super) use self::repair::{Pairing, PartnerChoice};
+use self::replay::RecentUpdates;
 use self::stalls::Stalls;
 use super::RepairConfig;
 use super::fill_budget::{OpenFills, SizeClass};
@@ -56,6 +58,7 @@ pub(super) enum Declaration {
 #[derive(Debug, Clone, Copy, Default)]
 pub(super) struct LinkActivity {
     pub(super) round_trip_time: Duration,
+    pub(super) connected_at: Instant,
     /// When it last carried part of a fill or a circuit's record.
     pub(super) active_at: Instant,
     /// When it last made progress at a useful rate: as a source, and as the target of repairs.
@@ -155,6 +158,7 @@ pub(super) struct Channel {
     /// The sum over the ports.
     held_label_count: usize,
     log: UpdateLog,
+    recent_updates: RecentUpdates,
     fills: Fills,
     parent: Parent,
     /// When a port last got entries from a circuit or its LAN, which explains a change of its digest.
@@ -172,6 +176,7 @@ impl Channel {
     /// Returns the memory of the sealed data that waits for delivery.
     pub(super) fn count_held_bytes(&self) -> usize {
         self.log.count_bytes()
+            + self.recent_updates.count_bytes()
             + self.fills.count_bytes()
             + self.held_label_count * size_of::<Label>()
     }
@@ -222,6 +227,7 @@ impl Channel {
             self.ports
                 .insert(index, Port::new(now, id, alias, kind, report));
             self.last_inserted_at = now;
+            self.recent_updates.record_port(now, id);
             self.repeat_confirmations();
             if self.ports.len() == 1 {
                 self.select_founder(now);
@@ -387,6 +393,7 @@ impl Channel {
         self.parent.review_wait(host);
         self.release_idle_data(host);
         self.update_head(host);
+        self.replay_recent_updates(host);
         self.review_audit();
         self.update_summary_query(host);
         self.update_fills(host);
@@ -402,6 +409,7 @@ impl Channel {
     /// Drops all sealed data. The ports that needed it get another fill, or else a repair.
     pub(super) fn evict_data(&mut self) {
         self.log.drop_updates(Version::MAX);
+        self.recent_updates = RecentUpdates::default();
         self.fills.evict_chunks();
         (0..self.ports.len()).for_each(|index| self.clear_held_labels(index));
     }

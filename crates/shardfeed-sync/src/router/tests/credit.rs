@@ -31,6 +31,14 @@ pub(super) fn set_pending_bytes(network: &mut Network, relay: NodeIndex, pending
     }
 }
 
+/// Runs `network` for `duration` while `relay` is congested.
+pub(super) fn run_congested(network: &mut Network, relay: NodeIndex, duration: Duration) {
+    for _ in 0..duration.as_secs() {
+        set_pending_bytes(network, relay, u64::from(u32::MAX));
+        network.run_for(seconds(1));
+    }
+}
+
 /// Returns a relay that grants nothing, and `phone_count` phones with links to it.
 fn create_overloaded_relay(phone_count: usize) -> (Network, NodeIndex, Vec<NodeIndex>) {
     let mut network = Network::new(1);

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::credit::run_congested;
 use super::network::{Network, NodeIndex};
 use super::node::Behaviour;
 use super::seconds;
@@ -436,14 +437,6 @@ fn a_repair_waits_for_a_multicast_unless_the_change_was_a_backlog() {
         }
         network.run_for(seconds(1));
         assert_eq!(network.is_converged(0), is_backlog);
-    }
-}
-
-/// Runs `network` for `duration` while `relay` is congested.
-fn run_congested(network: &mut Network, relay: NodeIndex, duration: Duration) {
-    for _ in 0..duration.as_secs() {
-        super::credit::set_pending_bytes(network, relay, u64::from(u32::MAX));
-        network.run_for(seconds(1));
     }
 }
 

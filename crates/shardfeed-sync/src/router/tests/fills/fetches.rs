@@ -2,6 +2,7 @@
 
 use super::seconds;
 use super::{count_fills, count_held_bytes, create_valley};
+use crate::router::tests::credit::run_congested;
 use crate::router::tests::network::{Network, NodeIndex};
 use crate::router::tests::node::{Behaviour, ENTRIES_PER_CHUNK, GroupIndex};
 
@@ -129,6 +130,27 @@ fn a_gap_is_fetched_ahead_of_the_backlog() {
     assert_eq!(network.count_entries(member), 1 + ENTRIES_PER_CHUNK);
     run_fetch(&mut network, member, u32::MAX);
     assert_exact_delivery(&network, member, ENTRY_COUNT);
+}
+
+#[test]
+fn a_live_entry_that_passes_while_a_device_connects_does_not_wait_for_its_backlog() {
+    let (mut network, relay, author) = create_valley(1, ENTRY_COUNT);
+    add_idle_member(&mut network, relay, &[0]);
+    network.run_for(seconds(5));
+    let [earlier_entry, live_entry] = [ENTRY_COUNT + 1, ENTRY_COUNT + 2];
+    run_congested(&mut network, relay, seconds(1));
+    network.publish_entry(author, 0, earlier_entry);
+    run_congested(&mut network, relay, seconds(5));
+
+    let member = network.add_member(&[], &[0]);
+    network.nodes[member].dropped_offer_count = usize::MAX;
+    let link = network.connect_nodes(member, relay);
+    network.link_delays.insert(link, seconds(1));
+    network.publish_entry(author, 0, live_entry);
+    run_congested(&mut network, relay, seconds(10));
+    let node = &network.nodes[member];
+    assert_eq!(node.get_entries(0), Some(&[0, live_entry].into()));
+    assert_eq!(node.received_entry_count, 1);
 }
 
 #[test]
