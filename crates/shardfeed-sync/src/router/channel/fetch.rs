@@ -126,6 +126,37 @@ impl Channel {
             }
             return;
         }
+        let missing_labels = self.send_gap_chunks(index, labels, host);
+        if !self.has_whole_backlog(index, host) {
+            let pending = self.pending_gaps.entry(self.ports[index].id).or_default();
+            pending.extend(missing_labels);
+            pending.truncate(MAX_GAP_LABELS);
+        }
+    }
+
+    /// Whether all chunks that the port at `index` lacks have arrived.
+    fn has_whole_backlog(&self, index: usize, host: &impl Host) -> bool {
+        let port = &self.ports[index];
+        (self.fills.find_for_port(port)).map_or(port.version.is_some(), |fill| fill.is_complete())
+            && !self.is_outdated(self.log.get_version(), host)
+    }
+
+    /// Answers the rest of each `FetchGap` that came before the end of its port's backlog.
+    pub(super) fn answer_pending_gaps(&mut self, host: &mut impl Host) {
+        for (id, labels) in std::mem::take(&mut self.pending_gaps) {
+            match self.find_port(id) {
+                Some(index) if self.has_whole_backlog(index, host) => {
+                    self.send_gap_chunks(index, &labels, host);
+                }
+                Some(_) => drop(self.pending_gaps.insert(id, labels)),
+                None => {}
+            }
+        }
+    }
+
+    /// Sends previews of the chunks with one of `labels`, and returns the labels that no chunk has.
+    fn send_gap_chunks(&self, index: usize, labels: &[Label], host: &mut impl Host) -> Vec<Label> {
+        let mut missing_labels = labels.to_vec();
         let port = &self.ports[index];
         let fill = self.fills.find_for_port(port);
         let version = fill.map(|fill| fill.version).or(port.version);
@@ -145,6 +176,7 @@ impl Channel {
                 hop_count: chunk.hop_count,
                 chunk: chunk.as_chunk(),
             };
+            missing_labels.retain(|label| !chunk.get_labels().contains(label));
             sent_bytes += chunk.count_sealed_bytes();
             if sent_bytes < TURN_BYTES
                 && (port.id.as_link()).is_none_or(|link| host.has_live_capacity(link))
@@ -153,5 +185,6 @@ impl Channel {
                 send_update(port, Priority::Interactive, update, false, host);
             }
         }
+        missing_labels
     }
 }

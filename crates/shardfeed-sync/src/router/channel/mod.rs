@@ -21,6 +21,7 @@ mod replay;
 mod stalls;
 mod summary;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use shardfeed_core::{Instant, SeededRng};
@@ -157,6 +158,8 @@ pub(super) struct Channel {
     backlog_at: Instant,
     /// The sum over the ports.
     held_label_count: usize,
+    /// The labels that ports have requested with `FetchGap`, and whose chunks may still arrive.
+    pending_gaps: BTreeMap<PortId, Vec<Label>>,
     log: UpdateLog,
     recent_updates: RecentUpdates,
     fills: Fills,
@@ -397,6 +400,7 @@ impl Channel {
         self.review_audit();
         self.update_summary_query(host);
         self.update_fills(host);
+        self.answer_pending_gaps(host);
         self.start_repairs(host);
         self.start_deliveries(host);
         self.update_parent(host);
