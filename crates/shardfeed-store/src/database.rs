@@ -23,6 +23,8 @@ pub(crate) struct Database {
     /// The first failed statement since the last rollback. SQLite may roll back a
     /// transaction by itself after a failure, so every later write and the commit must fail too.
     failure: RefCell<Option<StoreError>>,
+    /// The pages in use since the last transaction, and the connection's count of changes at that time.
+    used_pages: Cell<Option<(u64, u64)>>,
     /// The data directory of a database in a file.
     pub(crate) directory: Option<PathBuf>,
     /// The files of a hosted database.
@@ -39,6 +41,7 @@ impl Database {
             connection,
             read_row_count: Cell::new(0),
             failure: RefCell::new(None),
+            used_pages: Cell::new(None),
             directory,
             host: None,
             #[cfg(feature = "testing")]
@@ -48,6 +51,21 @@ impl Database {
 
     pub(crate) fn is_in_transaction(&self) -> bool {
         !self.connection.is_autocommit()
+    }
+
+    /// Counts the pages in use. Every step of a node asks, and SQLite compiles a pragma for each run.
+    pub(crate) fn count_used_pages(&self) -> Result<u64, StoreError> {
+        let change_count = self.connection.total_changes();
+        if let Some((page_count, _)) =
+            (self.used_pages.get()).filter(|(_, count)| *count == change_count)
+        {
+            return Ok(page_count);
+        }
+        let read_count = |sql| (self.query_value::<u64>(sql, [])).map(Option::unwrap_or_default);
+        let page_count =
+            read_count("PRAGMA page_count")?.saturating_sub(read_count("PRAGMA freelist_count")?);
+        (self.used_pages).set((!self.is_in_transaction()).then_some((page_count, change_count)));
+        Ok(page_count)
     }
 
     pub(crate) fn check_failure(&self) -> Result<(), StoreError> {
@@ -81,6 +99,7 @@ impl Database {
     pub(crate) fn begin_transaction(&self) -> Result<(), StoreError> {
         self.check_failure()?;
         if !self.is_in_transaction() {
+            self.used_pages.take();
             self.execute_statement("BEGIN", [])?;
         }
         Ok(())
@@ -249,4 +268,29 @@ pub(crate) fn verify_checksum(table: &str, stored: i32, computed: i32) -> Result
         return Ok(());
     }
     Err(StoreError::Damaged(format!("checksum mismatch in {table}")))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_used_pages_are_read_again_only_after_a_write() {
+        let database = Database::new(Connection::open_in_memory().unwrap(), None);
+        let insert_row = || database.execute("INSERT INTO t VALUES (zeroblob(100000))", []);
+        database.execute("CREATE TABLE t (value)", []).unwrap();
+        database.commit().unwrap();
+        let page_count = database.count_used_pages().unwrap();
+        let row_count = database.read_row_count.get();
+        assert_eq!(database.count_used_pages().unwrap(), page_count);
+        assert_eq!(database.read_row_count.get(), row_count);
+
+        insert_row().unwrap();
+        assert!(database.count_used_pages().unwrap() > page_count);
+        database.rollback().unwrap();
+        assert_eq!(database.count_used_pages().unwrap(), page_count);
+        insert_row().unwrap();
+        database.commit().unwrap();
+        assert!(database.count_used_pages().unwrap() > page_count);
+    }
 }

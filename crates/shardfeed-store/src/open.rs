@@ -118,14 +118,7 @@ impl Store {
 
     /// Returns the size of the database pages that are in use.
     pub fn get_used_bytes(&self) -> Result<u64, StoreError> {
-        let read_count = |sql| {
-            self.database
-                .query_value::<u64>(sql, [])
-                .map(Option::unwrap_or_default)
-        };
-        let page_count =
-            read_count("PRAGMA page_count")?.saturating_sub(read_count("PRAGMA freelist_count")?);
-        Ok(page_count * self.page_bytes)
+        Ok(self.database.count_used_pages()? * self.page_bytes)
     }
 
     pub(crate) fn initialize(
