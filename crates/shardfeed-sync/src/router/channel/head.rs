@@ -20,7 +20,9 @@ impl Channel {
             self.select_founder(host.get_time());
             self.infer_versions(host);
         }
-        self.elect_head();
+        // What a port has got from beyond the parent is not published.
+        let may_publish = !self.is_outdated(self.head.version, host);
+        self.elect_head(may_publish);
         if let Some(index) = self.compare_with_head(host)
             && !self.start_publication(index, host)
         {
@@ -28,8 +30,10 @@ impl Channel {
         }
         // While updates keep passing, no port can be compared with the head.
         let is_ahead = |port: &Port| {
-            (port.is_known_ahead(host.is_congested())
-                || port.is_relay_ahead() && host.is_congested())
+            let is_relay_due = port.is_relay_ahead()
+                && port.report.digest != self.head.digest
+                && (host.is_congested() || port.version > Some(self.head.version));
+            (port.is_known_ahead(host.is_congested()) || is_relay_due)
                 && port.is_reliable()
                 && port.version.is_some()
         };
@@ -40,10 +44,10 @@ impl Channel {
                 self.ports[index].sync_state = PortSyncState::Ahead(host.get_time());
             } else if self.ports[index].is_relay_ahead()
                 && self.ports[index].acknowledged_version == Some(self.log.get_version())
-                && host.is_congested()
-                && !self.is_outdated(self.head.version, host)
+                && (host.is_congested() || self.head.version < self.log.get_version())
+                && may_publish
             {
-                // The devices would need credit to reach its version, at which they are compared.
+                // It has no vote, and the other ports may never reach the version at which it is compared.
                 self.move_head(index, host);
             }
         }
@@ -180,12 +184,12 @@ impl Channel {
 
     /// Makes the head the most common digest at the newest acknowledged version. This node's own
     /// digest outweighs all others.
-    fn elect_head(&mut self) {
+    fn elect_head(&mut self, may_publish: bool) {
         let is_voter = |port: &&Port| {
             port.is_acknowledged()
                 && !matches!(port.kind, PortKind::Shared | PortKind::Partial)
                 // It acknowledges first, and no update leads to its digest.
-                && !port.is_relay_ahead()
+                && !(may_publish && port.is_relay_ahead())
                 && match &port.sync_state {
                     PortSyncState::Repairing(repair) => repair.is_persistent(),
                     _ => true,
