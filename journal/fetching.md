@@ -59,7 +59,7 @@ A relay whose ports have offers now changes its count every 10 s, which restarts
 
 ## A long return
 
-`a_long_return_repeats_under_a_tenth_of_its_backlog` is that simulated return, and an expected failure. One copy of the text per household takes 240 s. The relays' upload limit also
+`a_long_return_repeats_under_a_tenth_of_its_backlog` is that simulated return. It failed with these versions, until the [later changes](long-returns.md). One copy of the text per household takes 240 s. The relays' upload limit also
 covers their links to each other, which the lab shapes separately. Three seeds each:
 
 | | Unmirrored: time; repeats and circuits | Mirrored |
@@ -97,5 +97,3 @@ It therefore gets about half of the link. Stopping the others was not built: a s
 ## Not built
 
 - Own writes as packed chunks. A mirror cannot import them, and a relay's compaction already packs them.
-- The first page of the timeline before other posts. Public topics are pulled newest first, but whole.
-- A group's newest entry first, if the group comes through a session with its mirror.
