@@ -12,7 +12,7 @@ It continues [fetching.md](fetching.md#a-long-return). Figures of the simulated 
 | Live entries overtook that backlog and counted as lost, and a second loss or difference started circuits. | Under congestion a device's loss is left to the digests, and a port gets fills while its digest changes. |
 | A fill that began in the middle of a fetch repeated the chunks of that fetch. | The relay ends the fetch. A fill's labels also cover the updates that follow it. |
 | The relays did not meter steadily. An upload limit builds no queue, so the uplink's window stayed far above the load of 8 links. | The window counts as at most half a second of the limit. |
-| One channel sent the sibling relay nothing for 250 s, while other turns took that link. The sibling's devices got the entries over their LANs, and it moved its head to them 21 times. | The backhaul has twice the devices' share of a limit. A pinned relay's backlog has the class `Shared`, and an `Offer` announces it. |
+| One channel sent the sibling relay nothing for 250 s, while other turns took that link. The sibling's devices got the entries over their LANs, and it moved its head to them over 20 times. | The backhaul has twice the devices' share of a limit. A pinned relay's backlog has the class `Shared`, and an `Offer` announces it. |
 
 Time, and repeats and circuits. Each row includes those above it. One copy per household takes 240 s, and the backhaul's copies come on top.
 
