@@ -150,10 +150,15 @@ impl LoopbackNode {
             peers.filter(|peer| peer["synced"] == true).count() >= self.proxies.len()
         })?;
         let start = Instant::now();
+        // The window starts at the last byte. Whole windows in a row would reach the choice of a parent,
+        // 2 s after the link came up, whenever the session's last message follows the status.
+        let (mut byte_count, mut changed_at) = (self.count_bytes(), start);
         loop {
-            let byte_count = self.count_bytes();
-            thread::sleep(IDLE_WINDOW);
-            if self.count_bytes() == byte_count {
+            thread::sleep(POLL_INTERVAL);
+            let previous_count = std::mem::replace(&mut byte_count, self.count_bytes());
+            if byte_count != previous_count {
+                changed_at = Instant::now();
+            } else if changed_at.elapsed() >= IDLE_WINDOW {
                 return Ok(byte_count as f64);
             }
             ensure!(
