@@ -23,9 +23,14 @@ otherwise it would draw the blocks through that neighbour's uplink. One grant in
 
 - **An opened file with credit of the first class waited 46.9 s** on the simulated network, because a relay grants nothing while the backlog that it accepted before metering is still queued.
   Its first 512 KiB now need no credit, and it takes 1.4 s. Prefetches got 0.1% of that uplink.
-- **Without metering, prefetches took 85% of an uplink with an upload limit.** The probable cause is that a turn for an offer writes a whole record, and so carries blocks at the weight of
-  urgent messages. Leaving them out of such turns failed `every_priority_keeps_a_share_under_an_interactive_flood` and was reverted, so this is still open. The last two rows below, and the runs of `valley-300-real`, had that change.
-  `prefetched_files_follow_text_on_an_unmetered_relay_with_an_upload_limit` is expected to fail; it measures 81%.
+- **On a relay with an upload limit, prefetches took 81 to 85% of the uplink.** The limit builds no queue, so the uplink's window stayed large and the relay never metered.
+  The window that decides on metering is now capped by the limit. Prefetches get 0.1%, and the opened file takes 1.4 s instead of 4.2 s.
+- **That alone delayed a short backlog from under 6 s to 46.2 s** (`a_group_does_not_wait_for_the_public_backlog_of_other_links`), for the same reason as the opened file above.
+  Early classes now get half a window of credit per second while sessions hold a window or more of the load. Granting that under any load failed nine tests
+  of a relay that must grant nothing. It was not measured in a scenario.
+- **Without metering, a turn for an offer still writes a whole record**, and so carries blocks at the weight of urgent messages. Leaving them out of every such turn failed
+  `every_priority_keeps_a_share_under_an_interactive_flood`; the last two rows below, and the runs of `valley-300-real`, had that change. Leaving them out unless more urgent messages
+  alone fill a record passed it, and cut the 81% to 38%, about the share that their weight gives them.
 
 ## Uploads
 

@@ -34,6 +34,8 @@ pub struct UplinkLoad {
     pub window_bytes: u64,
     /// The bytes in flight, and an estimate of those that wait for the uplink.
     pub pending_bytes: u64,
+    /// The part of `pending_bytes` that waits in sessions. It does not hold up the router's turns.
+    pub session_bytes: u64,
 }
 
 /// Sent bytes whose acknowledgement is timed.
@@ -116,10 +118,11 @@ impl UplinkWindow {
             .max(link_count as u64 * config.min_uplink_window_bytes_per_link);
     }
 
-    pub(super) fn get_load(&self, waiting_bytes: u64) -> UplinkLoad {
+    pub(super) fn get_load(&self, waiting_bytes: u64, session_bytes: u64) -> UplinkLoad {
         UplinkLoad {
             window_bytes: self.window_bytes.max(self.min_window_bytes),
             pending_bytes: self.in_flight_bytes + waiting_bytes,
+            session_bytes,
         }
     }
 

@@ -9,7 +9,6 @@ use shardfeed_node::app::feed::{Audience, NetworkKind, NewEntry, PrefetchSetting
 use shardfeed_node::app::groups::GroupState;
 use shardfeed_node::testing::NodeIndex;
 use shardfeed_store::BlobArea;
-use shardfeed_sync::link::TransportConfig;
 
 use super::files::Visibility;
 use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY};
@@ -222,22 +221,6 @@ fn an_unavailable_file_is_retried_until_its_message_is_deleted() {
 
 #[test]
 fn during_a_catch_up_an_opened_photo_precedes_text_and_prefetched_files_follow_it() {
-    // An upload limit builds no queue, from which the relay would learn the window of its uplink.
-    assert_order_during_catch_up(|config| {
-        config.initial_uplink_window_bytes = 48 * 1024;
-        config.max_window_bytes = 48 * 1024;
-    });
-}
-
-#[test]
-#[should_panic(expected = "prefetches exceed 10%")]
-fn prefetched_files_follow_text_on_an_unmetered_relay_with_an_upload_limit() {
-    assert_order_during_catch_up(|_| {});
-}
-
-/// Asserts that an opened photo arrives within 5 s, and that prefetches get less than 10% of a
-/// saturated uplink and then finish.
-fn assert_order_during_catch_up(modify_relay_config: impl FnOnce(&mut TransportConfig)) {
     let (mut fixture, opener) = create_fixture();
     let readers = [(); 8].map(|()| add_reader(&mut fixture));
     let photo = fixture.attach_file(FOUNDER, Visibility::Group, PHOTO.1);
@@ -253,7 +236,6 @@ fn assert_order_during_catch_up(modify_relay_config: impl FnOnce(&mut TransportC
         set_limit(&mut fixture, node, 0);
     }
     let blob_ids = [VOICE; 20].map(|file| send_file(&mut fixture, file));
-    modify_relay_config(&mut fixture.network.get_config_mut(LEFT_RELAY).transport);
     saturate_uplink(&mut fixture);
     for reader in readers {
         set_limit(&mut fixture, reader, 1_000_000);
@@ -279,9 +261,8 @@ fn assert_order_during_catch_up(modify_relay_config: impl FnOnce(&mut TransportC
         .sum();
     let sent_bytes = fixture.get_sent_bytes(LEFT_RELAY) - initial_bytes;
     println!("opened after {duration:?}; {file_bytes} of {sent_bytes} bytes were prefetched");
-    assert!(sent_bytes > 2_300_000);
-    assert!(file_bytes < sent_bytes / 10, "prefetches exceed 10%");
     assert!(duration < Duration::from_secs(5));
+    assert!(sent_bytes > 2_300_000 && file_bytes < sent_bytes / 10);
     fixture.network.run_for(DELIVERY_TIMEOUT);
     for (reader, blob_id) in readers
         .into_iter()

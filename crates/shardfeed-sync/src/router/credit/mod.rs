@@ -176,7 +176,9 @@ impl Credit {
     /// Grants what a relay's uplink has capacity for.
     fn grant_requests(&mut self, now: Instant, outbox: &mut Outbox) {
         while let Some(pacer) = &mut self.pacer {
-            if !pacer.admit_grant(self.queue.count_requests()) {
+            let is_admitted = pacer.admit_grant(self.queue.count_requests())
+                || self.queue.has_early_request() && pacer.has_reserve();
+            if !is_admitted {
                 return;
             }
             let Some((Some(link), request)) = self.queue.pop_request(now) else {

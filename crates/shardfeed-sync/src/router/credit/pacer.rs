@@ -19,6 +19,8 @@ const MAX_COUNTED_BYTES: u32 = 128 * 1024;
 const MIN_BUDGET_FACTOR: f64 = 1.5;
 const MAX_BUDGET_FACTOR: f64 = 24.0;
 const INITIAL_BUDGET_FACTOR: f64 = 3.0;
+/// Beside the sessions' backlog, early classes get credit while the recent grants are below this multiple of the window.
+const RESERVE_FACTOR: f64 = 0.5;
 /// The budget is steered toward this load, in windows. Above 1, the window keeps being tested.
 const TARGET_LOAD_FACTOR: f64 = 1.25;
 /// By how much the factor moves in a second if the load misses its target by one window.
@@ -99,6 +101,13 @@ impl GrantPacer {
         has_capacity
     }
 
+    /// Whether a request of an early class may be granted beyond the budget. Backlog that sessions accepted
+    /// before the relay began to meter can exhaust the budget for as long as it lasts.
+    pub(super) fn has_reserve(&self) -> bool {
+        self.load.session_bytes >= self.load.window_bytes
+            && (self.recent_bytes as f64) < RESERVE_FACTOR * self.load.window_bytes as f64
+    }
+
     pub(super) fn record_grant(&mut self, now: Instant, byte_count: u32) {
         let byte_count = u64::from(byte_count.min(MAX_COUNTED_BYTES));
         tracing::trace!(?self.load, self.budget_factor, self.recent_bytes, "counting a grant");
@@ -143,6 +152,7 @@ mod tests {
             let load = UplinkLoad {
                 window_bytes: 40 * BYTES_PER_STEP,
                 pending_bytes,
+                session_bytes: 0,
             };
             pacer.set_load(now, load);
             pacer.handle_timeout(now);

@@ -47,6 +47,11 @@ impl DemandQueue {
         self.by_rank.len()
     }
 
+    /// Whether a request ranks before [`DemandClass::Backlog`].
+    pub(super) fn has_early_request(&self) -> bool {
+        (self.by_rank.first()).is_some_and(|((class, _), _)| *class < DemandClass::Backlog)
+    }
+
     /// Replaces or withdraws the request of `requester`. A replacement keeps its age.
     pub(super) fn set_request(
         &mut self,

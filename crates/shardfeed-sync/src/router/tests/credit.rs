@@ -26,6 +26,7 @@ pub(super) fn set_pending_bytes(network: &mut Network, relay: NodeIndex, pending
         let load = UplinkLoad {
             window_bytes: 8 * 1024,
             pending_bytes,
+            session_bytes: 0,
         };
         (network.nodes[relay].router).set_uplink_load(network.now, load);
     }
