@@ -274,7 +274,12 @@ impl EgressScheduler {
     /// Returns the load of the uplink. A waiting turn counts as a full one.
     pub fn get_uplink_load(&self) -> UplinkLoad {
         let waiting_bytes = self.count_waiting_turns() * self.config.turn_bytes;
-        let mut load = self.uplink.get_load(waiting_bytes as u64);
+        let session_turn_count = self.scheduler.count_items(Class {
+            work: Work::Produce(Producer::Session),
+            is_backhaul: false,
+        });
+        let session_bytes = session_turn_count * self.config.turn_bytes;
+        let mut load = (self.uplink).get_load(waiting_bytes as u64, session_bytes as u64);
         load.window_bytes = load.window_bytes.min(self.max_window_bytes);
         load
     }
