@@ -166,6 +166,9 @@ impl Session {
         // A pending pull ends in an advertisement if the peer lacks anything. A blocked one may
         // wait for the very transfer whose entries the peer needs.
         let was_pending = self.handle_foreign_change(node, replica, &shared)?;
+        if !committed.is_live {
+            self.cancel_part(&shared);
+        }
         let is_circuit = self.kind == SessionKind::Circuit;
         let is_offered =
             !is_circuit || is_extended || (self.is_circuit_source && !committed.is_live);

@@ -207,6 +207,17 @@ impl Session {
         Ok(())
     }
 
+    /// Cancels the response to a part, because another origin has stored backlog. Both start with the
+    /// newest logs, so the rest would repeat it. The next part leaves it out.
+    pub(in crate::session) fn cancel_part(&mut self, shared: &SharedTopic) {
+        if let Some(active) = self.pulls.active.get_mut(&shared.subscription.topic)
+            && active.part.is_some()
+            && !std::mem::replace(&mut active.is_cancelled, true)
+        {
+            self.outbox.queue_frame(&Frame::Cancel(shared.target));
+        }
+    }
+
     /// Cancels the response once the topic has the weight that the peer advertised.
     fn cancel_if_satisfied(&mut self, replica: &mut dyn Replica, shared: &SharedTopic) -> Result {
         let local = self.read_state(replica, &shared.subscription)?;
@@ -576,12 +587,14 @@ impl Session {
         // The response omits an author that the policy has admitted since the request.
         let is_refusal_outdated = omitted_author_count > 0
             && node.refusals.refresh_topic(replica, topic, None)?.len() < omitted_author_count;
-        if is_cancelled || recency.is_some() || is_refusal_outdated {
+        let part = part.filter(|_| !has_unlinked_records && !has_refused_records);
+        let is_continued = part.is_some() && is_local_changed;
+        if is_cancelled && !is_continued || recency.is_some() || is_refusal_outdated {
             self.requeue_pull(node, shared);
             return Ok(());
         }
         // A part without effect is treated like a whole response, so pulls terminate.
-        if let Some(part) = part.filter(|_| !has_unlinked_records && !has_refused_records)
+        if let Some(part) = part
             && (has_stored_records || is_local_changed || part.max_log_count.is_some())
         {
             if is_local_ahead {
