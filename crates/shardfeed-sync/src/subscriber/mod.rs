@@ -290,7 +290,7 @@ impl Subscribers {
     ) -> Result<(), ReplicaError> {
         let (now, is_public) = (context.now, change.topic.is_public());
         let is_audit = matches!(change.origin, Origin::Circuit(id) if context.router.is_audit_circuit(channel, CircuitId(id)));
-        if matches!(change.origin, Origin::Link(_) | Origin::Circuit(_))
+        if !matches!(change.origin, Origin::Local | Origin::Bundle)
             && change.origin != Origin::BACKLOG
             && self.is_fetching(channel)
         {
