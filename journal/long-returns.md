@@ -23,11 +23,15 @@ Time, and repeats and circuits. Each row includes those above it. One copy per h
 | The first three changes | 620 s; 2.99 MB | 460 s; 0.73 MB | | | | |
 | Metering under a limit | 450 s; 1.05 MB | 410 s; 0.58 MB | 510 s; 1.30 MB | 390 s; 0.24 MB | | |
 | The backhaul's share | 390 s; 0.29 MB | 410 s; 0.46 MB | 490 s; 1.20 MB | 390 s; 0.25 MB | | |
-| `Shared` and `Offer` (kept) | 420 s; 0.56 MB | 420 s; 0.43 MB | 470 s; 0.59 MB | 390 s; 0.45 MB | 420 s; 0.50 MB | 400 s; 0.34 MB |
-| Naming stored previews in an open fetch (not kept) | 410 s; 0.43 MB | 450 s; 0.50 MB | 400 s; 0.60 MB | 390 s; 0.35 MB | 400 s; 0.31 MB | 390 s; 0.63 MB |
+| `Shared` and `Offer` | 420 s; 0.56 MB | 420 s; 0.43 MB | 470 s; 0.59 MB | 390 s; 0.45 MB | 420 s; 0.50 MB | 400 s; 0.34 MB |
+| Naming stored previews in an open fetch; left out of the next three rows | 410 s; 0.43 MB | 450 s; 0.50 MB | 400 s; 0.60 MB | 390 s; 0.35 MB | 400 s; 0.31 MB | 390 s; 0.63 MB |
+| With the replay of live updates and the reserve of credit for early classes | 430 s; 0.67 MB | 410 s; 0.88 MB | 450 s; 0.46 MB | 410 s; 0.71 MB | 420 s; 0.50 MB | 450 s; 1.15 MB |
+| A waiter's timeout grows by its own last fetch's duration (not kept) | 410 s; 0.37 MB | 410 s; 0.81 MB | 450 s; 0.68 MB | 410 s; 0.75 MB | 440 s; 0.65 MB | 440 s; 1.03 MB |
+| A part of a pull is cancelled when the LAN brings its topic | 430 s; 0.67 MB | 400 s; 0.43 MB | 460 s; 0.57 MB | 410 s; 0.28 MB | 420 s; 0.56 MB | 370 s; 0.14 MB |
+| That, and naming stored previews (kept) | 410 s; 0.37 MB | 500 s; 0.58 MB | 380 s; 0.30 MB | 380 s; 0.26 MB | 390 s; 0.32 MB | 390 s; 0.43 MB |
 
-The kept version wastes 6 to 10.5% of the backlog, so the test's tenth has little margin, and seed 2 would miss it. In a trace of the largest remaining repeat, the two phones of a household fetched from different relays:
-the holder's fetch waited at its relay for a minute, the other phone's claim timed out, and both were served. A takeover does not cancel the first fetch. The first three changes were not measured one by one.
+The kept version wastes 4.6 to 9.9% of the backlog. The test's mirrored run is the worst of the six, so an unrelated change can push it over its tenth. In a trace of the largest remaining repeat, the two phones of a household fetched from different relays:
+the holder's fetch waited at its relay for a minute, the other phone's claim timed out, and both were served. A takeover does not cancel the first fetch, and is granted even while the LAN's session delivers the holder's entries. The first three changes were not measured one by one.
 
 ## Parts for pulls
 
@@ -55,7 +59,7 @@ The estimate of 300 B an entry was 3.5 times too low there, and each reader's fi
 ## The flood
 
 `valley-flood-300` with `online.devices=120`, `events.0.devices=96`, `events.1.devices=18` and `run.duration_s=450`. The bound is 214 s. The first column is 19ed023c or its parent. The second has parts and the first
-four changes, but not the last row of each table above, and also the [small fills](storm.md). The runs' busiest backhaul was 5% and 17% used, so their relay trees probably differed.
+four changes, but neither the later rows of the first table nor the last limits on pulls, and also the [small fills](storm.md). The runs' busiest backhaul was 5% and 17% used, so their relay trees probably differed.
 
 | | Before | After |
 |---|--:|--:|
