@@ -11,6 +11,9 @@ use super::uplink::{LinkShare, UplinkLoad, UplinkWindow};
 use super::{Link, LinkError, TransportConfig};
 use crate::{LinkId, Priority, Scheduler, TokenBucket};
 
+/// Under a bandwidth limit, the backlog for other relays gets this many times the share of that for devices.
+const LIMITED_BACKHAUL_FACTOR: u16 = 2;
+
 /// What produces backlog on demand, so that it need not wait in a link's memory.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Producer {
@@ -98,6 +101,9 @@ pub struct EgressScheduler {
     /// The links that share the uplink, and some that were removed.
     probe_order: VecDeque<LinkId>,
     bandwidth_limit: Option<TokenBucket>,
+    /// What that limit passes in half a second, or one turn. No queue builds up behind the limit, so the
+    /// uplink's window does not shrink to it.
+    max_window_bytes: u64,
     /// When the links that wait for the bandwidth limit may continue.
     bandwidth_deadline: Option<Instant>,
 }
@@ -116,7 +122,15 @@ impl EgressScheduler {
             .into_iter()
             .chain(producing)
             .flat_map(|(work, weight)| {
-                [true, false].map(|is_backhaul| (Class { work, is_backhaul }, weight))
+                // Under one limit for all links, another relay's devices wait for what its link carries.
+                let factor = match (work, max_bytes_per_second) {
+                    (Work::Produce(_) | Work::Send(Priority::CatchUp), Some(_)) => {
+                        LIMITED_BACKHAUL_FACTOR
+                    }
+                    _ => 1,
+                };
+                [(true, weight * factor), (false, weight)]
+                    .map(|(is_backhaul, weight)| (Class { work, is_backhaul }, weight))
             });
         Self {
             links: HashMap::new(),
@@ -127,6 +141,8 @@ impl EgressScheduler {
             uplink: UplinkWindow::new(&config),
             probe_order: VecDeque::new(),
             bandwidth_limit: max_bytes_per_second.map(|rate| TokenBucket::new(rate, rate / 10)),
+            max_window_bytes: max_bytes_per_second
+                .map_or(u64::MAX, |rate| (rate / 2).max(config.turn_bytes as u64)),
             bandwidth_deadline: None,
             config,
         }
@@ -258,7 +274,14 @@ impl EgressScheduler {
     /// Returns the load of the uplink. A waiting turn counts as a full one.
     pub fn get_uplink_load(&self) -> UplinkLoad {
         let waiting_bytes = self.count_waiting_turns() * self.config.turn_bytes;
-        self.uplink.get_load(waiting_bytes as u64)
+        let session_turn_count = self.scheduler.count_items(Class {
+            work: Work::Produce(Producer::Session),
+            is_backhaul: false,
+        });
+        let session_bytes = session_turn_count * self.config.turn_bytes;
+        let mut load = (self.uplink).get_load(waiting_bytes as u64, session_bytes as u64);
+        load.window_bytes = load.window_bytes.min(self.max_window_bytes);
+        load
     }
 
     /// While set, sessions get no turn except on backhaul links.

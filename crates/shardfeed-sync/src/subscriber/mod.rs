@@ -8,7 +8,9 @@ mod changes;
 mod claims;
 mod fill;
 mod group;
+mod leases;
 mod meter;
+mod parts;
 mod unattached;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,13 +24,14 @@ use shardfeed_core::{Instant, Subscription, Topic, UserId};
 
 use self::changes::{Encoding, MAX_PUBLISHED_BYTES};
 use self::group::GroupSubscriber;
+use self::leases::FetchLease;
 use self::meter::CatchUpMeter;
 pub use self::meter::CatchUpProgress;
 use self::unattached::UnattachedBatches;
 use crate::router::{
     ChannelId, DemandClass, FillOutcome, FillRequest, ReceivedUpdate, Router, StateId, UpdateKind,
 };
-use crate::session::{Replicator, UpdateProgress};
+use crate::session::{Replicator, SessionId, UpdateProgress};
 use crate::{CircuitId, LinkId, TokenBucket};
 
 /// A change of more logs than this is not sent live.
@@ -114,6 +117,11 @@ enum Deferred {
 /// [`Self::set_state`] and [`Self::handle_commit`] in this order. It then drains [`Self::poll_receipt_request`].
 pub struct Subscribers {
     groups: BTreeMap<ChannelId, GroupSubscriber>,
+    leases: BTreeMap<(ChannelId, SessionId), FetchLease>,
+    /// The leases of public topics that have been requested since there were no leases.
+    public_lease_count: usize,
+    /// Whether the claims were last planned on credit.
+    is_metered: bool,
     deferred: Vec<(ChannelId, Deferred)>,
     receipt_requests: Vec<(ChannelId, ReceiptCause)>,
     unsaved: BTreeSet<ChannelId>,
@@ -130,6 +138,9 @@ impl Default for Subscribers {
     fn default() -> Self {
         Self {
             groups: BTreeMap::new(),
+            leases: BTreeMap::new(),
+            public_lease_count: 0,
+            is_metered: false,
             deferred: Vec::new(),
             receipt_requests: Vec::new(),
             unsaved: BTreeSet::new(),
@@ -237,6 +248,7 @@ impl Subscribers {
         is_replaced: bool,
     ) {
         self.meter.set_backlog(context.now, channel, 0);
+        self.leases.retain(|(other, _), _| *other != channel);
         if let Some(mut group) = self.groups.remove(&channel) {
             self.unattached.remove_channel(channel);
             group.end_fetch(context);
@@ -278,7 +290,7 @@ impl Subscribers {
     ) -> Result<(), ReplicaError> {
         let (now, is_public) = (context.now, change.topic.is_public());
         let is_audit = matches!(change.origin, Origin::Circuit(id) if context.router.is_audit_circuit(channel, CircuitId(id)));
-        if matches!(change.origin, Origin::Link(_) | Origin::Circuit(_))
+        if !matches!(change.origin, Origin::Local | Origin::Bundle)
             && change.origin != Origin::BACKLOG
             && self.is_fetching(channel)
         {
@@ -375,6 +387,7 @@ impl Subscribers {
             && (result.as_ref())
                 .is_ok_and(|outcome| outcome.unlinked_count + outcome.refused_count == 0);
         let outcome = result.unwrap_or_default();
+        tracing::debug!(?link, ?kind, topic = ?subscription.topic, batch_bytes = batch.len(), ?outcome, "imported an update");
         self.counters.duplicate_update_record_count += outcome.duplicate_count as u64;
         if *kind != UpdateKind::Preview {
             let is_stored = is_stored
@@ -472,6 +485,7 @@ impl Subscribers {
     /// Acknowledges and exports what the last commit made durable.
     pub fn handle_commit(&mut self, context: &mut Context<'_>) {
         let now = context.now;
+        self.review_claims(context);
         for (channel, deferred) in std::mem::take(&mut self.deferred) {
             match (deferred, self.groups.get_mut(&channel)) {
                 (Deferred::Acknowledge { is_stored }, _) => {

@@ -20,7 +20,9 @@ impl Channel {
             self.select_founder(host.get_time());
             self.infer_versions(host);
         }
-        self.elect_head();
+        // What a port has got from beyond the parent is not published.
+        let may_publish = !self.is_outdated(self.head.version, host);
+        self.elect_head(may_publish);
         if let Some(index) = self.compare_with_head(host)
             && !self.start_publication(index, host)
         {
@@ -28,14 +30,41 @@ impl Channel {
         }
         // While updates keep passing, no port can be compared with the head.
         let is_ahead = |port: &Port| {
-            port.is_known_ahead(host.is_congested()) && port.is_reliable() && port.version.is_some()
+            let is_relay_due = port.is_relay_ahead()
+                && port.report.digest != self.head.digest
+                && (host.is_congested() || port.version > Some(self.head.version));
+            (port.is_known_ahead(host.is_congested()) || is_relay_due)
+                && port.is_reliable()
+                && port.version.is_some()
         };
         if let Some(index) = self.ports.iter().position(is_ahead)
             && !self.fills.has_publication()
-            && self.start_publication(index, host)
         {
-            self.ports[index].sync_state = PortSyncState::Ahead(host.get_time());
+            if self.start_publication(index, host) {
+                self.ports[index].sync_state = PortSyncState::Ahead(host.get_time());
+            } else if self.ports[index].is_relay_ahead()
+                && self.ports[index].acknowledged_version == Some(self.log.get_version())
+                && (host.is_congested() || self.head.version < self.log.get_version())
+                && may_publish
+            {
+                // It has no vote, and the other ports may never reach the version at which it is compared.
+                self.move_head(index, host);
+            }
         }
+    }
+
+    /// Whether another relay is sending a backlog, or is about to.
+    pub(super) fn is_relay_backlog_due(&self) -> bool {
+        self.parent.is_sending_backlog() || self.has_relay_upload()
+    }
+
+    /// Whether a pinned relay among the ports has a backlog that the others lack.
+    pub(super) fn has_relay_upload(&self) -> bool {
+        self.ports.iter().any(|port| {
+            port.kind == PortKind::Backhaul
+                && port.is_reliable()
+                && (port.is_uploading() || port.is_relay_ahead())
+        })
     }
 
     /// Makes the port at `index` the head, although no update leads to its digest. All others need a fill.
@@ -155,10 +184,12 @@ impl Channel {
 
     /// Makes the head the most common digest at the newest acknowledged version. This node's own
     /// digest outweighs all others.
-    fn elect_head(&mut self) {
+    fn elect_head(&mut self, may_publish: bool) {
         let is_voter = |port: &&Port| {
             port.is_acknowledged()
                 && !matches!(port.kind, PortKind::Shared | PortKind::Partial)
+                // It acknowledges first, and no update leads to its digest.
+                && !(may_publish && port.is_relay_ahead())
                 && match &port.sync_state {
                     PortSyncState::Repairing(repair) => repair.is_persistent(),
                     _ => true,
@@ -221,6 +252,7 @@ impl Channel {
         // the other ports off from the updates.
         let is_newest = version == self.log.get_version()
             && (self.get_hold_deadline(host)).is_none_or(|deadline| host.has_passed(deadline));
+        let is_backlog_due = host.is_congested() && self.is_relay_backlog_due();
         let (mut successor, has_source) = (None, self.has_refill_source(now));
         for (index, port) in self.ports.iter_mut().enumerate() {
             if port.report.digest == digest {
@@ -237,12 +269,13 @@ impl Channel {
                 }
                 continue;
             }
-            if !is_compared(port) {
+            // A device's LAN may have got from another relay what is on its way here.
+            if !is_compared(port) || is_backlog_due && port.kind == PortKind::Device {
                 continue;
             }
             // A needless fill costs little, so congestion does not postpone it.
-            let diverged_timeout = match has_source && port.can_refill() && !host.is_inbound_busy()
-            {
+            let can_refill = has_source && port.can_refill(host.is_congested());
+            let diverged_timeout = match can_refill && !host.is_inbound_busy() {
                 true => timeout.min(MAX_REFILL_DELAY),
                 false => timeout,
             };
@@ -255,7 +288,7 @@ impl Channel {
             }
             match port.sync_state {
                 PortSyncState::Diverged(since) if host.has_passed(since + diverged_timeout) => {
-                    port.start_refill(now, has_source, "its digest differs")
+                    port.start_refill(now, can_refill, "its digest differs")
                 }
                 PortSyncState::Ahead(since)
                     if is_unanimous

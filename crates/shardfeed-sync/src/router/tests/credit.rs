@@ -26,8 +26,17 @@ pub(super) fn set_pending_bytes(network: &mut Network, relay: NodeIndex, pending
         let load = UplinkLoad {
             window_bytes: 8 * 1024,
             pending_bytes,
+            session_bytes: 0,
         };
         (network.nodes[relay].router).set_uplink_load(network.now, load);
+    }
+}
+
+/// Runs `network` for `duration` while `relay` is congested.
+pub(super) fn run_congested(network: &mut Network, relay: NodeIndex, duration: Duration) {
+    for _ in 0..duration.as_secs() {
+        set_pending_bytes(network, relay, u64::from(u32::MAX));
+        network.run_for(seconds(1));
     }
 }
 
