@@ -309,6 +309,7 @@ impl Router {
         for (link, frame) in self.topology.drain_output() {
             self.outbox.send_control(link, &Frame::Topology(frame));
         }
+        self.flush_smallest_claims();
         self.update_credit();
         self.evaluate_channels();
         for link in std::mem::take(&mut self.direct_queue_links) {

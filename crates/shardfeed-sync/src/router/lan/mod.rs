@@ -23,7 +23,7 @@ use rand::RngExt;
 use shardfeed_core::Instant;
 use shardfeed_core::codec::{decode_value, encode_value};
 
-use self::own::{ClaimState, OwnClaim, OwnClaims};
+use self::own::{BacklogOrder, ClaimState, OwnClaim, OwnClaims};
 use self::replies::ReplyProgress;
 pub(super) use self::table::{ClaimSignal, Token};
 use self::table::{ClaimTable, MAX_CLAIM_COUNT, Port};
@@ -309,11 +309,15 @@ impl Router {
 
     pub(super) fn get_claim_demand(&self) -> Option<Demand> {
         let mut demand = self.lan.own.get_demand(self.get_claim_window())?;
-        // While the tree forms, another part of it may fetch the same.
-        if self.now < self.lan.route_changed_at + 2 * SETTLING_DURATION {
+        if self.is_lan_forming() {
             demand.total_bytes = demand.total_bytes.saturating_mul(UNSETTLED_DEMAND_FACTOR);
         }
         Some(demand)
+    }
+
+    /// Whether the LAN's tree has just changed, so that another part of it may fetch the same.
+    fn is_lan_forming(&self) -> bool {
+        self.now < self.lan.route_changed_at + 2 * SETTLING_DURATION
     }
 
     fn get_claim_window(&self) -> usize {
@@ -459,9 +463,24 @@ impl Router {
     /// Sends the table's output and the queued claims that the window and the credit admit. Under metering,
     /// the others watch for a holder.
     pub(super) fn flush_claims(&mut self) {
+        self.send_claims(BacklogOrder::Paused);
+    }
+
+    /// Like [`Self::flush_claims`] after the last input. While the tree forms, only this sends claims of backlog,
+    /// the smallest first: a large topic is one that every part of a village would fetch.
+    pub(super) fn flush_smallest_claims(&mut self) {
+        self.send_claims(BacklogOrder::Smallest);
+    }
+
+    fn send_claims(&mut self, forming_order: BacklogOrder) {
+        let order = match self.is_lan_forming() && !self.lan.tree.is_empty() {
+            true => forming_order,
+            false => BacklogOrder::Requested,
+        };
         loop {
             let get_balance = |class| self.get_claim_balance(class);
-            let admitted = (self.lan.own).peek_admitted(self.get_claim_window(), get_balance);
+            let admitted =
+                (self.lan.own).peek_admitted(order, self.get_claim_window(), get_balance);
             match (self.lan.table.poll_output(), admitted) {
                 (Some((Some(link), token, signal)), _) => {
                     self.send_claim_signal(link, token, signal)

@@ -31,6 +31,15 @@ enum Admission {
     WindowAndCredit(DemandClass),
 }
 
+/// Which of the queued claims of [`DemandClass::Backlog`] is sent next.
+#[derive(Clone, Copy)]
+pub(super) enum BacklogOrder {
+    Requested,
+    Smallest,
+    /// None, because the same input may still request smaller ones.
+    Paused,
+}
+
 pub(super) struct OwnClaim {
     pub(super) claimants: Vec<Claimant>,
     /// The expected size of the fetch.
@@ -211,6 +220,7 @@ impl OwnClaims {
     /// Returns the next queued claim that `window_bytes` and the credit of its class admit.
     pub(super) fn peek_admitted(
         &self,
+        order: BacklogOrder,
         window_bytes: usize,
         get_balance: impl Fn(DemandClass) -> usize,
     ) -> Option<ChannelId> {
@@ -223,7 +233,15 @@ impl OwnClaims {
                 has_capacity && get_balance(class) > self.totals.reserved_bytes
             }
         };
-        is_admitted.then_some(*channel)
+        match order {
+            _ if !is_admitted => None,
+            _ if *admission != Admission::WindowAndCredit(DemandClass::Backlog) => Some(*channel),
+            BacklogOrder::Requested => Some(*channel),
+            BacklogOrder::Paused => None,
+            BacklogOrder::Smallest => (self.queue.range(..=(*admission, u64::MAX)))
+                .map(|(_, channel)| *channel)
+                .min_by_key(|channel| self.claims[channel].byte_count),
+        }
     }
 
     /// Returns the credit that the next claims need, unless `window_bytes` are full.

@@ -498,3 +498,30 @@ fn replies_to_later_waits_do_not_postpone_a_timeout() {
     network.run_for(STEP);
     assert_eq!(list_answers(&network, phones[4]), [true]);
 }
+
+#[test]
+fn the_parts_of_a_forming_lan_fetch_their_small_topics_first() {
+    let mut network = Network::new(1);
+    let phones = [(); 2].map(|()| {
+        let neighbour = network.add_phone(&[]);
+        network.add_member(&[neighbour], &[])
+    });
+    network.run_for(STEP);
+    for (phone, own_group) in phones.into_iter().zip(1..) {
+        network.add_entries(phone, own_group, &[]);
+        request_sized_claim(&mut network, phone, 0, Claimant::Offer, 60_000);
+        request_sized_claim(&mut network, phone, own_group, Claimant::Offer, 10_000);
+    }
+    network.run_for(STEP);
+    network.connect_nodes(phones[0], phones[1]);
+    network.run_for(STEP);
+    for (phone, own_group) in phones.into_iter().zip(1..) {
+        network.add_entries(phone, own_group, &[1]);
+    }
+    network.run_for(seconds(1));
+    let holders = phones.into_iter().filter(|phone| {
+        let node = &network.nodes[*phone];
+        node.claim_answers.contains(&(node.channels[&0], true))
+    });
+    assert_eq!(holders.count(), 1);
+}
