@@ -4,7 +4,7 @@
 
 With compressed text, the two villages of `valley-300-real` received 2.3 to 2.7 times their bound from the relays, and households 1.4 times ([compression.md](compression.md#in-the-lab)).
 
-The suspects were small backlogs that need no claim, and claims that are granted before the LAN's tree has formed. A trace of every claim cleared the second: 138 of 9,500 tokens
+The suspects were small backlogs that need no claim, and claims that are granted before the LAN's tree has formed. In a trace of every claim, only 138 of 9,500 tokens
 in the villages were granted twice. But 37,000 waits timed out, and 4,500 of all 14,600 grants were for a later generation.
 
 The holders were not slow. The first waiter had its reply a median of 0.4 to 1.6 s after the grant, and `Busy`, which is a control frame, reached the others in 0.5 s. The same reply then took a median of
@@ -22,17 +22,44 @@ The phones ran on a saturated machine, which stands for slow phones; a quiet one
 
 A wait still ends after 25 s, so a holder that spaces its replies gains no more than one that holds a large claim.
 
+## The first seconds
+
+Few tokens are granted twice before the tree has formed, but they are the largest: every part of a village begins with the most active groups. They were 0.3 MB of the mirrors' pulls alone.
+For 2 s after a neighbour's route has changed, a phone therefore claims its smallest backlog first. That interrupts the order by activity, which is why [it was dropped before](credit.md#options); the open chat,
+direct chats and newest entries have earlier classes, and are not affected. Holding all claims for that time was not built, because it would delay every short outage of a household.
+
 ## Results
 
-Single runs of `valley-300-real` with Chinese SMS at natural lengths, at a load average of 200 to 350 on 32 cores. The second build also has [uploads of invitations](invitation-uploads.md), which account for 0.1 MB.
+Single runs of `valley-300-real` with Chinese SMS at natural lengths, at a load average of 200 to 440 on 32 cores. All but the first have [uploads of invitations](invitation-uploads.md), which account for 0.1 MB.
 
-| | Before | After |
-|---|--:|--:|
-| Timeouts | 36,951 | 2,143 |
-| Grants of a later generation | 4,520 | 738 |
-| Copies: villages; households | 2.67; 1.43 | 1.86; 1.38 |
-| From the relays | 12.9 MB | 10.2 MB |
-| p99 | 34.2 s | 27.8 s |
+| | Before | Timeouts that follow the queue; two runs | With the smallest first |
+|---|--:|--:|--:|
+| Timeouts | 36,953 | 2,143; 12,804 | 453 |
+| Grants of a later generation | 4,534 | 745; 2,733 | 210 |
+| Second pulls of a group in the villages, first 10 s | | 0.30; 0.38 MB | 0.12 MB |
+| Copies in the villages | 2.67 | 1.86; 2.42 | 1.72 |
+| Copies in households | 1.43 | 1.38; 1.46 | 1.37 |
+| From the relays | 12.9 MB | 10.2; 12.4 MB | 9.7 MB |
+| p99 | 34.2 s | 27.8; 36.3 s | 22.7 s |
+
+The two runs of one build differ by more than either change gains, so the totals need a quiet machine. In the worse one, a tenth of the `Busy` frames took over 3 to 6 s. They then no longer
+arrive in the order of the replies, which probably defeats the rule. Only the third row shows the last change by itself.
+
+Without compression the middle build took 13.5 MB, so compression saved 24% in the better run, against a target of 30%.
+
+## What else is repeated
+
+In one traced run without mirrors, compression or either change, relays sent 27.6 MB for a bound of 21.9 MB. Nothing below was changed here.
+
+| Bytes | What | Possible change |
+|--:|---|---|
+| 0.22 MB | Chunks that a device held, shortly after other chunks of that group. In the samples they ended a fetch: uploads and publications that its fill had included. | The relay counts the labels of the chunks that it has sent as held. |
+| 0.17 MB | Chunks that a session on the LAN had brought first | |
+| 0.11 of 0.24 MB | Answers to `FetchGap` that arrive after a neighbour's copy, because all phones of a LAN ask at once | A random delay would save about 0.4%, and delay those live entries. |
+| About half | Live group entries that the LAN has already brought | The relay would have to know which devices share a LAN. |
+| 0.80 MB | Framing, of about 20 bytes per record | Not traced |
+
+Mirrors still serve their own devices in sessions. In half of `valley-mirror-800`, those pulls had 1% repeats, so serving them as fills would remove a path but few bytes. Their summaries for devices that then pull were not measured.
 
 ## The repairs for "its channel has no fills"
 
@@ -45,3 +72,6 @@ The first run had 695. They are two kinds:
 
 The control digest covers all membership logs, so each addition changes it at every member, at slightly different times. A mirror's session also sends its new digest with the entry itself, before the
 device has stored that. In half of `valley-mirror-800`, one invitation and its join caused 784 answers in control sessions within 4 s, 198 of them by the mirror.
+
+A digest without the additions of members would remove those sessions, since members with equal keys share the group's channel. It was not built: the digest is computed at a start without loading the roster,
+so it needs a stored value and one pass over all groups, and the rules of removal assume that equal digests mean equal membership logs.
