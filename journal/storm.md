@@ -41,3 +41,32 @@ Of 1,300 repairs for "its channel has no fills" at one relay, 1,122 were in one 
 The relay granted nothing from 42 to 51 s. Most circuits were needless: an addition also travels as an update of the group, and LAN sessions compare the control digest.
 
 A congested relay now lets each such port wait 3 to 18 s. Its peak of circuits fell from 400 to 960 to 78. A new epoch is exempt, because no update carries it.
+
+## Live entries that waited for the whole group
+
+At full size, the live p99 during a catch-up is 59 to 69 s, and the p90 5 to 14 s. These cases were found by reading, and reproduced only in the router's tests.
+
+| Case | Change |
+|---|---|
+| The entry passes the relay between a device's dial and the admission of its declarations. Two seconds of a 50 s catch-up are 4% of its live entries. | A congested relay replays them. Taking them from the log failed: while no port has acknowledged its backlog, the parent sends a live entry as a preview and again as backlog. |
+| The gap is requested while its chunk is still on the backhaul link, which takes up to 45 s at full size. A device asks once. | The relay keeps the labels, and answers when the backlog is complete. |
+| The first case for a public topic | Open. The session advertises the entry as backlog. |
+| The author's relay has just failed | Open. The author publishes the entry again as backlog, which gets no preview. |
+
+## The relay's processor
+
+In a profile of one relay with 150 devices, a sixth of the engine's step was `get_used_bytes`: two pragmas per step, also without a write. The store now keeps the result until its next write.
+Steps are longer at full size, so the share is smaller there. No other function had a tenth of the step.
+
+That cut-down scenario says nothing about the order of grants. The relay's first uplink window is 4 s of its 660 kbit/s, so metering began 11 s late, and the surviving relay granted nothing from 24 to 54 s.
+
+## What remains
+
+The [full-size storm](time-breakdown.md) before these changes held 71 MB, so memory was not its limit. These were:
+
+- **The engine's thread** is over 90% busy from 12 to 66 s, and the surviving relay's uplink 20 to 70% busy from 18 to 63 s. It was not profiled at that size.
+- **Its inbound link** is full from 33 to 45 s. It receives 58 MB of session frames, against the other relay's 7 MB. Follows are still declared by 32-byte ids.
+- **One backhaul link** is full from 12 to 54 s. By reading, channels take turns on it in the order of their requests, so a short backlog's fill waits behind the long ones. A relay that asks its parent for a newer base could get a class ahead of them.
+- **Service ports whose digest differs** at the head's version are not staggered. There were 1,997 such repairs in all channels.
+- **A restarted relay** serves whoever returns first, and meters only after some seconds.
+- **Each phone that its LAN has served** sends a `Fetch` of 0 bytes with its labels: about three per real fetch.
