@@ -56,7 +56,7 @@ At full size, the live p99 during a catch-up is 59 to 69 s, and the p90 5 to 14 
 ## The relay's processor
 
 In a profile of one relay with 150 devices, a sixth of the engine's step was `get_used_bytes`: two pragmas per step, also without a write. The store now keeps the result until its next write.
-Steps are longer at full size, so the share is smaller there. No other function had a tenth of the step.
+It fell from 7.2% to 0.4% of the process. Steps are longer at full size, so the share is smaller there. No other function had a tenth of the step.
 
 That cut-down scenario says nothing about the order of grants. The relay's first uplink window is 4 s of its 660 kbit/s, so metering began 11 s late, and the surviving relay granted nothing from 24 to 54 s.
 
