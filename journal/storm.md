@@ -19,6 +19,9 @@ Single runs of `valley-storm-800` with seed 921, at load averages of 130 to 290 
 | Before | 86 s | 58 s; 73 s | 28 s | 93 | 4.1 MB |
 | One size limit of 1/128 of the memory | 92 s | 58 s; 70 s | 43 s | 88 | |
 | Two size limits, and staggered repairs | 80 s | 35 s; 50 s | 7.4 s | 0 | 1.0 MB |
+| The same | 82 s | 37 s; 53 s | 33 s | 0 | |
+
+The two changes were not measured separately. A third run, at a load average of 450 and under a profiler, took 135 s for long backlogs and 118 s for short ones, with 172 violations.
 
 ## Long backlogs pinned the memory for fills
 
@@ -70,3 +73,4 @@ The [full-size storm](time-breakdown.md) before these changes held 71 MB, so mem
 - **Service ports whose digest differs** at the head's version are not staggered. There were 1,997 such repairs in all channels.
 - **A restarted relay** serves whoever returns first, and meters only after some seconds.
 - **Each phone that its LAN has served** sends a `Fetch` of 0 bytes with its labels: about three per real fetch.
+- **Not measured:** the replay, the late answers to gaps and the cached page count in `valley-storm-800`, and `relay-loss` against 0.4.0.
