@@ -7,6 +7,7 @@
 pub mod batch;
 pub mod blob;
 pub mod codec;
+pub mod community;
 pub mod crypto;
 pub mod group;
 mod id;

@@ -52,4 +52,6 @@ pub enum Event {
     Prefetch,
     /// The alerts or their settings changed. Changes of the alerts are reported once a client has listed them.
     Alerts,
+    /// The records of this user's community, its enrolment or the office's register changed.
+    Community,
 }

@@ -114,6 +114,16 @@ define_reasons! {
     UserBlocked: Conflict,
     /// The arrival order may have changed since the entry id in `after` was read. The error has a `resume` value.
     CursorReordered: Conflict,
+    /// Only the devices of a community's own identity may do this.
+    NotOffice: Forbidden,
+    /// This user has not enrolled in a community.
+    NotEnrolled: Conflict,
+    /// This user or the code belongs to another community.
+    OtherCommunity: Conflict,
+    /// The office has withdrawn the card.
+    CardWithdrawn: Forbidden,
+    /// The file is not a register of members. The message names the line.
+    InvalidRegister: InvalidArgument,
 }
 
 impl Reason {

@@ -112,13 +112,13 @@ impl Invitation {
 }
 
 /// Returns `prefix`, then `bytes` and their checksum in lower-case base 32.
-pub(super) fn encode_code(prefix: &str, mut bytes: Vec<u8>) -> String {
+pub(crate) fn encode_code(prefix: &str, mut bytes: Vec<u8>) -> String {
     bytes.extend(compute_checksum(&bytes));
     prefix.to_owned() + &BASE32_NOPAD_NOCASE.encode(&bytes).to_ascii_lowercase()
 }
 
 /// Reverses [`encode_code`].
-pub(super) fn decode_code(prefix: &str, text: &str) -> Result<Vec<u8>, InviteCodeError> {
+pub(crate) fn decode_code(prefix: &str, text: &str) -> Result<Vec<u8>, InviteCodeError> {
     if text.len() > MAX_INVITE_CODE_BYTES {
         return Err(InviteCodeError::TooLong);
     }

@@ -94,6 +94,8 @@ pub struct OpenedRequest {
     pub admission: Option<u32>,
     /// The request.
     pub request: JoinRequest,
+    /// What a holder of a community's card adds, or empty. The proof does not cover it.
+    pub attachment: Vec<u8>,
 }
 
 /// The answer to a request that is not granted. Only those who opened the request know its nonce.
@@ -144,12 +146,13 @@ impl JoinRequest {
         compute_hash("shardfeed v1 join request", &[&encode_value(self)])
     }
 
-    /// Encrypts the request, its `proof` and the requester's next `admission` to `device_keys`, the
-    /// devices of `issuer` and the invite URL's request key.
+    /// Encrypts the request, its `proof`, the requester's next `admission` and `attachment` to
+    /// `device_keys`, the devices of `issuer` and the invite URL's request key.
     pub fn seal(
         &self,
         proof: &AuthorityProof,
         admission: u32,
+        attachment: &[u8],
         issuer: &UserId,
         device_keys: impl Iterator<Item = EncryptionKey>,
         rng: &mut SeededRng,
@@ -157,6 +160,7 @@ impl JoinRequest {
         let mut plaintext = Vec::new();
         write_bytes(&mut plaintext, &encode_value(&(self, proof)));
         write_bytes(&mut plaintext, &encode_value(&admission));
+        write_bytes(&mut plaintext, attachment);
         plaintext.resize(plaintext.len().next_multiple_of(PADDING_BLOCK_BYTES), 0);
         seal_envelope(REQUEST_TAG, issuer, device_keys, &plaintext, rng)
     }
@@ -168,7 +172,9 @@ impl JoinRequest {
         let encoded = reader.read_bytes("join request", plaintext.len()).ok()?;
         let (request, proof): (Self, AuthorityProof) = decode_value(encoded).ok()?;
         let admission = reader.read_bytes("admission", plaintext.len());
+        let attachment = reader.read_bytes("attachment", plaintext.len());
         Some(OpenedRequest {
+            attachment: attachment.unwrap_or_default().to_vec(),
             admission: admission.and_then(decode_value).ok(),
             user_id: proof.verify(&request.compute_challenge()).ok()?.user_id,
             reply_key: proof.certificate.verify().ok()?.record()?.encryption_key,

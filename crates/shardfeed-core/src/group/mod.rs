@@ -32,6 +32,7 @@ pub use descriptor::{GroupDescriptor, GroupKind, MAX_GROUP_NAME_BYTES};
 pub use envelope::{Envelope, MAX_ENVELOPE_RECIPIENTS, open_envelope, seal_envelope};
 pub use graph::{Change, OperationGraph, OperationSource, Revocation, VerifiedOperation};
 pub use invitation::{Invitation, InvitationPreview, InviteCodeError};
+pub(crate) use invitation::{decode_code, encode_code};
 pub use invite_url::{GroupLink, InviteToken, JoinRefusal, JoinRequest, OpenedRequest};
 pub use keys::{EpochId, EpochKey, EpochKeys, SEALED_OVERHEAD_BYTES};
 pub use moderation::{Moderation, WitnessedPrefix};

@@ -4,6 +4,7 @@ use shardfeed_core::{GroupId, Hash, Secret, Subscription, Topic, UserId};
 use shardfeed_sync::{CircuitId, Role};
 
 use crate::Event;
+use crate::engine::PeerCode;
 
 /// A private channel that carries an application protocol. Two holders of its key whose digests
 /// differ are connected by a circuit.
@@ -53,6 +54,8 @@ pub(crate) enum Action {
     },
     /// Sends the pending keyring queries to the connected relays that the user chose.
     SendKeyringQueries,
+    /// Saves and dials a relay of the user's community, unless the user has chosen its address already.
+    AddRelay(PeerCode),
     /// Gives a subscribed topic interactive priority until its first sync completes.
     PrioritizeTopic(Topic),
     /// Gives a service interactive priority until its first circuit closes.
@@ -101,4 +104,6 @@ pub(crate) enum Timer {
     Social,
     Alerts,
     PushRegistration,
+    Enrolment,
+    CardChecks,
 }

@@ -161,6 +161,7 @@ impl App {
                 self.finish_hosted_join(group_id);
                 self.infer_read_marks(group_id)?;
                 self.mark_group_synced(group_id)?;
+                self.schedule_card_check(group_id)?;
                 self.handle_pending_invitees(group_id)
             }
             Topic::Inbox(user_id) => self.raise_inbox_ceiling(user_id),

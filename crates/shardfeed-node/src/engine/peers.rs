@@ -24,6 +24,15 @@ shardfeed_store::define_tables! {
 pub const MAX_PEERS: usize = 256;
 
 impl Engine {
+    /// Adds a relay of the user's community. An address that the user has chosen keeps its pin.
+    pub(super) fn add_community_relay(&mut self, code: &super::PeerCode) {
+        let peer = self.resolve_peer_code(code);
+        let held = self.peers.get(&Address::from(peer.address.as_str()));
+        if !held.is_some_and(|held| held.source.is_chosen_by_user()) {
+            super::log_failure("add a relay", self.add_peer(peer, PeerSource::Saved));
+        }
+    }
+
     /// Starts dialling a peer. Adding an address as [`PeerSource::Saved`] resets its pin.
     pub fn add_peer(
         &mut self,

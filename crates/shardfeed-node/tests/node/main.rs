@@ -2,6 +2,7 @@
 
 mod backups;
 mod budget;
+mod community;
 mod failover;
 mod feed;
 mod groups;

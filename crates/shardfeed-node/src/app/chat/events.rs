@@ -39,6 +39,8 @@ pub enum GroupEventKind {
     /// The user left as the last member, and the group continues only because another device of that user
     /// had invited someone. Earlier messages may be missing.
     Ended,
+    /// The user changed its own name.
+    NameChanged,
 }
 
 /// One change of a group.
@@ -52,8 +54,10 @@ pub struct GroupEvent {
     /// The user who caused it.
     #[schema(value_type = String)]
     pub author: UserId,
-    /// The group's new name, for `renamed`.
+    /// The group's new name, for `renamed`, or the user's, for `name_changed`.
     pub name: Option<String>,
+    /// The user's earlier name, for `name_changed`.
+    pub previous_name: Option<String>,
     /// The signer's wall clock, in milliseconds since the Unix epoch. It is not verified.
     pub timestamp: u64,
     /// The event's position among the `logical_clock` values of the group's messages.
@@ -68,7 +72,7 @@ impl GroupEvent {
 }
 
 impl App {
-    /// Lists the joins, departures, exclusions, changes of role, renamings, reverted settings, an end that
+    /// Lists the joins, departures, exclusions, changes of role or name, renamings, reverted settings, an end that
     /// the group outlived and this user's hidden messages, newest first. The changes of mirrors are omitted.
     pub fn list_group_events(&mut self, group_id: GroupId) -> Result<Vec<GroupEvent>> {
         if self.groups.sent_requests.contains(group_id) {
@@ -108,6 +112,7 @@ impl App {
                         .membership
                         .user_id,
                     name: self.open_renaming(group_id, operation),
+                    previous_name: None,
                     timestamp: clocks.1,
                     logical_clock: clocks.0,
                 });
@@ -115,6 +120,7 @@ impl App {
         }
         events.retain(|event| event.kind != GroupEventKind::Renamed || event.name.is_some());
         events.extend(self.list_reverted_settings(group_id)?);
+        events.extend(self.list_name_changes(group_id)?);
         events.sort_by_key(GroupEvent::get_sort_key);
         Ok(events)
     }

@@ -10,6 +10,7 @@ use shardfeed_core::group::{Membership, Role};
 use shardfeed_core::log::{EntryKind, PayloadHeader};
 use shardfeed_core::{GroupId, UserId};
 
+use super::{GroupEvent, GroupEventKind};
 use crate::app::feed::Profile;
 use crate::{App, Result};
 
@@ -18,6 +19,8 @@ shardfeed_store::define_tables! {
     const MEMBER_NAMES: Table<(GroupId, UserId), MemberName> = ("member names/v1", Copied, User);
     /// Maps a group to the `changed_ms` of the annotation that holds this user's name there.
     const OWN_NAME_CHANGES: Table<GroupId, u64> = ("own name changes/v1", Copied, User);
+    /// Maps a group, a user and the logical clock of an annotation to its name and timestamp.
+    const NAME_HISTORY: Table<(GroupId, (UserId, u64)), (String, u64)> = ("volatile/member name history/v1", Salvaged, User);
 }
 
 /// The plaintext of an entry of the kind [`EntryKind::Annotation`], as JSON.
@@ -30,6 +33,9 @@ struct Annotation {
     /// When the user chose or removed the name, in milliseconds since the Unix epoch.
     #[serde(default)]
     changed_ms: u64,
+    /// The user's attestation by its community, if the group lacked it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    attestation: Option<String>,
 }
 
 /// What a user's annotations in one group state.
@@ -90,11 +96,13 @@ impl App {
         }
         let joined =
             update == NameUpdate::OnJoin && announced.join.is_none_or(|join| join.0 < admission);
-        if joined && name.is_some() || announced.name != name {
+        let attestation = self.encode_missing_attestation(group_id)?;
+        if joined && name.is_some() || announced.name != name || attestation.is_some() {
             let annotation = serde_json::to_vec(&Annotation {
                 name,
                 joined,
                 changed_ms,
+                attestation,
             })
             .expect("an annotation serializes");
             let (spec, body) = self.seal_group_content(group_id, &annotation)?;
@@ -122,6 +130,25 @@ impl App {
         Ok(())
     }
 
+    /// Lists each change from one name of a member to another, also across a time without a name.
+    pub(super) fn list_name_changes(&self, group_id: GroupId) -> Result<Vec<GroupEvent>> {
+        let rows = self.store.list_prefixed_rows(NAME_HISTORY, &group_id)?;
+        let changes = rows.iter().zip(rows.iter().skip(1));
+        let events = changes.filter_map(|((previous_key, previous), (key, (name, timestamp)))| {
+            let (user_id, logical_clock) = key.1;
+            (previous_key.1.0 == user_id && previous.0 != *name).then(|| GroupEvent {
+                kind: GroupEventKind::NameChanged,
+                user_id,
+                author: user_id,
+                name: Some(name.clone()),
+                previous_name: Some(previous.0.clone()),
+                timestamp: *timestamp,
+                logical_clock,
+            })
+        });
+        Ok(events.collect())
+    }
+
     pub(super) fn read_member_name(
         &self,
         group_id: GroupId,
@@ -143,6 +170,7 @@ impl App {
             name,
             joined,
             changed_ms,
+            attestation,
         }) = serde_json::from_slice(content)
         else {
             return Ok(());
@@ -157,6 +185,13 @@ impl App {
             member.join = Some(join);
         }
         let name = Profile::new(author.user_id, name.as_deref(), None).name;
+        if let Some(name) = &name {
+            let key = (group_id, (author.user_id, header.logical_clock));
+            (self.store).put_row(NAME_HISTORY, &key, &(name.clone(), header.timestamp_ms))?;
+        }
+        if let Some(attestation) = attestation {
+            self.apply_attestation(group_id, author, header.logical_clock, &attestation)?;
+        }
         if (header.logical_clock, &name) > (member.logical_clock, &member.name) {
             (member.logical_clock, member.name) = (header.logical_clock, name.clone());
             if author.user_id == self.get_user_id() {

@@ -16,6 +16,8 @@ pub(super) struct FollowTable {
     selections: BTreeMap<UserId, Selection>,
     /// Users whose root head another module needs.
     root_interests: BTreeSet<UserId>,
+    /// The public logs that another module needs, whatever the user follows.
+    purpose_interests: BTreeMap<UserId, BTreeSet<String>>,
 }
 
 impl FollowTable {
@@ -64,13 +66,27 @@ impl FollowTable {
         has_changed && !self.selections.contains_key(&user_id)
     }
 
-    /// Unites what the follow, the root interest and `contact_selection` need of `user_id`.
+    /// Returns whether `purposes` differs from the previous value.
+    pub(super) fn set_purpose_interest(
+        &mut self,
+        user_id: UserId,
+        purposes: BTreeSet<String>,
+    ) -> bool {
+        let previous = if purposes.is_empty() {
+            self.purpose_interests.remove(&user_id)
+        } else {
+            self.purpose_interests.insert(user_id, purposes.clone())
+        };
+        previous.unwrap_or_default() != purposes
+    }
+
+    /// Unites what the follow, the interests and `contact_selection` need of `user_id`.
     pub(super) fn compute_selection(
         &self,
         user_id: &UserId,
         contact_selection: Option<Selection>,
     ) -> Option<Selection> {
-        match (self.get(user_id), contact_selection) {
+        let selection = match (self.get(user_id), contact_selection) {
             (Some(Selection::Purposes(followed)), Some(Selection::Purposes(purposes))) => {
                 Some(Selection::Purposes(followed | &purposes))
             }
@@ -79,6 +95,12 @@ impl FollowTable {
                 let has_root_interest = self.root_interests.contains(user_id);
                 has_root_interest.then(|| Selection::Purposes(BTreeSet::new()))
             }),
+        };
+        match (selection, self.purpose_interests.get(user_id)) {
+            (Some(Selection::Purposes(selected)), Some(needed)) => {
+                Some(Selection::Purposes(&selected | needed))
+            }
+            (selection, needed) => selection.or(needed.cloned().map(Selection::Purposes)),
         }
     }
 }

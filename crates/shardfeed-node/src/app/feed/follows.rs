@@ -150,6 +150,13 @@ impl App {
         }
     }
 
+    /// Sets which public logs of `user_id` are replicated even if the user is not followed.
+    pub(crate) fn set_purpose_interest(&mut self, user_id: UserId, purposes: BTreeSet<String>) {
+        if self.feed.follows.set_purpose_interest(user_id, purposes) {
+            self.update_user_subscription(user_id);
+        }
+    }
+
     pub(super) fn load_follows(&mut self) -> Result<()> {
         self.feed.follows.load_follows(&self.store)?;
         for user_id in Vec::from_iter(self.feed.follows.iter().map(|(user_id, _)| *user_id)) {

@@ -278,6 +278,7 @@ impl App {
         let (user_id, keys) = (self.get_user_id(), self.list_decryption_keys()?);
         self.open_join_request(user_id, sealed)?;
         self.open_check_request(&keys, sealed)?;
+        self.open_community_envelope(sealed)?;
         if let Some(refusal) = keys
             .iter()
             .find_map(|key| JoinRefusal::open(&user_id, key, sealed))

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use shardfeed_core::codec::{decode_value, encode_value};
+use shardfeed_core::community::BatchSecret;
 use shardfeed_core::group::{
     Attestation, Author, CutOff, GroupDescriptor, Membership, RemovedParties, Role,
 };
@@ -15,6 +16,7 @@ use shardfeed_core::{DeviceId, GroupId, Hash, Selection, UserId};
 use super::LateSource;
 use super::chat_retention::Retention;
 use super::chat_settings::{ChatFlag, ChatId, FlagState};
+use crate::app::community::Enrolment;
 use crate::app::membership::GroupState;
 
 shardfeed_store::define_tables! {
@@ -72,6 +74,10 @@ pub(in crate::app) enum Setting {
     /// A former member has deleted the message with this id. The batch holds the proof.
     MessageDeletion(GroupId, Hash, Vec<u8>),
     ChatFlag(ChatId, ChatFlag, FlagState),
+    /// The user's enrolment in a community.
+    Enrolment(Option<Box<Enrolment>>),
+    /// The secret of a batch of the cards that this user, a community, has issued.
+    CardBatch(u32, Option<BatchSecret>),
 }
 
 /// What another device of the user needs to join or leave a group. It holds no epoch key.
@@ -193,6 +199,8 @@ impl Settings {
                 Setting::Block(_, is_blocked) => *is_blocked,
                 Setting::Group(group) => group.state != GroupState::Left,
                 Setting::DefaultMirrors(_)
+                | Setting::Enrolment(_)
+                | Setting::CardBatch(..)
                 | Setting::ChatDeletion(..)
                 | Setting::IgnoredDeletion(_)
                 | Setting::MessageDeletion(..)
@@ -299,6 +307,8 @@ impl Setting {
             Self::DeviceDeparture(group_id, author, _) => {
                 return encode_value(&(DEVICE_DEPARTURE_TAG, group_id.0, author.device_id.0));
             }
+            Self::Enrolment(_) => (50, [0; 32]),
+            Self::CardBatch(batch_id, _) => return encode_value(&(51_u8, batch_id)),
             Self::ChatFlag(chat_id, flag, _) => {
                 return encode_value(&(CHAT_FLAG_TAG, chat_id, flag));
             }

@@ -514,6 +514,8 @@ impl App {
             }
             Setting::Group(group) => self.apply_shared_group(*group)?,
             Setting::RemovedParties(..) => {}
+            Setting::Enrolment(_) => self.handle_enrolment_change()?,
+            Setting::CardBatch(batch_id, _) => self.open_stored_reports(batch_id)?,
             Setting::ChatFlag(chat_id, ..) => self.report_chat_settings(chat_id),
             Setting::MessageDeletion(group_id, _, batch) => {
                 self.import_shared_deletion(group_id, &batch)?

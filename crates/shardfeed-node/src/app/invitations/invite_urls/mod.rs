@@ -47,6 +47,7 @@ impl App {
         for (issuer, envelope) in self.groups.sent_requests.list_unanswered_envelopes() {
             self.send_inbox_message(issuer, envelope)?;
         }
+        self.repeat_use_report()?;
         self.resume_exhausted_invitations()
     }
 

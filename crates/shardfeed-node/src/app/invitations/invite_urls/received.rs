@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use shardfeed_core::group::{
-    AdminAction, GroupLink, JoinRefusal, JoinRequest, OpenedRequest, OperationBody, Role, Standing,
+    AdminAction, GroupLink, JoinRefusal, JoinRequest, Membership, OpenedRequest, OperationBody, Role, Standing,
 };
 use shardfeed_core::{GroupId, UserId};
 
@@ -36,7 +36,7 @@ impl App {
     /// Lists the users who asked to join through the invite URL of any admin or of this user, ordered by
     /// `user_id`. Inviting one grants the request.
     pub fn list_join_requests(&mut self, group_id: GroupId) -> Result<Vec<Requester>> {
-        collect_user_ids(&self.list_open_join_requests(group_id)?)
+        self.list_shown_requester_ids(group_id)?
             .into_iter()
             .map(|user_id| {
                 Ok(Requester {
@@ -99,7 +99,20 @@ impl App {
     }
 
     pub(in crate::app) fn count_join_requests(&mut self, group_id: GroupId) -> Result<usize> {
-        Ok(collect_user_ids(&self.list_open_join_requests(group_id)?).len())
+        Ok(self.list_shown_requester_ids(group_id)?.len())
+    }
+
+    /// Lists the users whose request is open, also those whose card decides it.
+    pub(in crate::app) fn list_open_requester_ids(
+        &mut self,
+        group_id: GroupId,
+    ) -> Result<BTreeSet<UserId>> {
+        Ok(collect_user_ids(&self.list_open_join_requests(group_id)?))
+    }
+
+    fn list_shown_requester_ids(&mut self, group_id: GroupId) -> Result<BTreeSet<UserId>> {
+        let user_ids = self.list_open_requester_ids(group_id)?;
+        self.omit_card_requests(group_id, user_ids)
     }
 
     /// Returns whether the group is listed, whether it lists a request of `user_id`, and whether it is
@@ -108,7 +121,7 @@ impl App {
         let is_listed = self.is_listed(group_id)?;
         let has_request = is_listed
             && !ReceivedRequest::list(&self.store, group_id, Some(user_id))?.is_empty()
-            && collect_user_ids(&self.list_open_join_requests(group_id)?).contains(&user_id);
+            && self.list_shown_requester_ids(group_id)?.contains(&user_id);
         Ok([is_listed, has_request, self.is_partner_blocked(group_id)?])
     }
 
@@ -167,6 +180,7 @@ impl App {
             reply_key,
             admission,
             request,
+            attachment,
         } = opened;
         let group_id = request.group_id;
         let Some(reset_count) = self.find_invite_url_reset_count(issuer, &request)? else {
@@ -183,6 +197,11 @@ impl App {
             reply_key: Some(reply_key),
             link: Some((issuer, reset_count)),
         };
+        let membership = Membership {
+            user_id,
+            admission: received.admission,
+        };
+        self.receive_card_request((issuer, reset_count), membership, &request, &attachment)?;
         let held = ReceivedRequest::list(&self.store, group_id, Some(user_id))?;
         let is_blocked = self.store.is_blocked(&user_id)?;
         if held.iter().any(|held| held.nonce == request.nonce)
@@ -196,6 +215,7 @@ impl App {
             return self.refuse_request(group_id, received, true);
         }
         received.save(&mut self.store, group_id)?;
+        self.schedule_card_check(group_id)?;
         self.emit_group_event(group_id);
         self.save_known_name(user_id, request.name)?;
         match history.roster.get_user_standing(&user_id) {

@@ -158,7 +158,7 @@ impl SentRequests {
 
 impl App {
     /// Asks through `link` for an invitation, which this device then accepts by itself.
-    pub(in crate::app::invitations) fn request_invitation(
+    pub(in crate::app) fn request_invitation(
         &mut self,
         link: GroupLink,
     ) -> Result<GroupId> {
@@ -260,7 +260,8 @@ impl App {
                     .admission
                     .saturating_add(record.has_ended().into())
             });
-            let envelope = request.seal(&proof, admission, &issuer, keys, &mut self.rng);
+            let attachment = self.encode_card_request(group_id)?;
+            let envelope = request.seal(&proof, admission, &attachment, &issuer, keys, &mut self.rng);
             self.send_inbox_message(issuer, envelope.clone())?;
             self.restart_repetition_timer();
             let sent = SentRequest {

@@ -81,6 +81,7 @@ impl App {
         history: &MembershipHistory,
     ) -> Result<()> {
         self.revalidate_join_requests(group_id, history)?;
+        self.schedule_card_check(group_id)?;
         let (record, moderation) = (
             self.get_stored_group(group_id)?,
             history.roster.get_moderation(),

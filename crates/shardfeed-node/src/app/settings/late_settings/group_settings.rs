@@ -197,6 +197,7 @@ impl App {
                         author: user_id,
                         name: None,
                         timestamp: revocation.source.header.timestamp_ms,
+                        previous_name: None,
                         logical_clock: revocation.source.header.logical_clock,
                     });
                 }

@@ -1,0 +1,24 @@
+//! A community: an ordinary user whose public logs name its officers, relays and villages, and whose
+//! cards enrol its members. Everything here is verified offline. See `docs/protocol/community.md`.
+
+mod card;
+mod credential;
+mod group_offer;
+mod record;
+#[cfg(test)]
+mod tests;
+
+pub use card::{BatchSecret, Card, CardId, CardTerms, MAX_CARD_USES, ParseCardIdError, VillageKey};
+pub use credential::{Credential, HolderTag, MemberAttestation};
+pub use group_offer::{GroupOffer, GroupOptIn};
+pub use record::{
+    Batch, CommunityState, CredentialStatus, Officer, Record, Relay, VersionedRecord, Village,
+};
+
+/// The purpose of the logs that hold a community's [`Record`]s.
+pub const COMMUNITY_PURPOSE: &str = "community.records";
+
+/// Returns the purpose of the logs that hold the sealed [`GroupOffer`]s of one village.
+pub fn format_village_purpose(village_id: u32) -> String {
+    format!("community.village.{village_id}")
+}
