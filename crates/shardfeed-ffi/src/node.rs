@@ -154,6 +154,7 @@ enum Event {
     Peers,
     Prefetch,
     Alerts,
+    Community,
 }
 
 #[uniffi::export(async_runtime = "tokio")]

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde_json::value::RawValue;
 use shardfeed_core::{
-    BlobId, DeviceId, GroupId, Hash, LogId, PeerKey, UserId, tree::RecoveryPhrase,
+    BlobId, DeviceId, GroupId, Hash, LogId, PeerKey, UserId, community::CardId, tree::RecoveryPhrase,
 };
 use shardfeed_node::{Error, app::identity::LinkCode, engine::PeerAddress};
 
@@ -26,6 +26,7 @@ macro_rules! define_string_types {
 
 define_string_types!(
     BlobId,
+    CardId,
     DeviceId,
     GroupId,
     Hash,

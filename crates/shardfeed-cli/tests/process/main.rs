@@ -10,6 +10,7 @@ mod blobs;
 mod bundles;
 mod clients;
 mod commands;
+mod community;
 mod daemon;
 mod devices;
 mod full_disk;

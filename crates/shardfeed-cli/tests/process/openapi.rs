@@ -28,6 +28,7 @@ fn create_fixture(
     node.wait_for_texts(&format!("group_id={group_id}"), &["message"]);
     let post = node.publish_post("post");
     let blob = node.post("/v1/blobs", json!("file"));
+    node.put("/v1/community", json!({"name": "growers"}));
     let values = BTreeMap::from([
         ("address", json!(relay.address())),
         ("blob_id", blob["blob_id"].clone()),
