@@ -6,7 +6,10 @@ mod access;
 mod alerts;
 mod blobs;
 mod bundles;
+mod card_sheet;
+mod cards;
 mod chats;
+mod community;
 mod devices;
 mod entries;
 mod error;
@@ -96,6 +99,8 @@ fn create_api() -> ApiRouter {
         .merge(alerts::create_router())
         .merge(blobs::create_router())
         .merge(bundles::create_router())
+        .merge(cards::create_router())
+        .merge(community::create_router())
         .merge(devices::create_router())
         .merge(entries::create_router())
         .merge(events::create_router())

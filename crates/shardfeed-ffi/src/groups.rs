@@ -177,6 +177,7 @@ enum GroupEventKind {
     RestrictionReverted,
     MessageHidden,
     Ended,
+    NameChanged,
 }
 
 #[uniffi::remote(Record)]
@@ -187,6 +188,8 @@ struct GroupEvent {
     name: Option<String>,
     timestamp: u64,
     logical_clock: u64,
+    #[uniffi(default = None)]
+    previous_name: Option<String>,
 }
 
 #[uniffi::remote(Record)]

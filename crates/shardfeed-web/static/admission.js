@@ -16,7 +16,7 @@ export const isIosBrowserTab =
  * that the tab shows. Without `start_url` in the manifest, that is the URL of the page.
  */
 export function selectManifest() {
-  if (isIosBrowserTab && /^#\/\w+\/[0-9a-f]{64}/i.test(location.hash))
+  if (isIosBrowserTab && /^#\/(\w+\/[0-9a-f]{64}|enrol\/)/i.test(location.hash))
     document.querySelector("link[rel=manifest]")?.setAttribute("href", "/host/link.webmanifest");
 }
 

@@ -4,6 +4,8 @@ mod alerts;
 mod backup;
 mod blobs;
 mod bundles;
+mod cards;
+mod community;
 mod context;
 mod devices;
 mod doctor;
@@ -73,6 +75,12 @@ enum Command {
     /// Choose and replace the relays that hold your chats
     #[command(subcommand)]
     Mirror(mirrors::Command),
+    /// Enrol in a community, or run one
+    #[command(subcommand)]
+    Community(community::Command),
+    /// Issue, print and withdraw a community's member cards
+    #[command(subcommand)]
+    Card(cards::Command),
     /// Add, fetch and delete files
     #[command(subcommand)]
     Blob(blobs::Command),
@@ -144,6 +152,8 @@ fn run_command(arguments: Arguments) -> Result<()> {
         Command::Blob(command) => blobs::run_command(&context, command),
         Command::Group(command) => groups::run_command(&context, command),
         Command::Mirror(command) => mirrors::run_command(&context, command),
+        Command::Community(command) => community::run_command(&context, command),
+        Command::Card(command) => cards::run_command(&context, command),
         Command::Node(command) => node::run_command(&context, command),
         Command::Storage(command) => storage::run_command(&context, command),
         Command::Bundle(command) => bundles::run_command(&context, command),

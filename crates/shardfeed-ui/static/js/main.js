@@ -26,9 +26,12 @@ import {
 } from "./session.js";
 import { html, renderPage, useEffect } from "./ui.js";
 import { AlertsView } from "./views/alerts.js";
+import { CardsView } from "./views/cards.js";
 import { ArchiveView, ChatsView, countBadgeItems } from "./views/chats.js";
+import { CommunityView } from "./views/community.js";
 import { ConversationView } from "./views/conversation.js";
 import { DevicesView, handleAccountChange } from "./views/devices.js";
+import { EnrolView } from "./views/enrolment.js";
 import { HostedGroupsView } from "./views/hosted-groups.js";
 import { MembersView } from "./views/members.js";
 import { NetworkView } from "./views/network.js";
@@ -52,8 +55,11 @@ const ROUTES = new Map(
     alerts: [AlertsView, "settings"],
     archive: [ArchiveView, "chats"],
     blocks: [BlocksView, "settings"],
+    cards: [CardsView, "settings"],
     chats: [() => html`<${status.is_relay ? HostedGroupsView : ChatsView} />`, "chats"],
+    community: [CommunityView, "settings"],
     devices: [DevicesView, "settings"],
+    enrol: [EnrolView, "settings"],
     follows: [FollowsView, "people"],
     "groups/ID": [ConversationView, "chats"],
     "members/ID": [MembersView, "chats"],

@@ -39,7 +39,8 @@ function isIosHomeScreenApp() {
 
 /** Remembers the first link that such an app shows. */
 export function recordStartLink() {
-  if (isIosHomeScreenApp() && getRoute().id && !localStorage.getItem(START_LINK_KEY))
+  const { name, id } = getRoute();
+  if (isIosHomeScreenApp() && (id || name === "enrol") && !localStorage.getItem(START_LINK_KEY))
     localStorage.setItem(START_LINK_KEY, location.hash);
 }
 

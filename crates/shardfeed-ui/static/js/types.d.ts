@@ -206,10 +206,70 @@ interface AlertList {
 
 interface GroupEvent {
   kind: string;
+  previous_name: string | null;
   user_id: string;
   author: string;
   name: string | null;
   logical_clock: number;
+}
+
+type EnrolmentState =
+  "waiting_for_community" | "enrolled" | "waiting_for_approval" | "withdrawn" | "invalid";
+
+interface VillageGroup {
+  group_id: string;
+  name: string;
+  state: Group["state"] | null;
+}
+
+interface Enrolment {
+  card_id: string;
+  name: string | null;
+  village_id: number;
+  state: EnrolmentState;
+  groups: VillageGroup[];
+}
+
+interface Village {
+  village_id: number;
+  name: string;
+  relay_ids: string[];
+  follow_ids: string[];
+}
+
+interface Community {
+  name: string | null;
+  is_office: boolean;
+  is_forked: boolean;
+  officers: { user_id: string; name: string; title: string; village_id: number | null }[];
+  relays: { user_id: string; address: string }[];
+  villages: Village[];
+  enrolment: Enrolment | null;
+}
+
+interface CardPreview {
+  name: string | null;
+  relay_address: string | null;
+}
+
+interface MemberCard {
+  card_id: string;
+  name: string | null;
+  member_number: string | null;
+  village_id: number;
+  use_limit: number;
+  state: "unused" | "used" | "contested" | "withdrawn";
+  uses: { user_id: string; state: EnrolmentState }[];
+}
+
+interface Badge {
+  user_id: string;
+  attested_name: string | null;
+  village: string | null;
+  officer_title: string | null;
+  is_office: boolean;
+  is_admin: boolean;
+  is_imitation: boolean;
 }
 
 interface Member {

@@ -77,7 +77,7 @@ export function renderMessage(entry, group) {
     <div class="row message-row ${isOwn ? "own" : ""}">
       ${hasSender && html`<a href=${profileHash} tabindex="-1" aria-hidden="true">${renderAvatar(entry.author, entry.author_name)}</a>`}
       <article class="card message stack">
-        ${hasSender && html`<a href=${profileHash}>${renderUserName(entry.author, entry.author_name)}</a>`}
+        ${hasSender && html`<a href=${profileHash}>${renderUserName(entry.author, entry.author_name, group.group_id)}</a>`}
         ${renderBody(entry)}
         <footer class="row wrap muted">
           ${formatTimestamp(entry.timestamp)}${renderDelivery(entry)}${renderMenuButton(entry, isModerator ? adminCommands : [])}

@@ -5,6 +5,7 @@ import { reportError } from "../errors.js";
 import { translate } from "../i18n.js";
 import { html, useEffect, useState } from "../ui.js";
 import { fetchProfile, fetchUsers, findUserId } from "../users.js";
+import { UserBadges } from "./badges.js";
 import { CodeField } from "./codes.js";
 import { Form, renderButton, renderHint } from "./controls.js";
 import { openDialog } from "./dialog.js";
@@ -33,13 +34,15 @@ export function formatUser({ user_id, name }) {
 /**
  * @param {string} userId
  * @param {string | null} name
+ * @param {string} [groupId] Marks the admins of this group.
  */
-export function renderUserName(userId, name) {
+export function renderUserName(userId, name, groupId) {
   return html`
     <div class="row name">
       <strong class="truncate" dir="auto">${name ?? translate("unnamedUser")}</strong>
       ${renderUserId(userId)}
-    </div>`;
+    </div>
+    <${UserBadges} userId=${userId} name=${name} groupId=${groupId} />`;
 }
 
 /**

@@ -6,11 +6,18 @@ export default {
   accountMissing: "No account was found for this recovery phrase.",
   accountMissingHint:
     "No relay or device in reach has an account with this recovery phrase. Add the relay that you used before, or enter another phrase. To start afresh with this phrase, set your name under Settings.",
+  addCommunityRelay: "Add a relay",
   addMirror: "Add a mirror",
+  addOfficer: "Appoint an officer",
   addPeer: "Add a relay or device",
   addPoster: "Allow to write",
   addPosterHint:
     "{user} can write even while only admins may, and gets no other right. Use this for an announcement bot.",
+  addVillage: "Add a village",
+  addVillageFollow: "Make members follow someone",
+  addVillageGroup: "Add a village’s group",
+  addVillageGroupHint:
+    "A group’s admin gets this code under “Manage”, “Open to a village’s cards”. The village’s members then join that group.",
   addingFiles: "Adding files",
   addressHint:
     "Another device connects to this one by scanning or pasting this address under “Add a relay or device”.",
@@ -35,10 +42,15 @@ export default {
     "This browser shows no notifications here. On an iPhone, add the app to the home screen first.",
   alertSilent: "Play no sound",
   alerts: "Alerts",
+  allCards: "All cards",
   allowPosting: "Let everyone write",
   allowPostingHint: "Every member can write in this group again.",
   appointAdmin: "Make admin",
   appointAdminHint: "{user} will be able to invite, remove and hide, and to make others admins.",
+  approvePosterUseHint: "The poster then admits this person too, beyond its limit.",
+  approveUse: "Approve",
+  approveUseHint:
+    "The card then belongs to this account. The account that used it first loses its membership for good, and is removed from the village’s groups.",
   archiveChat: "Archive",
   archiveLink: "Archive ({count})",
   archivedChats: "Archive",
@@ -48,6 +60,10 @@ export default {
   back: "Back",
   backupReminder:
     "Write down your recovery phrase. Without it, losing this device means losing your account.",
+  badgeAttested: "Verified: {attested}",
+  badgeImitation: "Not the verified person of this name",
+  badgeOffice: "Official account",
+  badgeUnnamed: "{attested}, name not verified",
   block: "Block",
   blockHint:
     "You stop following them, and will no longer see their posts, replies, messages or invitations. They are not told.",
@@ -58,6 +74,19 @@ export default {
   cancelRequest: "Stop waiting",
   cancelRequestHint:
     "This removes the group from your chats. Admins may still see your request and send you an invitation, which you can decline.",
+  cardCode: "The code on the card or poster",
+  cardNumber: "Card number: {number}",
+  cardQuestion: "This card is for {name}. Use it only if that is you.",
+  cardUse_enrolled: "Member",
+  cardUse_invalid: "Invalid",
+  cardUse_waiting_for_approval: "Waits for approval",
+  cardUse_waiting_for_community: "Not verified yet",
+  cardUse_withdrawn: "Withdrawn",
+  card_contested: "Used too often",
+  card_unused: "No use reported",
+  card_used: "Used",
+  card_withdrawn: "Withdrawn",
+  cardsIssued: "New cards: {issued}. Members who already had one: {existing}.",
   chatIncomplete: "Incomplete",
   chatMuted: "Muted",
   chatNotDelivered: "Deleted, but not delivered.",
@@ -69,19 +98,35 @@ export default {
     "Use this if your primary device is lost. This device then links and revokes the others. Revoke the lost one afterwards.",
   close: "Close",
   collapse: "Show less",
+  community: "Community",
+  communityForked:
+    "The office has signed two conflicting versions of its records. Its later cards and appointments on that device do not count. Tell the office.",
+  communityHint:
+    "If your cooperative or association gave you a card, or put up a poster, scan it to join your village’s groups.",
+  communityLacksRelay:
+    "Add a relay before you print cards. Without one, a camera cannot open them and a new phone cannot reach you.",
+  communityRelayAddress: "The relay’s address for members",
+  communityRelayHint:
+    "Cards open in a phone’s camera only if the address starts with the URL of the relay’s app.",
+  communityRelays: "Relays",
   confirm: "Confirm",
   confirmDeviceHint:
     "The device gets full access to your account again. Compare its ID with the one shown on it under Devices.",
   connect: "Connect",
   connectedPeers: "Connected",
+  contestedCards: "Waiting for approval",
   continue: "Continue",
   copied: "Copied",
   copy: "Copy",
   create: "Create",
+  createCommunity: "Make this account a community’s office",
+  createCommunityHint:
+    "Use an account that belongs to the office, not to a person. It issues member cards and appoints officers, and can never enrol as a member.",
   currentDevice: "This device",
   decline: "Decline",
   declineHint: "To join later, you will need a new invitation.",
   declineRequestHint: "{user} will not join this group, and is told so.",
+  declineUseHint: "This account can never use this card. The earlier holders stay members.",
   delete: "Delete",
   deleteChat: "Delete chat",
   deleteChatHint:
@@ -117,6 +162,7 @@ export default {
   editProfile: "Edit profile",
   emptyArchive: "No chat is archived.",
   emptyBlocks: "You have blocked nobody.",
+  emptyCards: "No cards.",
   emptyChats: "No chats yet. Invitations to you appear here.",
   emptyConversation: "No messages yet. Only members can read this chat.",
   emptyFollows: "You follow nobody yet. Find neighbours under People.",
@@ -129,12 +175,33 @@ export default {
   emptySearch: "Nothing on this device matches.",
   emptyTimeline: "No posts yet. Write one, or follow your neighbours.",
   enlarge: "Enlarge",
+  enrol: "Join",
+  enrolHint:
+    "You join your village’s groups and follow the community. The office learns your account, and the members of your groups see the name and village on the card.",
+  enrolRelayHint: "This device connects to {relay}.",
+  enrolment_enrolled: "You are a member.",
+  enrolment_invalid: "The community did not issue this card. Ask the office for a new one.",
+  enrolment_waiting_for_approval:
+    "This card has been used as often as it allows. Ask the office to approve you.",
+  enrolment_waiting_for_community:
+    "Your card is saved. This device checks it and joins your groups once the community’s records reach it.",
+  enrolment_withdrawn: "The office has withdrawn this card or your membership.",
   enterCode: "Enter code",
   enterNewCode: "Enter a new code",
   enterOtherPhrase: "Enter another phrase",
   entryCount: "Entries",
   errorCamera:
     "The camera is not available. Allow this page to use it in the browser’s settings, or choose a photo of the code.",
+  errorNoCards: "There are no such cards to print.",
+  errorRegisterLine:
+    "Line {line} lacks a name or a village, has one of more than 40 characters, or has a “?” for a lost character. Correct it, save the file as “CSV UTF-8” and try again. Nothing was imported.",
+  error_card_withdrawn: "The office has withdrawn this card. Ask it for a new one.",
+  error_invalid_register:
+    "The file needs a header row with the columns “Name” and “Village”. Save the sheet as CSV.",
+  error_not_enrolled: "First join a community under Settings.",
+  error_not_office: "Only the community’s office can do this.",
+  error_other_community:
+    "This account is an office or belongs to another community, or the code is for another one.",
   error_profile_link_as_address:
     "This link leads to a person, not to a relay. Ask the relay's operator for its code.",
   errorRelayConnection:
@@ -226,6 +293,7 @@ export default {
   event_joined: "{user} joined",
   event_left: "{user} left",
   event_message_hidden: "{author} hid one of your messages from everyone",
+  event_name_changed: "{previous} changed their name to “{name}”",
   event_removed: "{author} removed {user}",
   event_renamed: "{author} renamed the group to “{name}”",
   event_renaming_reverted:
@@ -244,6 +312,7 @@ export default {
   exportHint:
     "Saves your posts, your chats, the files that you sent and those that this device has received as a ZIP file that any browser can read. Anyone who gets the file can read your chats.",
   fetchPosts: "Fetch their public posts",
+  findCard: "Name, member number or card number",
   findPeople: "Name, link or QR code",
   findPeopleAction: "Find people",
   follow: "Follow",
@@ -259,6 +328,7 @@ export default {
   groupLink: "Group link",
   groupLinkHint:
     "Anyone who scans or pastes this under Chats, “Enter code” can ask to join. The requests appear on this screen; if you are an admin, for every admin.",
+  groupListed: "The village’s members now join this group.",
   groupName: "Group name",
   group_excluded: "You were removed from this group, or your invitation was cancelled.",
   group_invited: "You are invited to this chat.",
@@ -277,6 +347,9 @@ export default {
   hostingTotals: "Groups: {count}, taking {size}. The groups of one person may take {quota}.",
   ignoreDeletionHint:
     "This stays as it is, with its replies and likes. People whose devices have already erased it do not get it back.",
+  importRegister: "Import the register",
+  importRegisterHint:
+    "Choose a CSV file with the columns “Name” and “Village”, and optionally “Number”. Each member without a card gets one. The register stays on this device.",
   invitationMirrors:
     "Held for absent members by the relay {relays}, which sees who is in the chat but cannot read it.",
   invite: "Invite",
@@ -343,6 +416,9 @@ export default {
   leaveAndDelete: "Leave and delete",
   leaveAndDeleteHint:
     "The messages disappear from all of your devices, and this cannot be undone. They are erased once another member or a mirror has them. You need a new invitation to return.",
+  leaveCommunity: "Leave the community",
+  leaveCommunityHint:
+    "Your devices forget the card. You keep your groups, whose members still see the name on it.",
   leaveEndsGroupHint:
     "You are the last member, so the group ends and nobody can invite you back. You can still read its messages, but cannot write.",
   leaveHint:
@@ -366,6 +442,7 @@ export default {
     "Older entries have not arrived yet. They are fetched while a device that has them is in reach.",
   manageGroup: "Manage",
   memberAndInviteeCount: "Members and invitees: {count}",
+  memberCards: "Member cards",
   memberCount: "Members: {count}",
   members: "Members",
   message: "Message",
@@ -412,12 +489,17 @@ export default {
   missingChat: "This chat was deleted or is not on this device.",
   missingPost: "This post was deleted or is not on this device.",
   more: "More",
+  moreCards: "Search to find other cards.",
   muteChat: "Mute",
   myCode: "My QR code",
+  name: "Name",
   nearbyPhone: "Nearby phone",
   network: "Network",
   newChat: "New chat",
   newGroup: "New group",
+  newPoster: "New poster",
+  newPosterHint:
+    "Anyone who scans the poster joins the village’s groups, up to the limit. It verifies no name.",
   newPosts: "Show new posts",
   newestPosts: "↑ Newest",
   noMessages: "No messages yet",
@@ -425,8 +507,17 @@ export default {
   notification_like: "liked your post",
   notification_reply: "replied to you",
   notifications: "Activity",
+  offerCode: "The code from the group’s admin",
+  offerCodeHint:
+    "Give this code to the office. The village’s members join once the office has added it.",
+  officerName: "Name, which is public",
+  officerTitle: "Position",
+  officers: "Officers",
   openConversation: "Open chat",
   openTheirProfile: "Open their profile",
+  openToCards: "Open to a village’s cards",
+  openToCardsHint:
+    "Whoever has a card or poster of this village then joins without your approval and reads the whole history, and the office can remove them again. Resetting the group’s links stops new joins.",
   otherLanguage: "简体中文",
   pairNearby: "Connect to a nearby phone",
   pairing_answer: "Now let the other phone scan this code.",
@@ -471,7 +562,13 @@ export default {
   pictureWaiting: "Waiting for a device that has this picture",
   pinChat: "Pin",
   post: "Post",
+  posterLimit: "Most people who may join",
+  posterQuestion: "This poster lets you join a village of a community.",
+  posterUses: "Poster: {count} of {limit}",
   primaryDevice: "Primary",
+  printByVillage: "Print them village by village, from the list of villages.",
+  printCard: "Print",
+  printCards: "Print the unused cards",
   profile: "Profile",
   profileHint: "Your profile and posts are public. Chats are private.",
   publishAgain: "Publish again",
@@ -523,12 +620,18 @@ export default {
   relaySuggestionHint:
     "You have not added this relay, so it only passes posts on, and some may be missing. If you add it, its operator can see whom you follow.",
   remove: "Remove",
+  removeCommunityRelayHint:
+    "New members no longer get this relay. Devices that have added it keep it, and printed cards still name it.",
   removeMirrorHint:
     "{user} gets no further messages. Without a mirror, messages travel only while two members are online together.",
+  removeOfficerHint: "This person is no longer shown as an officer.",
   removePeerHint:
     "This device stops connecting to {address}. You need its address to add it again.",
   removePoster: "Stop allowing to write",
   removePosterHint: "{user} can no longer write while only admins may.",
+  removeVillageFollow: "Stop making members follow {name}",
+  removeVillageGroup: "Stop sending members to “{name}”",
+  removeVillageGroupHint: "Those who have joined stay in the group.",
   rename: "Rename",
   replacedDeviceHint:
     "This was your primary device. If it is lost or stolen, revoke it: until then it can read your chats and write as you.",
@@ -572,6 +675,8 @@ export default {
   save: "Save",
   saveOriginal: "Save original",
   savedWithoutFile: "A file is not on this device, and no other has confirmed it",
+  scanAnotherCard: "Scan another card",
+  scanCard: "Scan a member card",
   scanOtherPhone: "Scan their code",
   saved: "Only on this device",
   scanQrCode: "Scan a QR code",
@@ -590,6 +695,8 @@ export default {
   shareHint: "Others scan or paste this link to follow or invite this account.",
   shareLink: "Share link",
   sharesGroup: "In a group with you",
+  sheetSaved:
+    "Open the saved page to print it, and then delete it: anyone who has it can use the cards.",
   showAddress: "Show address",
   showAgain: "Show again",
   showHidden: "Show hidden messages again ({count})",
@@ -612,6 +719,17 @@ export default {
   unarchiveChat: "Unarchive",
   unmuteChat: "Unmute",
   unpinChat: "Unpin",
+  village: "Village",
+  villageGroup_excluded: "You are not in this group",
+  villageGroup_invited: "You are invited",
+  villageGroup_joining:
+    "Pending. An admin’s device admits you when it is reachable and the card has a use left.",
+  villageGroup_left: "You left this group",
+  villageGroup_member: "Joined",
+  villageGroup_none: "Not joined",
+  villageRelays: "Choose up to two relays",
+  villages: "Villages",
+  wholeCommunity: "Whole community",
   wifiOnly: "Only on Wi-Fi",
   networkUnknown:
     "This browser cannot tell Wi-Fi from mobile data. Enter 0 to download nothing automatically.",
@@ -711,6 +829,12 @@ export default {
   welcome: "Posts and private chats that pass from device to device, with or without the internet.",
   welcomeBrowser:
     "Posts and private chats, kept on this phone. Read and write without a network; they are exchanged through your relay while this app is open.",
+  withdrawCard: "Withdraw the card",
+  withdrawCardHint:
+    "The card stops working for good, and those who used it are removed from the village’s groups.",
+  withdrawMember: "Withdraw",
+  withdrawMemberHint:
+    "This account loses its membership for good, and is removed from the village’s groups. It needs a new card to return.",
   writeMessage: "Write a message",
   writePost: "Write a post",
   writeReply: "Write a reply",

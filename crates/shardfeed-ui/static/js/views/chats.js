@@ -28,6 +28,7 @@ import { sendChange, status } from "../session.js";
 import { html } from "../ui.js";
 import { fetchProfile } from "../users.js";
 import { renderAlertOffer } from "./alerts.js";
+import { enrol, hasCardCode, PendingEnrolment } from "./enrolment.js";
 import { DefaultMirrorCard, formatMirrors } from "./mirrors.js";
 
 /**
@@ -187,10 +188,14 @@ export function ChatsView() {
       translate("enterCode"),
       translate("join"),
       html`<${CodeField} label=${translate("inviteCode")} name="invite_code" />`,
-      (body) => openGroup("/v1/groups/join", body),
+      (body) =>
+        hasCardCode(body.invite_code)
+          ? enrol(body.invite_code)
+          : openGroup("/v1/groups/join", body),
     );
   return html`
     <${Screen} title=${translate("chats")} actions=${renderIconLink("search", translate("search"), "#/search")}>
+      <${PendingEnrolment} />
       <${DefaultMirrorCard} isQuestionOnly />
       <div class="row wrap toolbar">
         ${renderButton(translate("newGroup"), showCreateDialog, "primary")}

@@ -79,7 +79,13 @@ async function fetchEvents(groupId, profiles) {
     formatUser(profiles.get(user_id) ?? { user_id, name: null });
   return events.map((event) => {
     const { kind, user_id, author, name } = event;
-    const values = { user: formatId(user_id), author: formatId(author), name: name ?? "" };
+    const previous = formatUser({ user_id, name: event.previous_name });
+    const values = {
+      user: formatId(user_id),
+      author: formatId(author),
+      name: name ?? "",
+      previous,
+    };
     return { ...event, text: findTranslation(`event_${kind}`, values) ?? "" };
   });
 }

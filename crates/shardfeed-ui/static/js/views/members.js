@@ -19,6 +19,7 @@ import { html, useEffect, useState } from "../ui.js";
 import { addNames, fetchUsers } from "../users.js";
 import { addTitle, describeInactiveChat, formatTitle } from "./chats.js";
 import { renderRemovalCommands } from "./conversation.js";
+import { showOpenGroupDialog } from "./enrolment.js";
 import { LateMessages } from "./late-messages.js";
 import { formatMirrors, showMirrorDialog } from "./mirrors.js";
 
@@ -107,6 +108,10 @@ function renderGroupCard(group, inviteeCount) {
   const commands = [
     !direct_user_id && { label: translate("rename"), action: showRenameDialog },
     !direct_user_id && togglePosting,
+    !direct_user_id && {
+      label: translate("openToCards"),
+      action: () => showOpenGroupDialog(group_id),
+    },
     !direct_user_id && resetLinks,
     { label: translate("addMirror"), action: () => showMirrorDialog(group) },
   ];

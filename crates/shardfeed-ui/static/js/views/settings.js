@@ -13,6 +13,7 @@ import { ProfileCard } from "./profile.js";
 /** @type {[string, import("../i18n.js").MessageKey, boolean][]} The last value is true if a relay has it. */
 const LINKS = [
   ["#/alerts", "alerts", false],
+  ["#/community", "community", false],
   ["#/devices", "devices", false],
   ["#/network", "network", false],
   ["#/storage", "storage", true],

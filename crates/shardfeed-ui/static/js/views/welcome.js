@@ -5,11 +5,12 @@ import { Form, renderButton, renderField, renderHint } from "../components/contr
 import { getDeviceState, isChosenPeer } from "../components/screen.js";
 import { InputError } from "../errors.js";
 import { findTranslation, toggleLanguage, translate } from "../i18n.js";
-import { getRoute } from "../navigation.js";
+import { getRoute, recordStartLink } from "../navigation.js";
 import { isBrowserDevice, refreshStatus, status } from "../session.js";
 import { html, renderPage } from "../ui.js";
 import { fetchProfile } from "../users.js";
 import { showJoinDialog } from "./devices.js";
+import { fetchCardPreview, hasCardCode, renderCardPreview } from "./enrolment.js";
 import { runMirrorStep } from "./mirrors.js";
 import { renderAddressField } from "./network.js";
 import { fetchRecoveryPhrase } from "./recovery.js";
@@ -78,6 +79,30 @@ function renderNameStep(finish) {
 }
 
 /**
+ * Replaces the steps for the name, the relay and the mirrors, which the card sets.
+ * @param {CardPreview} preview
+ * @param {() => void} finish
+ */
+function renderCardStep(preview, finish) {
+  /** @param {{name?: string}} content */
+  const saveCard = async (content) => {
+    if (await reloadIfStale()) return;
+    await sendJson("PUT", "/v1/enrolment", { code: location.hash });
+    if (content.name) await publishEntry({ purpose: "profile", content });
+    recordStartLink();
+    history.replaceState({ nextHash: "#/community" }, "", "#/recovery");
+    finish();
+  };
+  return html`
+    <${Form} submitLabel=${translate("enrol")} handleSubmit=${saveCard}>
+      ${renderCardPreview(preview)}
+      ${!preview.name && renderField(translate("yourName"), "name", { maxlength: 60 })}
+      ${renderHint(translate("profileHint"))}
+    <//>
+    ${renderButton(translate("existingUser"), showJoinDialog)}`;
+}
+
+/**
  * Adds a peer in place of those of earlier attempts, and fails unless it connects. It stays added
  * after a failure, because the device may only be offline.
  * @param {object} body
@@ -117,7 +142,12 @@ function renderRelayStep(finish) {
  * linked or recovered is asked only for the relay.
  */
 export async function runFirstStart() {
-  if (await isNewUser()) await showStep(renderNameStep);
+  if (await isNewUser()) {
+    const preview =
+      hasCardCode(location.hash) && (await fetchCardPreview(location.hash).catch(() => null));
+    if (preview) return showStep((finish) => renderCardStep(preview, finish));
+    await showStep(renderNameStep);
+  }
   const step = sessionStorage.getItem(getStepKey());
   if (step === "relay" || (!status.peers.some(isChosenPeer) && getDeviceState() === "unlinked")) {
     await showStep(renderRelayStep);
