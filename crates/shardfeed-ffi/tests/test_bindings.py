@@ -10,7 +10,9 @@ from typing import Any
 from shardfeed import (
     AlertKind,
     BundleOptions,
+    CardQuery,
     ChatSettingsUpdate,
+    EnrolmentState,
     GroupState,
     NewEntry,
     NewGroup,
@@ -182,6 +184,22 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
         restored = await Node.start(NodeOptions(data_directory=f"{directory}/backup"))
         await wait_for_text(restored, "Carried")
         await restored.shut_down()
+
+    async def test_card_enrols_a_member(self) -> None:
+        directory = self.enterContext(tempfile.TemporaryDirectory())
+        office, member = await self.start_node(), await self.start_node()
+        await office.create_community("五羊合作社")
+        await office.import_register("姓名,村\r\n李小梅,青山村\r\n".encode("gbk"))
+        [card] = (await office.list_cards(CardQuery(), PageRequest())).cards
+        assert card.code is not None
+        await member.enrol(card.code)
+        await office.export_bundle(BundleOptions(), f"{directory}/records.bundle")
+        await member.import_bundle(f"{directory}/records.bundle")
+
+        community = await member.get_community()
+        assert community is not None and community.enrolment is not None
+        self.assertEqual(community.enrolment.name, "李小梅")
+        self.assertEqual(community.enrolment.state, EnrolmentState.ENROLLED)
 
     async def test_errors_are_typed(self) -> None:
         # The generated module attaches the variants at run time, where mypy cannot see them.
