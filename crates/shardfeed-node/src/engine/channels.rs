@@ -196,6 +196,7 @@ impl Engine {
                 }
                 Action::RemoveService(service) => self.remove_service(service),
                 Action::SendStartHints { is_for_relay } => self.send_start_hints(is_for_relay),
+                Action::AddRelay(code) => self.add_community_relay(&code),
                 Action::SendKeyringQueries => self.send_keyring_queries(),
                 Action::ConnectMirror {
                     mirror_id,
