@@ -1,0 +1,99 @@
+# A community
+
+## Problem
+
+Nothing represented the cooperative. Enrolling 60,000 members into 40 groups each meant 2.4 million joins by hand, anyone could take the village
+head's name, a relay could be closed only with a list of ids, and a flood warning was an ordinary post. The answer had to be no server, verified
+offline, optional, and without a new roster operation or rule of removal.
+
+## Design
+
+A community is an ordinary user. Its devices are the *office*. The formats are in `docs/protocol/community.md`. Parts marked *planned* are not built.
+
+### Logs
+
+| Log | Writer | Holds | Who replicates it |
+|---|---|---|---|
+| `community.records` | Office | Charter, officers, relays, villages, batches, holders of overused cards, withdrawals | Members, relays, admins who opted in |
+| `community.village.ID` | Office | The village's group offers, sealed under the key on its cards | That village |
+| `community.channel`, `community.channel.ID` (planned) | Each officer, as itself | Official posts for all, or for one village | Members, from the officers whose scope covers them |
+| `community.urgent`, `community.urgent.ID` (planned) | Each officer, as itself | Urgent notices | The same |
+
+The records grow with batches and exceptions, not with members: 60,000 cards are one record. Each subject is a register with a Lamport version, and
+withdrawals are a set that only grows. The state is a fold of the sorted records, so arrival order and clocks do not matter. Channels need no
+record: every village has one, and its writers are the officers whose scope covers it.
+
+### Cards and posters
+
+Each import draws a *batch secret*, from which derive the key that signs its cards, the key that opens reports of their use, and each card's 16-byte seed.
+A card holds its terms (community, batch, serial, village, use limit), the name, the village key, a relay's address, the seed and the signature. A poster is
+a card without a name and with a limit above 1. The office stores no code and signs a card again whenever it prints it.
+
+### Credential
+
+The seed gives a key pair, which signs the user id once. The *credential* is the terms, that public key, a salted hash of the name, the issuer's signature and
+that binding: 238 bytes. The seed is then dropped. All of a user's devices get the credential as a setting, so a stolen device cannot enrol anyone else.
+
+*Planned, for relays:* a device sends the credential and an `AuthorityProof` over the link's handshake hash. The relay, which stores the records like any public log,
+checks two signatures and the proof, and needs no list of ids. It remembers the user for that peer key, so a reconnection sends nothing, and checks
+the remembered credentials again when the records change. Officers, listed relays and the office need only the proof. A closed relay serves the community's own
+topic to anyone, because a new member needs it, and refuses storage, search and inbox messages with a reason. It forwards for everyone: a refusal limits storage only.
+A relay must store a member's topic whichever phone delivers it, so a member also writes its credential to a public log that only relays select, or the
+relays pass it on; the first makes the village public to anyone who knows the user id, so the second is preferred.
+
+### Joining
+
+An admin opts in by signing (community, village, group, invite URL token). The office lists that offer in the village's log. A member's request is an ordinary request to join with the
+opt-in and its attestation attached, so every admin can open it, and an admin appointed later learns the opt-in from the request itself. An admin's device
+calls the functions behind *Admit* and *Remove*, 0.5 to 2 s after an input changed. Resetting the group's links ends the opt-in.
+
+Both sides must agree. Without the admin's signature the office could enter any group; without the office's listing any member could pull a village into its own.
+
+### Single use
+
+Two offline phones cannot know of each other, so a second use is detected, not prevented. An admin holds back a user beyond the limit and reports both users to the office. Members report
+themselves too. The office then publishes the card's holders, as tags that only who has seen the card's key can test. Everyone else with that card is unapproved: held, or
+excluded if another admin had admitted it. Approving moves a card to the new user, which is the case of a lost phone, and widens a poster.
+
+### Who is who
+
+A member writes its credential, name and salt to each of its groups, in the annotation that already carries its chosen name. Only officers' names are public. A reader
+trusts only its own community's attestations. A chosen name is flagged if its UTS 39 skeleton equals that of a name attested for someone else, unless it is attested for this user too: villages have namesakes.
+
+### Urgent notices (planned)
+
+An entry of `community.urgent[.ID]` has a text of at most 500 bytes, an expiry, and for an all-clear the id of the notice that it ends. The log holds nothing else, so
+its gapless prefix stays small. The engine schedules that purpose before every backlog, by purpose and only for listed officers. It is an ordinary public log, so phones and bundles carry it. The app labels a notice by its issue
+time and expiry and never hides it; no rule of validity uses the clock.
+
+### Faults
+
+| Event | Result |
+|---|---|
+| A log of records forks | It is flagged. From the fork on only removals and withdrawals count, so a fork grants nothing. Replicas on different branches can differ in those, so the office repeats them from another device. |
+| An office device is revoked | Its records count up to the revocation's cut-off. A batch after it is unknown: its cards admit nobody, and nobody is excluded for it. |
+| That device was stolen | The thief has the secrets of earlier batches and can use their cards, or sign other names for their serials. A used card then shows as contested; unused ones must be withdrawn. The village keys show group names only. *Planned:* one record that closes a batch to the holders known so far. |
+| The office recovers from its phrase | Batch secrets come back with the settings, so cards work and new reports open. The register comes back only from a backup. A card can still be withdrawn by its printed number. |
+| An officer is removed | The mark goes at once. *Planned:* the record names the heads of its channel logs; later entries are stored without effect, and earlier notices stay. |
+| The admin who opted in is removed, or its device revoked | The opt-in ends. Members who came by card can still be withdrawn. |
+| An admin excludes a member by hand | No card readmits it. Its request is listed like any other. |
+
+## Rejected options
+
+None of these was built.
+
+| Option | Objection |
+|---|---|
+| The office signs each user id after a scan | Nothing works until the office is reached, and a relay cannot let the new member reach it |
+| A public list of members or card hashes | 60,000 × 32 bytes is 1.9 MB on every phone, and it is the register |
+| A Merkle root per batch | A path of 16 hashes adds 512 bytes to the QR code |
+| The office's device signs cards directly | Its certificate would be in each code, and revoking the device would void all printed cards |
+| Batch secrets derived from the account secret | A revoked device could derive future batches |
+| Group links on the card | A printed card misses later groups and resets |
+| Offers in the public records | Relays would learn group ids, and every phone would fetch the offers of all villages |
+| The opt-in as a roster operation | A new operation, and a new case for each rule of removal |
+| The office as an admin of every group | It would read 9,000 groups and be the single point of failure |
+| An inbox per village | Only a user can raise an inbox's ceiling, so a flood would block it for good |
+| Publishing every use | The log would grow with the membership and show when each card was used |
+| Blind credentials | They hide the user from a relay that learns it anyway, and make withdrawal expensive |
+| An official channel as a group | It has a roster, which is a member list, and at most 10,000 members |
