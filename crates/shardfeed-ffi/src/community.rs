@@ -166,7 +166,7 @@ fn preview_card(code: String) -> Result<CardPreview> {
 #[uniffi::export(async_runtime = "tokio")]
 impl Node {
     /// Returns the community that this user is the office of, or has enrolled in.
-    async fn get_community(&self, ) -> Result<Option<CommunityView>> {
+    async fn get_community(&self) -> Result<Option<CommunityView>> {
         Ok(self.0.get_community().await?)
     }
 
@@ -252,13 +252,17 @@ impl Node {
     }
 
     /// Forgets this user's enrolment. The user keeps its groups, follows and relays.
-    async fn leave_community(&self, ) -> Result<()> {
+    async fn leave_community(&self) -> Result<()> {
         Ok(self.0.leave_community().await?)
     }
 
     /// Describes each of up to 1,000 `user_ids` as this user's community attests it, and marks the admins
     /// of `group_id`.
-    async fn list_badges(&self, user_ids: Vec<UserId>, group_id: Option<GroupId>) -> Result<Vec<Badge>> {
+    async fn list_badges(
+        &self,
+        user_ids: Vec<UserId>,
+        group_id: Option<GroupId>,
+    ) -> Result<Vec<Badge>> {
         Ok(self.0.list_badges(user_ids, group_id).await?)
     }
 }

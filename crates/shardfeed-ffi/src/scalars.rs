@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use serde_json::value::RawValue;
 use shardfeed_core::{
-    BlobId, DeviceId, GroupId, Hash, LogId, PeerKey, UserId, community::CardId, tree::RecoveryPhrase,
+    BlobId, DeviceId, GroupId, Hash, LogId, PeerKey, UserId, community::CardId,
+    tree::RecoveryPhrase,
 };
 use shardfeed_node::{Error, app::identity::LinkCode, engine::PeerAddress};
 

@@ -85,7 +85,11 @@ pub(super) struct CardFilter {
 
 impl CardFilter {
     fn find_village_id(&self, client: &Client) -> Result<Option<Value>> {
-        (self.village.as_ref().map(|name| find_village_id(client, name))).transpose()
+        (self
+            .village
+            .as_ref()
+            .map(|name| find_village_id(client, name)))
+        .transpose()
     }
 
     fn format_path(&self, path: &str, village_id: Option<&Value>, state: Option<&str>) -> String {
@@ -182,7 +186,8 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
     let client = context.create_client()?;
     match command {
         Command::Import { file } => {
-            let body = File::open(&file).with_context(|| format!("cannot read {}", file.display()))?;
+            let body =
+                File::open(&file).with_context(|| format!("cannot read {}", file.display()))?;
             let (client, path) = (client.remove_response_timeout(), "/v1/community/register");
             let response = read_json(client.send(Method::POST, path, Some("text/csv"), body)?)?;
             let mut text = format!(

@@ -114,7 +114,9 @@ pub(super) fn find_village_id(client: &Client, name: &str) -> Result<Value> {
 
 fn format_list(list: &Value, title: &str, columns: &[&str]) -> String {
     match list.as_array() {
-        Some(items) if !items.is_empty() => format!("\n\n{title}\n{}", format_table(items, columns)),
+        Some(items) if !items.is_empty() => {
+            format!("\n\n{title}\n{}", format_table(items, columns))
+        }
         _ => String::new(),
     }
 }
@@ -138,7 +140,11 @@ fn format_community(response: &Value) -> String {
     }
     let officer_columns = ["name", "title", "village_id", "user_id"];
     format_fields(&fields)
-        + &format_list(&enrolment["groups"], "Groups", &["name", "state", "group_id"])
+        + &format_list(
+            &enrolment["groups"],
+            "Groups",
+            &["name", "state", "group_id"],
+        )
         + &format_list(&community["officers"], "Officers", &officer_columns)
         + &format_list(&community["relays"], "Relays", &["user_id", "address"])
         + &format_list(&community["villages"], "Villages", &["village_id", "name"])
@@ -189,7 +195,8 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
             village,
         } => {
             let village_id = village.map(|village| find_village_id(&client, &village));
-            let officer = json!({"name": name, "title": title, "village_id": village_id.transpose()?});
+            let officer =
+                json!({"name": name, "title": title, "village_id": village_id.transpose()?});
             let response = client.put(&format!("/v1/community/officers/{user_id}"), &officer)?;
             context.print_response(&response, &format!("Appointed {user_id}"))
         }
@@ -215,7 +222,8 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
             let mut response = client.post("/v1/community/villages", &json!({"name": village}))?;
             let path = format!("/v1/community/villages/{}", response["village_id"]);
             if rename.is_some() || relay_ids.is_some() || follow_ids.is_some() {
-                let update = json!({"name": rename, "relay_ids": relay_ids, "follow_ids": follow_ids});
+                let update =
+                    json!({"name": rename, "relay_ids": relay_ids, "follow_ids": follow_ids});
                 client.send_json(Method::PATCH, &path, &update)?;
             }
             let text = format_fields(&response);
@@ -224,7 +232,8 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
             context.print_response(&response, &(text + &groups))
         }
         Command::AddGroup { offer_code } => {
-            let response = client.post("/v1/community/groups", &json!({"offer_code": offer_code}))?;
+            let response =
+                client.post("/v1/community/groups", &json!({"offer_code": offer_code}))?;
             context.print_response(&response, "The village's members now join the group")
         }
         Command::RemoveGroup { group_id, village } => {

@@ -24,7 +24,12 @@ fn imported_card_enrols_a_member_until_it_is_withdrawn() {
     let group_id = office.create_group("村民群");
     for arguments in [
         &["community", "create", "五羊合作社"][..],
-        &["community", "add-relay", &relay.get_user_id(), &relay.address()],
+        &[
+            "community",
+            "add-relay",
+            &relay.get_user_id(),
+            &relay.address(),
+        ],
         &["card", "import", &register_path],
         &["community", "open-group", &group_id, "青山村"],
         &["card", "poster", "青山村", "20"],

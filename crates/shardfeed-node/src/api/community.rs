@@ -120,7 +120,12 @@ impl Node {
 
     /// Describes each of up to 1,000 `user_ids` as this user's community attests it, and marks the admins
     /// of `group_id`.
-    pub async fn list_badges(&self, user_ids: Vec<UserId>, group_id: Option<GroupId>) -> Result<Vec<Badge>> {
-        self.call(move |app| app.list_badges(&user_ids, group_id)).await
+    pub async fn list_badges(
+        &self,
+        user_ids: Vec<UserId>,
+        group_id: Option<GroupId>,
+    ) -> Result<Vec<Badge>> {
+        self.call(move |app| app.list_badges(&user_ids, group_id))
+            .await
     }
 }

@@ -169,7 +169,10 @@ impl App {
             return Ok(());
         };
         if signer.user_id != issuer
-            || !matches!(roster.get_user_standing(&issuer), Standing::Active(_, Role::Admin))
+            || !matches!(
+                roster.get_user_standing(&issuer),
+                Standing::Active(_, Role::Admin)
+            )
             || (terms.community_id, terms.village_id) != (opt_in.community_id, opt_in.village_id)
             || !attestation.is_bound_to(&membership.user_id)
         {
@@ -283,7 +286,10 @@ impl App {
                 continue;
             }
             let state = self.get_community_state(terms.community_id)?;
-            if state.get_unverified_status(credential, &user_id).is_member() {
+            if state
+                .get_unverified_status(credential, &user_id)
+                .is_member()
+            {
                 let use_key = (credential.card_key.0, user_id);
                 if !self.store.has_row(ADMITTED_HOLDERS, &use_key)? {
                     self.store.put_row(ADMITTED_HOLDERS, &use_key, &())?;

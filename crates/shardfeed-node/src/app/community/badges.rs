@@ -64,7 +64,10 @@ fn read_valid_attestation(
     user_id: UserId,
 ) -> Result<Option<MemberAttestation>> {
     let attestation = store.get_row(ATTESTATIONS, &user_id)?.map(|row| row.1);
-    Ok(attestation.filter(|held| (state.verify_credential(&held.credential, &user_id)).is_member()))
+    Ok(
+        attestation
+            .filter(|held| (state.verify_credential(&held.credential, &user_id)).is_member()),
+    )
 }
 
 impl App {
@@ -87,7 +90,8 @@ impl App {
         let community_id = enrolment.get_terms().community_id;
         let Membership { user_id, admission } = self.get_stored_group(group_id)?.membership;
         let current = (admission, enrolment.attestation);
-        let is_missing = self.store.get_row(OWN_ATTESTATIONS, &group_id)?.as_ref() != Some(&current)
+        let is_missing = self.store.get_row(OWN_ATTESTATIONS, &group_id)?.as_ref()
+            != Some(&current)
             && (self.get_community_state(community_id)?)
                 .verify_credential(&current.1.credential, &user_id)
                 .is_member();
@@ -126,7 +130,11 @@ impl App {
     /// Describes each of `user_ids` as this user's community attests it. Without a community, or for a
     /// user who shares no group with this one and is no officer, nothing is attested. It also marks the
     /// admins of `group_id`.
-    pub fn list_badges(&mut self, user_ids: &[UserId], group_id: Option<GroupId>) -> Result<Vec<Badge>> {
+    pub fn list_badges(
+        &mut self,
+        user_ids: &[UserId],
+        group_id: Option<GroupId>,
+    ) -> Result<Vec<Badge>> {
         if user_ids.len() > MAX_PAGE_LIMIT {
             return Err(Error::LimitExceeded(format!(
                 "user_ids has {} elements, above the limit of {MAX_PAGE_LIMIT}",
@@ -139,7 +147,10 @@ impl App {
         let mut badges = Vec::from_iter(user_ids.iter().map(|&user_id| Badge {
             user_id,
             is_admin: history.as_ref().is_some_and(|history| {
-                matches!(history.roster.get_user_standing(&user_id), Standing::Active(_, Role::Admin))
+                matches!(
+                    history.roster.get_user_standing(&user_id),
+                    Standing::Active(_, Role::Admin)
+                )
             }),
             ..Badge::default()
         }));
@@ -150,7 +161,8 @@ impl App {
         let mut unattested = BTreeMap::<_, Vec<_>>::new();
         for (index, badge) in badges.iter_mut().enumerate() {
             self.fill_badge(&state, badge)?;
-            let skeleton = (self.get_profile(badge.user_id)?.name).map(|name| compute_skeleton(&name));
+            let skeleton =
+                (self.get_profile(badge.user_id)?.name).map(|name| compute_skeleton(&name));
             if skeleton != badge.attested_name.as_deref().map(compute_skeleton)
                 && let Some(skeleton) = skeleton.filter(|skeleton| !skeleton.is_empty())
             {

@@ -31,6 +31,8 @@ shardfeed_store::define_tables! {
 
 /// How long the module waits on a nearly full disk before it tries again.
 pub(super) const FULL_DISK_RETRY_DELAY: Duration = Duration::from_secs(30);
+/// The engine saves a relay after the commit that asks for it, so a later one records that step.
+const STEP_RECORDING_DELAY: Duration = Duration::from_secs(1);
 
 /// A user's enrolment, which all of its devices share. It lacks the card's secret, so a stolen device
 /// cannot enrol another user.
@@ -42,6 +44,8 @@ pub(in crate::app) struct Enrolment {
     /// The device that scanned the card. Only it follows and joins, because a device that was linked
     /// later may not know yet what the user has undone.
     device_id: DeviceId,
+    /// Distinguishes the scans of one card. Each asks again for the groups that the user has not left.
+    scan_id: u64,
     /// The nonce of the report to the office, until the office has confirmed it.
     pub(super) report_nonce: Option<Hash>,
 }
@@ -58,8 +62,15 @@ enum Step<'a> {
     AddRelay(&'a str),
     Follow(UserId),
     Report(Hash),
-    /// A request under this opt-in, and whether the office had confirmed the user as the card's holder.
-    Request(&'a GroupOptIn, bool),
+    /// A request under this opt-in after this scan, and whether the office had confirmed the card's holder.
+    Request(&'a GroupOptIn, u64, bool),
+}
+
+impl Step<'_> {
+    fn compute_key(&self, enrolment: &Enrolment) -> Hash {
+        let encoded = encode_value(&(enrolment.get_terms(), self));
+        compute_hash("shardfeed v1 enrolment step", &[&encoded])
+    }
 }
 
 pub(super) fn parse_card(code: &str) -> Result<Card> {
@@ -110,6 +121,7 @@ impl App {
             village_key: card.village_key,
             relay_address: card.relay_address,
             device_id: self.get_device_id(),
+            scan_id: self.rng.random(),
             report_nonce: Some(Hash(self.rng.random())),
         };
         self.share_enrolment(Some(enrolment))?;
@@ -160,6 +172,9 @@ impl App {
             self.set_timer(Timer::Enrolment, FULL_DISK_RETRY_DELAY);
             return Ok(());
         }
+        for key in std::mem::take(&mut self.communities.unrecorded_steps) {
+            self.store.put_row(TAKEN_STEPS, &key, &())?;
+        }
         let terms = enrolment.get_terms();
         let state = self.get_community_state(terms.community_id)?;
         let status =
@@ -201,8 +216,7 @@ impl App {
 
     /// Returns whether `step` is new, and records it.
     fn take_step(&mut self, enrolment: &Enrolment, step: Step<'_>) -> Result<bool> {
-        let encoded = encode_value(&(enrolment.get_terms(), step));
-        let key = compute_hash("shardfeed v1 enrolment step", &[&encoded]);
+        let key = step.compute_key(enrolment);
         if self.store.has_row(TAKEN_STEPS, &key)? {
             return Ok(false);
         }
@@ -211,10 +225,13 @@ impl App {
     }
 
     fn add_community_relay(&mut self, enrolment: &Enrolment, address: &str) -> Result<()> {
+        let key = Step::AddRelay(address).compute_key(enrolment);
         if let Ok(code) = address.parse::<PeerCode>()
-            && self.take_step(enrolment, Step::AddRelay(address))?
+            && !self.store.has_row(TAKEN_STEPS, &key)?
         {
             self.push_action(Action::AddRelay(code));
+            self.communities.unrecorded_steps.push(key);
+            self.set_timer(Timer::Enrolment, STEP_RECORDING_DELAY);
         }
         Ok(())
     }
@@ -255,11 +272,13 @@ impl App {
     ) -> Result<()> {
         let is_confirmed = status == CredentialStatus::Confirmed;
         let stored_state = (self.get_stored_group(link.group_id).ok()).map(|group| group.state);
-        if !matches!(
+        if !self.take_step(
+            enrolment,
+            Step::Request(&opt_in, enrolment.scan_id, is_confirmed),
+        )? || !matches!(
             stored_state,
             None | Some(GroupState::Invited | GroupState::Excluded)
         ) || link.issuer == self.get_user_id()
-            || !self.take_step(enrolment, Step::Request(&opt_in, is_confirmed))?
         {
             return Ok(());
         }
@@ -301,7 +320,8 @@ impl App {
 
     pub(super) fn receive_use_receipt(&mut self, receipt: &[u8]) -> Result<()> {
         if let Some(mut enrolment) = self.read_enrolment()?
-            && (enrolment.report_nonce.take()).is_some_and(|nonce| encode_receipt(&nonce) == receipt)
+            && (enrolment.report_nonce.take())
+                .is_some_and(|nonce| encode_receipt(&nonce) == receipt)
             && enrolment.device_id == self.get_device_id()
             && self.is_device_linked()
         {

@@ -19,7 +19,7 @@ use std::sync::Arc;
 
 use shardfeed_core::community::{COMMUNITY_PURPOSE, CommunityState, format_village_purpose};
 use shardfeed_core::replica::TopicChange;
-use shardfeed_core::{GroupId, Topic, UserId};
+use shardfeed_core::{GroupId, Hash, Topic, UserId};
 
 pub use self::badges::Badge;
 pub use self::cards::{CardList, CardQuery, CardState, CardUse, CardView, IssuedCards};
@@ -41,6 +41,8 @@ pub(super) struct Communities {
     watched_ids: BTreeSet<UserId>,
     /// The groups whose card holders have to be checked again.
     outdated_group_ids: BTreeSet<GroupId>,
+    /// The steps of the enrolment that were passed to the engine, and that a crash would lose.
+    unrecorded_steps: Vec<Hash>,
 }
 
 impl App {

@@ -150,7 +150,8 @@ impl App {
             }
             // Two office devices that add one village while apart give it the same id.
             let hash = compute_hash("shardfeed v1 village", &[normalize_name(name).as_bytes()]);
-            let mut village_id = u32::from_be_bytes(std::array::from_fn(|index| hash.0[index])) >> 2;
+            let mut village_id =
+                u32::from_be_bytes(std::array::from_fn(|index| hash.0[index])) >> 2;
             while state.villages.contains_key(&village_id) {
                 village_id += 1;
             }

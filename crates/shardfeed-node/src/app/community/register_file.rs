@@ -133,7 +133,10 @@ pub fn parse_register(bytes: &[u8]) -> Result<Vec<RegisterRow>> {
                 // The reader's position precedes the line break that ends the previous record.
                 let offset = record.position().map_or(0, |start| start.byte() as usize);
                 let start = text.len() - text[offset..].trim_start_matches(['\r', '\n']).len();
-                let line_number = text[..start].replace("\r\n", "\n").split(['\r', '\n']).count();
+                let line_number = text[..start]
+                    .replace("\r\n", "\n")
+                    .split(['\r', '\n'])
+                    .count();
                 refuse(format!("line {line_number}: {error}"))
             })?);
         }
@@ -149,20 +152,21 @@ pub fn parse_register(bytes: &[u8]) -> Result<Vec<RegisterRow>> {
 mod tests {
     use super::*;
 
-    const REGISTER: &str =
-        "社员名册,,,\r\n编号,姓 名,电话,所在村\r\n007,王小明,1,青山村\r\n,,,\r\n,\"Li, Na\",,河口村\r\n";
+    const REGISTER: &str = "社员名册,,,\r\n编号,姓 名,电话,所在村\r\n007,王小明,1,青山村\r\n,,,\r\n,\"Li, Na\",,河口村\r\n";
 
     #[test]
     fn every_encoding_of_excel_gives_the_same_rows() {
         let tab_separated = format!("\u{feff}{}", REGISTER.replace(',', "\t"));
         let tab_separated = tab_separated.replace("Li\t", "Li,");
-        let expected = [("王小明", "青山村", Some("007")), ("Li, Na", "河口村", None)].map(
-            |(name, village, number)| RegisterRow {
-                name: name.into(),
-                village: village.into(),
-                member_number: number.map(Into::into),
-            },
-        );
+        let expected = [
+            ("王小明", "青山村", Some("007")),
+            ("Li, Na", "河口村", None),
+        ]
+        .map(|(name, village, number)| RegisterRow {
+            name: name.into(),
+            village: village.into(),
+            member_number: number.map(Into::into),
+        });
         for bytes in [
             REGISTER.as_bytes().to_vec(),
             format!("\u{feff}{REGISTER}").into_bytes(),

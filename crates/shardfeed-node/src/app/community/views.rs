@@ -173,12 +173,15 @@ impl App {
             return Ok(None);
         };
         let is_office = state.community_id == self.get_user_id();
-        let officers = state.officers.iter().map(|(&user_id, officer)| OfficerView {
-            user_id,
-            name: officer.name.clone(),
-            title: officer.title.clone(),
-            village_id: officer.village_id,
-        });
+        let officers = state
+            .officers
+            .iter()
+            .map(|(&user_id, officer)| OfficerView {
+                user_id,
+                name: officer.name.clone(),
+                title: officer.title.clone(),
+                village_id: officer.village_id,
+            });
         let relays = state.relays.iter().map(|(&user_id, relay)| RelayView {
             user_id,
             address: relay.address.clone(),

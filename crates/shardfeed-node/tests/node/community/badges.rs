@@ -62,7 +62,9 @@ fn rename_leaves_an_event_and_an_imitation_is_flagged() {
     let group_id = fixture.group_id;
     let mut events = fixture.call(namesake, |app| app.list_group_events(group_id));
     events.retain(|event| event.kind == GroupEventKind::NameChanged);
-    let names = events.iter().map(|event| [&event.previous_name, &event.name]);
+    let names = events
+        .iter()
+        .map(|event| [&event.previous_name, &event.name]);
     let names = Vec::from_iter(names.map(|names| names.map(|name| name.as_deref().unwrap())));
     assert_eq!(names, [["李小梅", "王 大 山."]]);
 }
@@ -95,7 +97,10 @@ fn card_of_another_community_attests_nothing() {
     let card = fixture.call(other_office, |app| {
         app.create_community("五羊合作社")?;
         app.issue_cards(&[create_row(HEAD_NAME, VILLAGE_NAME)])?;
-        Ok((app.list_cards(&Default::default(), &Default::default())?.cards).remove(0))
+        Ok((app
+            .list_cards(&Default::default(), &Default::default())?
+            .cards)
+            .remove(0))
     });
     let forger = fixture.scan_card(&card);
     fixture.network.connect(forger, RELAY);

@@ -172,7 +172,10 @@ fn withdrawal_excludes_only_from_opted_in_groups_and_a_new_card_readmits() {
     fixture.wait_for_group_state(member, GroupState::Excluded);
     fixture.wait_for_enrolment(member, EnrolmentState::Withdrawn);
     let result = (fixture.network).call(member, |app| app.enrol(card.code.as_ref().unwrap()));
-    assert!(matches!(result, Err(Error::Refused(Reason::CardWithdrawn, _))));
+    assert!(matches!(
+        result,
+        Err(Error::Refused(Reason::CardWithdrawn, _))
+    ));
     let finder = fixture.scan_card(&card);
     fixture.assert_not_admitted(finder);
     let other_group = fixture.call(member, |app| app.get_group(other_group_id));
@@ -194,7 +197,11 @@ fn card_does_not_undo_an_exclusion_by_hand_or_a_departure() {
     fixture.wait_for_group_state(excluded, GroupState::Excluded);
     let new_card = fixture.issue_card("丙");
     for node in [excluded, departed] {
-        let card = if node == excluded { &new_card } else { &cards[1] };
+        let card = if node == excluded {
+            &new_card
+        } else {
+            &cards[1]
+        };
         fixture.call(node, |app| app.enrol(card.code.as_ref().unwrap()));
         fixture.assert_not_admitted(node);
     }

@@ -46,7 +46,10 @@ fn only_the_office_writes_records_and_a_user_has_one_community() {
     });
     for node in [HEAD, OFFICE] {
         let result = (fixture.network).call(node, |app| app.enrol(poster.code.as_ref().unwrap()));
-        assert!(matches!(result, Err(Error::Refused(Reason::OtherCommunity, _))));
+        assert!(matches!(
+            result,
+            Err(Error::Refused(Reason::OtherCommunity, _))
+        ));
     }
 }
 

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use shardfeed_core::group::{
-    AdminAction, GroupLink, JoinRefusal, JoinRequest, Membership, OpenedRequest, OperationBody, Role, Standing,
+    AdminAction, GroupLink, JoinRefusal, JoinRequest, Membership, OpenedRequest, OperationBody,
+    Role, Standing,
 };
 use shardfeed_core::{GroupId, UserId};
 

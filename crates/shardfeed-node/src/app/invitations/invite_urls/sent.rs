@@ -158,10 +158,7 @@ impl SentRequests {
 
 impl App {
     /// Asks through `link` for an invitation, which this device then accepts by itself.
-    pub(in crate::app) fn request_invitation(
-        &mut self,
-        link: GroupLink,
-    ) -> Result<GroupId> {
+    pub(in crate::app) fn request_invitation(&mut self, link: GroupLink) -> Result<GroupId> {
         let GroupLink {
             group_id, issuer, ..
         } = link;
@@ -261,7 +258,8 @@ impl App {
                     .saturating_add(record.has_ended().into())
             });
             let attachment = self.encode_card_request(group_id)?;
-            let envelope = request.seal(&proof, admission, &attachment, &issuer, keys, &mut self.rng);
+            let envelope =
+                request.seal(&proof, admission, &attachment, &issuer, keys, &mut self.rng);
             self.send_inbox_message(issuer, envelope.clone())?;
             self.restart_repetition_timer();
             let sent = SentRequest {
