@@ -70,8 +70,8 @@ time and expiry and never hides it; no rule of validity uses the clock.
 
 | Event | Result |
 |---|---|
-| A log of records forks | It is flagged. From the fork on only removals and withdrawals count, so a fork grants nothing. Replicas on different branches can differ in those, so the office repeats them from another device. |
-| An office device is revoked | Its records count up to the revocation's cut-off. A batch after it is unknown: its cards admit nobody, and nobody is excluded for it. |
+| A log of records forks | It is flagged. On its branches only removals and withdrawals count, so a fork grants nothing and restores nobody. The office goes on in a new log, and must repeat what it granted there. |
+| An office device is revoked | Its records count up to the revocation's cut-off. Posts beyond it stay visible where they arrived first; the first version read records like that, and a test showed a thief's appointment surviving. A batch after it is unknown: its cards admit nobody, and nobody is excluded for it. |
 | That device was stolen | The thief has the secrets of earlier batches and can use their cards, or sign other names for their serials. A used card then shows as contested; unused ones must be withdrawn. The village keys show group names only. *Planned:* one record that closes a batch to the holders known so far. |
 | The office recovers from its phrase | Batch secrets come back with the settings, so cards work and new reports open. The register comes back only from a backup. A card can still be withdrawn by its printed number. |
 | An officer is removed | The mark goes at once. *Planned:* the record names the heads of its channel logs; later entries are stored without effect, and earlier notices stay. |

@@ -11,7 +11,7 @@ use shardfeed_core::community::{
     format_village_purpose,
 };
 use shardfeed_core::{GroupId, Hash, Topic, UserId};
-use shardfeed_store::Store;
+use shardfeed_store::{LogKind, LogRow, Store};
 
 use crate::Result;
 use crate::app::feed::Plaintext;
@@ -46,8 +46,8 @@ impl StateCache {
     }
 }
 
-/// Reads the entries of `purpose` that precede their log's cut-off, and whether a log has forked. From a
-/// fork on, only those count that `is_restriction`. An unknown format is skipped.
+/// Reads the entries of `purpose` that precede their log's cut-off, and whether a log has forked. On the
+/// branches of a fork, only those count that `is_restriction`. An unknown format is skipped.
 fn read_records<T: DeserializeOwned>(
     store: &Store,
     author: UserId,
@@ -55,20 +55,34 @@ fn read_records<T: DeserializeOwned>(
     is_restriction: impl Fn(&T) -> bool,
 ) -> Result<(Vec<T>, bool)> {
     let (mut records, mut is_forked) = (Vec::new(), false);
-    for log in store.list_author_logs(&Topic::User(author), &author)? {
+    for log in store.list_logs_of_kind(&Topic::User(author), LogKind::Public)? {
         if log.scope.as_purpose() != Some(purpose) {
             continue;
         }
-        is_forked |= log.fork_sequence.is_some();
-        for entry in store.read_entries(log.key, 1..=log.get_visible_length())? {
-            let precedes_fork = log.fork_sequence.is_none_or(|fork| entry.sequence < fork);
-            let record = Plaintext::parse_public(&entry.payload)
-                .filter(|_| !entry.is_erased)
-                .and_then(|plaintext| serde_json::from_slice(&plaintext.content).ok());
-            records.extend(record.filter(|record| precedes_fork || is_restriction(record)));
+        // A late entry stays visible where it arrived before the revocation, but has no authority.
+        let last_sequence = store.get_valid_length(&log)?.unwrap_or(u64::MAX);
+        let prefix_length = log.get_visible_length().min(last_sequence);
+        records.extend(parse_entries(store, &log, prefix_length)?);
+        if log.fork_sequence.is_some() {
+            is_forked = true;
+            for branch in store.list_branches(&log)? {
+                let branch_records = parse_entries(store, &branch, last_sequence)?;
+                records.extend(branch_records.filter(&is_restriction));
+            }
         }
     }
     Ok((records, is_forked))
+}
+
+fn parse_entries<T: DeserializeOwned>(
+    store: &Store,
+    log: &LogRow,
+    last_sequence: u64,
+) -> Result<impl Iterator<Item = T>> {
+    let entries = store.read_entries(log.key, 1..=last_sequence.min(log.head.sequence))?;
+    let entries = entries.into_iter().filter(|entry| !entry.is_erased);
+    let plaintexts = entries.filter_map(|entry| Plaintext::parse_public(&entry.payload));
+    Ok(plaintexts.filter_map(|plaintext| serde_json::from_slice(&plaintext.content).ok()))
 }
 
 /// The content of an entry in a village's log. The greatest one with a `tag` wins.

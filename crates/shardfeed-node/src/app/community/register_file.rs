@@ -36,8 +36,9 @@ const NUMBER_HEADERS: &[&str] = &[
     "number",
     "membernumber",
     "memberid",
-    "id",
 ];
+/// A row that starts with one of these sums up the others.
+const TOTAL_LABELS: &[&str] = &["合计", "总计", "小计", "total"];
 /// The header may follow a title.
 const MAX_TITLE_ROWS: usize = 20;
 
@@ -126,7 +127,10 @@ pub fn parse_register(bytes: &[u8]) -> Result<Vec<RegisterRow>> {
         let mut rows = Vec::new();
         for record in records {
             let record = record.map_err(|error| refuse(error.to_string()))?;
-            if record.iter().all(str::is_empty) || Columns::find(&record).is_some() {
+            let first_cell = record.iter().find(|cell| !cell.is_empty());
+            let is_total =
+                |cell| TOTAL_LABELS.contains(&normalize_name(cell).trim_end_matches(':'));
+            if first_cell.is_none_or(is_total) || Columns::find(&record).is_some() {
                 continue;
             }
             rows.push(columns.parse_row(&record).map_err(|error| {
@@ -152,7 +156,7 @@ pub fn parse_register(bytes: &[u8]) -> Result<Vec<RegisterRow>> {
 mod tests {
     use super::*;
 
-    const REGISTER: &str = "社员名册,,,\r\n编号,姓 名,电话,所在村\r\n007,王小明,1,青山村\r\n,,,\r\n,\"Li, Na\",,河口村\r\n";
+    const REGISTER: &str = "社员名册,,,\r\n编号,姓 名,电话,所在村\r\n007,王小明,1,青山村\r\n,,,\r\n,\"Li, Na\",,河口村\r\n,合计：,,2\r\n";
 
     #[test]
     fn every_encoding_of_excel_gives_the_same_rows() {

@@ -100,3 +100,38 @@ fn records_of_a_revoked_office_device_count_only_up_to_its_cut_off() {
     fixture.wait_for_enrolment(late, EnrolmentState::WaitingForCommunity);
     fixture.add_member(&valid_poster);
 }
+
+#[test]
+fn fork_is_flagged_and_keeps_a_withdrawal_but_no_appointment() {
+    let mut fixture = Fixture::new(5);
+    let card = fixture.issue_card("甲");
+    let member = fixture.add_member(&card);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    let snapshot = fixture.call(OFFICE, |app| Ok(app.get_store().copy_to_memory()?));
+    let head_id = fixture.get_user_id(HEAD);
+    let officer = NewOfficer {
+        name: HEAD_NAME.into(),
+        title: "村主任".into(),
+        village_id: None,
+    };
+    fixture.call(OFFICE, |app| {
+        app.set_officer(head_id, Some(officer))?;
+        app.withdraw_card(card.card_id)
+    });
+    fixture.wait_for_enrolment(member, EnrolmentState::Withdrawn);
+
+    fixture.network.stop_node(OFFICE);
+    fixture.network.start_node(OFFICE, snapshot).unwrap();
+    fixture.call(OFFICE, |app| app.add_village("河口村"));
+    fixture.wait_for_value(true, |fixture| {
+        fixture.call(member, App::get_community).unwrap().is_forked
+    });
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    let community = fixture.call(member, App::get_community).unwrap();
+    assert_eq!((community.officers.len(), community.villages.len()), (0, 1));
+    fixture.wait_for_enrolment(member, EnrolmentState::Withdrawn);
+
+    // The office goes on in a new log.
+    let new_card = fixture.issue_card("乙");
+    fixture.add_member(&new_card);
+}
