@@ -76,7 +76,10 @@ test("a chat shows a change of name, an imitation and the admin", async ({ clust
   );
   await office.callApi("PUT", "/v1/community", { name: "Wuyang Commons" });
   const { village_id } = await office.callApi("POST", "/v1/community/villages", { name: "Hekou" });
-  const poster = await office.callApi("POST", "/v1/community/posters", { village_id, use_limit: 5 });
+  const poster = await office.callApi("POST", "/v1/community/posters", {
+    village_id,
+    use_limit: 5,
+  });
   const groupId = await office.createGroup("Hekou", member);
 
   const phone = await cluster.openApp(member);

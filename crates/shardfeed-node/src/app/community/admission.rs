@@ -2,7 +2,7 @@
 //!
 //! Both use the roster operations that an admin would use by hand.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 use std::time::Duration;
 
 use rand::RngExt;
@@ -366,12 +366,13 @@ impl App {
                 CredentialStatus::UnknownBatch => continue,
                 _ => {}
             }
-            if !users_by_card.contains_key(&card_key) {
-                let rows = self.store.list_prefixed_rows(ADMITTED_HOLDERS, &card_key)?;
-                let user_ids = Vec::from_iter(rows.into_iter().map(|((_, id), ())| id));
-                users_by_card.insert(card_key, user_ids);
-            }
-            let user_ids = users_by_card.entry(card_key).or_default();
+            let user_ids = match users_by_card.entry(card_key) {
+                Entry::Occupied(entry) => entry.into_mut(),
+                Entry::Vacant(entry) => {
+                    let rows = self.store.list_prefixed_rows(ADMITTED_HOLDERS, &card_key)?;
+                    entry.insert(Vec::from_iter(rows.into_iter().map(|((_, id), ())| id)))
+                }
+            };
             if user_ids.contains(&user_id) {
                 admitted_ids.push(user_id);
             } else if status == CredentialStatus::Confirmed
