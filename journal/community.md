@@ -97,3 +97,25 @@ None of these was built.
 | Publishing every use | The log would grow with the membership and show when each card was used |
 | Blind credentials | They hide the user from a relay that learns it anyway, and make withdrawal expensive |
 | An official channel as a group | It has a roster, which is a member list, and at most 10,000 members |
+
+## Results
+
+Measured with the optimized development build, on a 32-core machine whose load average was above 200.
+
+| What | Result |
+|---|---|
+| Importing 60,000 rows in GBK, in 300 villages of uneven size | 1.0 s; 0.4 s when every row has a card |
+| `card print` for all of them | 125 s, for 300 pages and 418 MB. Each QR code has 65 × 65 modules with a relay's full address. |
+| 500 members who scan evenly within a minute, on the simulated network with one relay and one admin online | The slowest is a member 2.5 s after its scan. Simulated time omits the CPU, and the links are not limited. |
+| The credential | 238 bytes; with a first device's authority proof, under 1,000 |
+
+The test with 500 members takes 155 CPU-seconds, so it is ignored by default: `cargo test --workspace --test node five_hundred_members_who_scan -- --ignored --nocapture`.
+
+Of 58 variants of a register, as people and spreadsheets save it, none was misread. A row of totals was refused, and is now skipped.
+A row without a name is refused with its line and not skipped, because a member would otherwise silently get no card.
+
+## What went wrong
+
+- Records were first read from every row of the topic with their purpose. That included the branches of a fork, so both sides of a fork were granted.
+- A device recorded a relay as added one commit before the engine saved it. A crash in between would have left it without a relay.
+- Each repetition of a report was sealed anew, so a few members would have filled the inbox of an offline office. One day's repetitions are now one envelope.

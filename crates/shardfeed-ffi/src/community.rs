@@ -2,9 +2,9 @@
 
 use shardfeed_core::{GroupId, UserId, community::CardId};
 use shardfeed_node::app::community::{
-    Badge, CardList, CardPreview, CardQuery, CardState, CardUse, CardView, CommunityView,
-    EnrolmentState, EnrolmentView, IssuedCards, NewOfficer, OfficerView, RelayView, VillageGroup,
-    VillageUpdate, VillageView,
+    Badge, CardList, CardPreview, CardQuery, CardState, CardUse, CardView, CommunityRelay,
+    CommunityView, EnrolmentState, EnrolmentView, IssuedCards, NewOfficer, OfficerView,
+    VillageGroup, VillageUpdate, VillageView,
 };
 use shardfeed_node::app::{feed::PageRequest, groups::GroupState};
 
@@ -45,7 +45,7 @@ struct OfficerView {
 }
 
 #[uniffi::remote(Record)]
-struct RelayView {
+struct CommunityRelay {
     user_id: UserId,
     address: String,
 }
@@ -65,7 +65,7 @@ struct CommunityView {
     is_office: bool,
     is_forked: bool,
     officers: Vec<OfficerView>,
-    relays: Vec<RelayView>,
+    relays: Vec<CommunityRelay>,
     villages: Vec<VillageView>,
     enrolment: Option<EnrolmentView>,
 }

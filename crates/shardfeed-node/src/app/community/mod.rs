@@ -27,7 +27,7 @@ pub(super) use self::enrolment::Enrolment;
 pub use self::office::{NewOfficer, VillageUpdate};
 pub use self::register_file::{RegisterRow, parse_register};
 pub use self::views::{
-    CardPreview, CommunityView, EnrolmentState, EnrolmentView, OfficerView, RelayView,
+    CardPreview, CommunityRelay, CommunityView, EnrolmentState, EnrolmentView, OfficerView,
     VillageGroup, VillageView,
 };
 use super::Action;

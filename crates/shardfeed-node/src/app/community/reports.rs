@@ -3,13 +3,14 @@
 //! A member repeats its report until the office confirms it. An admin also reports the users of a card
 //! that it sees used too often, because a modified client would not report itself.
 
+use rand::{RngExt, SeedableRng};
 use serde::{Deserialize, Serialize};
 use shardfeed_core::codec::{decode_value, encode_value};
 use shardfeed_core::community::{
     CommunityState, CredentialStatus, MAX_CARD_USES, MemberAttestation, Record,
 };
 use shardfeed_core::crypto::{EncryptionKey, compute_hash};
-use shardfeed_core::{Hash, UserId};
+use shardfeed_core::{Hash, SeededRng, UserId};
 
 use super::register::{self, RegisteredCard};
 use crate::app::Action;
@@ -19,6 +20,7 @@ use crate::{App, Event, Result};
 const REPORT_TAG: u8 = 0x90;
 /// The hash of the report's nonce follows.
 const RECEIPT_TAG: u8 = 0x91;
+const DAY_MS: u64 = 86_400_000;
 /// The office records at most this many users of one card beyond its limit.
 const MAX_EXCESS_USES: usize = MAX_CARD_USES as usize / 2;
 
@@ -38,7 +40,8 @@ pub(super) fn encode_receipt(nonce: &Hash) -> Vec<u8> {
 }
 
 impl App {
-    /// Seals `report` to the batch of its card. Each call makes a new envelope, which the office answers.
+    /// Seals `report` to the batch of its card. The repetitions of one day are one envelope, so they do not
+    /// fill the inbox. The next day's is new, and gets a new receipt.
     pub(super) fn send_use_report(
         &mut self,
         state: &CommunityState,
@@ -46,9 +49,13 @@ impl App {
     ) -> Result<()> {
         let (community_id, terms) = (state.community_id, report.attestation.credential.terms);
         let batch_id = terms.card_id.batch_id;
+        let nonce = report.nonce.unwrap_or_else(|| Hash(self.rng.random()));
+        let day = (self.wall_clock_ms / DAY_MS).to_be_bytes();
+        let seed = compute_hash("shardfeed v1 card report seed", &[&nonce.0, &day]);
+        let rng = &mut SeededRng::from_seed(seed.0);
         let sealed = state.batches.get(&batch_id).and_then(|batch| {
             let key = EncryptionKey(batch.report_key.0);
-            (key.seal(&community_id.0, &encode_value(report), &mut self.rng)).ok()
+            (key.seal(&community_id.0, &encode_value(report), rng)).ok()
         });
         let Some(sealed) = sealed else {
             return Ok(());

@@ -83,7 +83,7 @@ pub struct OfficerView {
 
 /// A relay of the community.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, ToSchema)]
-pub struct RelayView {
+pub struct CommunityRelay {
     /// The relay's identity.
     #[schema(value_type = String)]
     pub user_id: UserId,
@@ -121,7 +121,7 @@ pub struct CommunityView {
     /// The officers.
     pub officers: Vec<OfficerView>,
     /// The relays.
-    pub relays: Vec<RelayView>,
+    pub relays: Vec<CommunityRelay>,
     /// The villages, by name.
     pub villages: Vec<VillageView>,
     /// This user's enrolment, or null for the office.
@@ -182,7 +182,7 @@ impl App {
                 title: officer.title.clone(),
                 village_id: officer.village_id,
             });
-        let relays = state.relays.iter().map(|(&user_id, relay)| RelayView {
+        let relays = state.relays.iter().map(|(&user_id, relay)| CommunityRelay {
             user_id,
             address: relay.address.clone(),
         });

@@ -250,6 +250,73 @@ fn members_join_a_group_that_is_listed_later() {
     assert_eq!(follows.follows, []);
 }
 
+#[test]
+fn second_use_behind_a_partition_is_excluded_once_the_office_knows() {
+    let mut fixture = Fixture::new(14);
+    let [deputy_card, card] = ["副", "甲"].map(|name| fixture.issue_card(name));
+    let deputy = fixture.add_member(&deputy_card);
+    let (deputy_id, group_id) = (fixture.get_user_id(deputy), fixture.group_id);
+    fixture.call(HEAD, |app| app.appoint_admin(group_id, deputy_id));
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    let set_cut_off = |fixture: &mut Fixture, node, is_blocked| {
+        fixture.network.set_blocked(node, RELAY, is_blocked);
+        fixture.network.set_blocked(RELAY, node, is_blocked);
+    };
+    set_cut_off(&mut fixture, deputy, true);
+    let first = fixture.add_member(&card);
+
+    // It reaches only the deputy's phone, which has the community's logs.
+    let second = fixture.network.add_device();
+    set_cut_off(&mut fixture, second, true);
+    fixture.network.connect(second, deputy);
+    fixture.call(second, |app| app.enrol(card.code.as_ref().unwrap()));
+    fixture.wait_for_group_state(second, GroupState::Member);
+
+    for node in [deputy, second] {
+        set_cut_off(&mut fixture, node, false);
+    }
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.wait_for_enrolment(second, EnrolmentState::WaitingForApproval);
+    fixture.wait_for_group_state(second, GroupState::Excluded);
+    assert_eq!(fixture.get_group_state(first), Some(GroupState::Member));
+    let second_id = fixture.get_user_id(second);
+    fixture.call(OFFICE, |app| app.approve_card_use(card.card_id, second_id));
+    fixture.wait_for_group_state(second, GroupState::Member);
+}
+
+#[test]
+fn no_request_is_dropped_when_more_than_an_inbox_holds_wait_for_the_admin() {
+    const GROUP_COUNT: usize = 20;
+    let mut fixture = Fixture::new(15);
+    for _ in 1..GROUP_COUNT {
+        let group_id = fixture.create_group();
+        fixture.open_group(group_id);
+    }
+    let member_count = shardfeed_store::MAX_INBOX_ENVELOPES / GROUP_COUNT + 2;
+    let cards = fixture.issue_cards(&vec![create_row("甲", VILLAGE_NAME); member_count]);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    let stores = [HEAD, OFFICE].map(|node| (node, fixture.network.stop_node(node)));
+    let members = Vec::from_iter(cards.iter().map(|card| fixture.scan_card(card)));
+    fixture.network.run_for(10 * DELIVERY_TIMEOUT);
+    let office_id = Card::parse_code(cards[0].code.as_ref().unwrap())
+        .unwrap()
+        .terms
+        .community_id;
+    let envelopes = fixture.network.get_store(RELAY).list_envelopes(&office_id);
+    // Each user, the head included, has sent one report and one follow.
+    assert_eq!(envelopes.unwrap().len(), 2 * (member_count + 1));
+
+    for (node, store) in stores {
+        fixture.network.start_node(node, store).unwrap();
+    }
+    fixture.network.run_for(30 * DELIVERY_TIMEOUT);
+    for member in members {
+        let groups = fixture.call(member, |app| app.list_groups());
+        let states = Vec::from_iter(groups.iter().map(|group| group.state));
+        assert_eq!(states, [GroupState::Member; GROUP_COUNT]);
+    }
+}
+
 /// Lets `member_count` devices scan evenly within a minute, and returns the longest time to the group.
 fn measure_enrolment(member_count: u32) -> Duration {
     let mut fixture = Fixture::new(13);

@@ -1,6 +1,7 @@
 use shardfeed_node::app::community::{CardQuery, EnrolmentState, NewOfficer};
 use shardfeed_node::app::feed::PageRequest;
 use shardfeed_node::app::groups::GroupState;
+use shardfeed_node::app::{AppConfig, identity::IdentitySource};
 use shardfeed_node::{App, Error, Reason};
 
 use super::fixture::*;
@@ -134,4 +135,30 @@ fn fork_is_flagged_and_keeps_a_withdrawal_but_no_appointment() {
     // The office goes on in a new log.
     let new_card = fixture.issue_card("乙");
     fixture.add_member(&new_card);
+}
+
+#[test]
+fn recovered_office_registers_old_cards_and_a_recovered_member_stays_one() {
+    let mut fixture = Fixture::new(6);
+    let card = fixture.issue_card("甲");
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    let recover = |fixture: &mut Fixture, node| {
+        let phrase = fixture.call(node, |app| app.get_recovery_phrase());
+        fixture.network.stop_node(node);
+        let node = fixture.network.add_node(AppConfig {
+            identity: IdentitySource::Recover(phrase),
+            ..AppConfig::default()
+        });
+        fixture.network.connect(node, RELAY);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        node
+    };
+    let office = recover(&mut fixture, OFFICE);
+    let lost_phone = fixture.add_member(&card);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    let member = recover(&mut fixture, lost_phone);
+    fixture.wait_for_enrolment(member, EnrolmentState::Enrolled);
+    let member_id = fixture.get_user_id(member);
+    fixture.call(office, |app| app.withdraw_member(member_id));
+    fixture.wait_for_enrolment(member, EnrolmentState::Withdrawn);
 }
