@@ -118,4 +118,5 @@ A row without a name is refused with its line and not skipped, because a member 
 
 - Records were first read from every row of the topic with their purpose. That included the branches of a fork, so both sides of a fork were granted.
 - A device recorded a relay as added one commit before the engine saved it. A crash in between would have left it without a relay.
+- A request waited for the root of the admin who had opted in, so a phone that reached only another admin never sent it. It now waits for 30 s.
 - Each repetition of a report was sealed anew, so a few members would have filled the inbox of an offline office. One day's repetitions are now one envelope.

@@ -283,6 +283,7 @@ impl App {
             return Ok(());
         }
         (self.store).put_row(REQUESTED_GROUPS, &link.group_id, &opt_in)?;
+        self.restart_repetition_timer();
         self.request_invitation(link).map(drop)
     }
 

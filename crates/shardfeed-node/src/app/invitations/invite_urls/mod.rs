@@ -43,7 +43,7 @@ impl App {
 
     /// Sends the unanswered requests to join and invitations again, which an inbox may have evicted.
     pub(crate) fn repeat_unanswered_envelopes(&mut self) -> Result<()> {
-        self.seal_join_requests()?;
+        self.seal_requests(true)?;
         for (issuer, envelope) in self.groups.sent_requests.list_unanswered_envelopes() {
             self.send_inbox_message(issuer, envelope)?;
         }

@@ -225,6 +225,12 @@ impl App {
 
     /// Sends the requests whose issuer's devices are now known.
     pub(in crate::app) fn seal_join_requests(&mut self) -> Result<()> {
+        self.seal_requests(false)
+    }
+
+    /// If `is_overdue`, a request by card no longer waits for the issuer's root. Another admin may be
+    /// the only one in reach, and opens it with the request key.
+    pub(super) fn seal_requests(&mut self, is_overdue: bool) -> Result<()> {
         for sent in Vec::from_iter(self.groups.sent_requests.iter_unsealed().cloned()) {
             let GroupLink {
                 group_id,
@@ -234,7 +240,9 @@ impl App {
                 ..
             } = sent.link;
             let devices = self.store.list_recipient_devices(&issuer)?;
-            if devices.is_empty() || !self.is_device_linked() {
+            let attachment = self.encode_card_request(group_id)?;
+            let needs_devices = !is_overdue || request_key.is_none() || attachment.is_empty();
+            if devices.is_empty() && needs_devices || !self.is_device_linked() {
                 continue;
             }
             let (nonce, name) = (
@@ -257,7 +265,6 @@ impl App {
                     .admission
                     .saturating_add(record.has_ended().into())
             });
-            let attachment = self.encode_card_request(group_id)?;
             let envelope =
                 request.seal(&proof, admission, &attachment, &issuer, keys, &mut self.rng);
             self.send_inbox_message(issuer, envelope.clone())?;
