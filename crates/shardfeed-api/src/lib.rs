@@ -16,6 +16,7 @@ mod follows;
 mod group_links;
 mod groups;
 mod json_limits;
+mod messages;
 mod metrics;
 mod mirrors;
 mod moderation;
@@ -94,6 +95,7 @@ struct BaseDocument;
 fn create_api() -> ApiRouter {
     OpenApiRouter::default()
         .merge(alerts::create_router())
+        .merge(messages::create_router())
         .merge(blobs::create_router())
         .merge(bundles::create_router())
         .merge(devices::create_router())

@@ -6,6 +6,7 @@ use shardfeed_node::app::feed::{
     ForkList, ListedUser, NewEntry, PageRequest, Profile, ProfileUpdate, PublishedEntry, Timeline,
     TimelineEntry, TimelineQuery, UnreadCount, UnreadList, UnverifiedHead, UnverifiedHeadList,
 };
+use shardfeed_node::app::messages::MessageDetails;
 
 use crate::{
     error::Result,
@@ -120,6 +121,7 @@ struct TimelineEntry {
     lacks_file: bool,
     forked: bool,
     logical_clock: u64,
+    details: MessageDetails,
 }
 
 #[uniffi::remote(Record)]

@@ -161,6 +161,7 @@ struct Chat {
     unread_count: u64,
     first_unread_entry_id: Option<Hash>,
     request_count: Count,
+    is_from_stranger: bool,
     settings: ChatSettings,
 }
 
@@ -177,6 +178,7 @@ enum GroupEventKind {
     RestrictionReverted,
     MessageHidden,
     Ended,
+    Recalled,
 }
 
 #[uniffi::remote(Record)]

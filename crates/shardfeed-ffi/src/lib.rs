@@ -9,6 +9,7 @@ mod error;
 mod events;
 mod feed;
 mod groups;
+mod messages;
 mod mirrors;
 mod node;
 mod output_file;

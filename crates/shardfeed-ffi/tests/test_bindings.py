@@ -107,6 +107,27 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
         changes = await member.list_alerts(cursor, TIMEOUT_SECONDS * 1000)
         self.assertEqual([alert.kind for alert in changes.alerts], [AlertKind.MENTION])
 
+    async def test_edit_reaction_vote_and_announcement(self) -> None:
+        node = await self.start_node()
+        group_id = await node.create_group(NewGroup(name="Tea growers"))
+        poll = json.dumps({"text": "When?", "poll": {"options": ["Mon", "Tue"]}})
+        poll_id = (await node.publish_entry(NewEntry(group_id=group_id, content=poll))).entry_id
+        await node.set_vote(poll_id, [1])
+        self.assertEqual((await node.list_responses(poll_id))[0].option_indexes, [1])
+        answer = json.dumps({"text": "At 8", "reply_to": poll_id})
+        entry_id = (await node.publish_entry(NewEntry(group_id=group_id, content=answer))).entry_id
+        await node.edit_message(entry_id, "At 9")
+        await node.set_reaction(entry_id, "👍")
+        await node.set_announcement(group_id, entry_id)
+        announcement = await node.get_announcement(group_id)
+        assert announcement is not None
+        details = announcement.message.details
+        assert details.quote is not None
+        self.assertEqual(
+            (details.edited_text, details.quote.text, details.reactions[0].emoji),
+            ("At 9", "When?", "👍"),
+        )
+
     async def test_a_cursor_repeats_its_event_and_reports_lost_events(self) -> None:
         node = await self.start_node()
         events = node.subscribe_events()

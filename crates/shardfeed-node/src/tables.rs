@@ -59,6 +59,8 @@ pub(crate) const TABLE_LISTS: &[&[TableInfo]] = &[
     crate::app::membership::restart::TABLES,
     crate::app::membership::root_watches::TABLES,
     crate::app::membership::succession::TABLES,
+    crate::app::messages::edits::TABLES,
+    crate::app::messages::record_index::TABLES,
     crate::app::migrations::blocks::TABLES,
     crate::app::migrations::membership::TABLES,
     crate::app::migrations::upgrade::TABLES,

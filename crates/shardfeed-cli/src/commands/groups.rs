@@ -41,6 +41,8 @@ pub(super) enum Command {
     Pin(ChatFlag),
     /// Move a chat to the archive on all of your devices
     Archive(ChatFlag),
+    /// Decline all invitations from strangers, and block the inviters
+    BlockStrangers,
     /// List a group's joins, departures and other changes, newest first
     Events {
         group_id: GroupId,
@@ -297,6 +299,11 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
         Command::Mute(flag) => flag.update_setting(context, "is_muted"),
         Command::Pin(flag) => flag.update_setting(context, "is_pinned"),
         Command::Archive(flag) => flag.update_setting(context, "is_archived"),
+        Command::BlockStrangers => {
+            let path = "/v1/invitations/block-strangers";
+            let response = context.create_client()?.post(path, &json!({}))?;
+            context.print_response(&response, &format_fields(&response))
+        }
         Command::Events { group_id, page } => {
             let path = format!("/v1/groups/{group_id}/events");
             context.print_table(

@@ -11,6 +11,7 @@ mod entries;
 mod export;
 mod follows;
 mod groups;
+mod messages;
 mod mirrors;
 mod node;
 mod output;
@@ -60,6 +61,9 @@ enum Command {
     Follows(follows::Command),
     #[command(flatten)]
     Social(social::Command),
+    /// Quote, edit, forward, react to and pin messages, and run polls and sign-up lists
+    #[command(subcommand)]
+    Message(messages::Command),
     /// List unread messages, mentions and invitations, or show them as desktop notifications
     Alerts(alerts::Arguments),
     /// Link, name and remove the user's devices
@@ -138,6 +142,7 @@ fn run_command(arguments: Arguments) -> Result<()> {
         Command::Timeline(command) => timeline::run_command(&context, command),
         Command::Follows(command) => follows::run_command(&context, command),
         Command::Social(command) => social::run_command(&context, command),
+        Command::Message(command) => messages::run_command(&context, command),
         Command::Alerts(arguments) => alerts::run_command(&context, arguments),
         Command::Device(command) => devices::run_command(&context, command),
         Command::RecoveryPhrase(arguments) => devices::run_phrase_command(&context, &arguments),

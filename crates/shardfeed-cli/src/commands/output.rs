@@ -143,11 +143,43 @@ fn format_entry(entry: &Value) -> String {
     if entry["is_excerpt"] == true {
         lines[0] += "  excerpt";
     }
-    match parse_text(&entry["content"]) {
+    if entry["edited_text"].is_string() {
+        lines[0] += "  edited";
+    }
+    if let Some(state) = entry["quote"]["state"].as_str() {
+        let text = entry["quote"]["text"].as_str();
+        lines.push(format!(
+            "> {}",
+            text.map_or_else(|| format!("({state})"), escape_text)
+        ));
+    }
+    let edited_text = entry["edited_text"].as_str().map(String::from);
+    match edited_text.or_else(|| parse_text(&entry["content"])) {
         Some(text) => lines.extend(text.lines().map(escape_text)),
         None => lines.push(format_cell(&entry["content"])),
     }
+    lines.extend(format_responses(entry));
     lines.join("\n    ")
+}
+
+/// Returns a line for each option of a poll, for a sign-up list and for each emoji.
+fn format_responses(entry: &Value) -> Vec<String> {
+    let mut lines = Vec::new();
+    for (index, option) in (entry["poll"]["options"].as_array().into_iter().flatten()).enumerate() {
+        let text = format_cell(&option["text"]);
+        lines.push(format!("[{index}] {text}: {}", option["vote_count"]));
+    }
+    lines.extend(
+        (entry["sign_up"]["row_count"].as_u64()).map(|count| format!("signed up: {count}")),
+    );
+    for reaction in entry["reactions"].as_array().into_iter().flatten() {
+        lines.push(format!(
+            "{} {}",
+            format_cell(&reaction["emoji"]),
+            reaction["user_count"]
+        ));
+    }
+    lines
 }
 
 fn format_timestamp(milliseconds: &Value) -> String {

@@ -16,6 +16,7 @@ mod full_disk;
 mod groups;
 #[cfg(target_os = "linux")]
 mod limits;
+mod messages;
 mod openapi;
 mod rebuilds;
 mod refused_members;

@@ -163,7 +163,13 @@ impl ReadableExport {
                 let html: String = page
                     .entries
                     .iter()
-                    .map(|item| self.format_entry(&item.entry, item.author_name.as_deref()))
+                    .map(|item| {
+                        self.format_entry(
+                            &item.entry,
+                            item.author_name.as_deref(),
+                            item.details.edited_text.as_deref(),
+                        )
+                    })
                     .collect();
                 if page.next.is_some() {
                     self.parts.push_front(Part::Entries(query, page.next));
@@ -238,7 +244,7 @@ impl ReadableExport {
                 if !std::mem::replace(&mut is_page_open, true) {
                     self.start_page("other files")?;
                 }
-                let html = self.format_entry(entry, None);
+                let html = self.format_entry(entry, None, None);
                 self.write_bytes(None, html.as_bytes())?;
             }
         }
@@ -252,7 +258,12 @@ impl ReadableExport {
     }
 
     /// Formats `entry`, and schedules its files if this user wrote it or this device has them.
-    fn format_entry(&mut self, entry: &Entry, author_name: Option<&str>) -> String {
+    fn format_entry(
+        &mut self,
+        entry: &Entry,
+        author_name: Option<&str>,
+        edited_text: Option<&str>,
+    ) -> String {
         let content = Content::from_entry(entry);
         let time = i64::try_from(entry.timestamp)
             .ok()
@@ -268,7 +279,7 @@ impl ReadableExport {
             html_escape::encode_text(author_name.unwrap_or_default()),
             entry.author.to_string(),
             time.unwrap_or_default(),
-            html_escape::encode_text(content.get_text().unwrap_or_default()),
+            html_escape::encode_text(edited_text.or(content.get_text()).unwrap_or_default()),
         );
         for attachment in content.iter_attachments() {
             let name = clean_file_name(attachment.get_name().unwrap_or("file"));

@@ -11,6 +11,7 @@ mod export;
 mod feed;
 mod groups;
 pub(crate) mod media;
+mod messages;
 mod mirrors;
 mod social;
 mod speech;

@@ -124,8 +124,10 @@ impl App {
                     entry_id: item.entry.hash,
                     raised_sequence: None,
                 };
+                let is_mention =
+                    content.has_mention(user_id) || self.is_everyone_mentioned(item, &content)?;
                 (table.get_alert_mut(self.get_chat_id(group_id), group_id))
-                    .add_message(reference, content.has_mention(user_id));
+                    .add_message(reference, is_mention);
             }
         }
         table.head.position = page.next.map_or(table.head.position, |next| next.position);

@@ -2,8 +2,9 @@
 
 use serde::Serialize;
 use shardfeed_core::{GroupId, Hash};
+use shardfeed_store::{EntryRange, Order};
 
-use crate::app::feed::{PageRequest, TimelineEntry, TimelineQuery};
+use crate::app::feed::{Content, EntryQuery, TimelineEntry};
 use crate::app::membership::{GroupState, GroupView, MemberRole};
 use crate::app::settings::ChatSettings;
 use crate::{App, Reason, Result};
@@ -13,13 +14,16 @@ shardfeed_store::define_tables! {
     const CHAT_ARRIVALS: Table<GroupId, u64> = ("volatile/chat arrivals", Salvaged, User);
 }
 
+/// The search for a chat's last message examines this many entries, which may be of unknown types.
+const PREVIEW_CANDIDATE_COUNT_MAX: usize = 1_000;
+
 /// A group with what a list of conversations shows of it.
 #[derive(Debug, Clone, Serialize, utoipa::ToSchema)]
 pub struct Chat {
     /// The group.
     #[serde(flatten)]
     pub group: GroupView,
-    /// The newest message.
+    /// The newest message that has a text or a file.
     pub last_message: Option<TimelineEntry>,
     /// The time of that message, but not after this device first listed it. Without a message, the
     /// time at which this device learned of the group. It is not before the arrival of an unread message.
@@ -31,6 +35,8 @@ pub struct Chat {
     pub first_unread_entry_id: Option<Hash>,
     /// The number of requests to join that this user can answer.
     pub request_count: usize,
+    /// Whether this is an invitation from a user whom this user does not follow, and has met in no chat.
+    pub is_from_stranger: bool,
     /// Whether the user has muted, pinned or archived it.
     #[serde(flatten)]
     pub settings: ChatSettings,
@@ -65,25 +71,11 @@ impl App {
 
     fn describe_chat(&mut self, group: GroupView) -> Result<Chat> {
         let group_id = group.group_id;
-        let query = TimelineQuery {
-            group_id: Some(group_id),
-            include_excerpts: true,
-            ..TimelineQuery::default()
-        };
         let last_message = match group.role {
             Some(MemberRole::Mirror) => None,
             // A query covers the whole conversation, of which the user may keep another part.
             _ if group.is_deleted => None,
-            _ => self
-                .list_timeline(
-                    &query,
-                    &PageRequest {
-                        limit: Some(1),
-                        after: None,
-                    },
-                )?
-                .entries
-                .pop(),
+            _ => self.find_last_message(group_id)?,
         };
         let (unread_count, first_unread_entry_id) = match group.is_deleted {
             true => (0, None),
@@ -104,12 +96,31 @@ impl App {
         Ok(Chat {
             last_activity_ms,
             request_count: self.count_join_requests(group_id)?,
+            is_from_stranger: self.find_inviting_stranger(&group)?.is_some(),
             settings: self.load_chat_settings(group_id)?,
             unread_count,
             first_unread_entry_id,
             last_message,
             group,
         })
+    }
+
+    fn find_last_message(&mut self, group_id: GroupId) -> Result<Option<TimelineEntry>> {
+        let filter = self.create_entry_filter(&EntryQuery {
+            group_id: Some(group_id),
+            include_excerpts: true,
+            ..EntryQuery::default()
+        });
+        for limit in [1, 32, PREVIEW_CANDIDATE_COUNT_MAX] {
+            let range = EntryRange::new(Order::NewestFirst, limit);
+            for item in self.store.list_entries(&filter, range)?.items {
+                let entry = self.decode_entry(&item)?;
+                if entry.is_some_and(|entry| Content::from_entry(&entry).is_message()) {
+                    return self.describe_entry(&item).map(Some);
+                }
+            }
+        }
+        Ok(None)
     }
 
     /// Notes that another member's entry has arrived, unless it is part of the first sync.

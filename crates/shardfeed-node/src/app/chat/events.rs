@@ -39,6 +39,8 @@ pub enum GroupEventKind {
     /// The user left as the last member, and the group continues only because another device of that user
     /// had invited someone. Earlier messages may be missing.
     Ended,
+    /// The user recalled a message, whose clocks the event has.
+    Recalled,
 }
 
 /// One change of a group.
@@ -69,7 +71,7 @@ impl GroupEvent {
 
 impl App {
     /// Lists the joins, departures, exclusions, changes of role, renamings, reverted settings, an end that
-    /// the group outlived and this user's hidden messages, newest first. The changes of mirrors are omitted.
+    /// the group outlived, recalls and this user's hidden messages, newest first. The changes of mirrors are omitted.
     pub fn list_group_events(&mut self, group_id: GroupId) -> Result<Vec<GroupEvent>> {
         if self.groups.sent_requests.contains(group_id) {
             return Ok(Vec::new());
@@ -115,6 +117,7 @@ impl App {
         }
         events.retain(|event| event.kind != GroupEventKind::Renamed || event.name.is_some());
         events.extend(self.list_reverted_settings(group_id)?);
+        events.extend(self.list_recall_events(group_id)?);
         events.sort_by_key(GroupEvent::get_sort_key);
         Ok(events)
     }

@@ -9,6 +9,7 @@ mod file_keys;
 pub(crate) mod history_ends;
 pub(crate) mod late;
 pub(crate) mod names;
+mod strangers;
 mod visibility;
 
 pub use self::chats::Chat;

@@ -67,16 +67,17 @@ impl App {
         };
         self.store.set_message_cutoff(log, head)?;
         let mut limit = self.accept_late_entries(group_id, &history, &author, log)?;
+        let record_limit = self.update_record_limit(group_id, &history, (&author, log), limit)?;
         if self.is_author_hidden(log)? {
             limit = Some(0);
         } else if let (Some(limit), Visibility::Visible) = (limit, visibility) {
             // A restriction on posting limits the messages of a member, and not its name.
             let sequences = limit.max(checked_sequence) + 1..=log.head.sequence;
-            self.apply_entries(group_id, log, sequences)?;
+            self.apply_entries(group_id, log, sequences, record_limit)?;
         }
         let first_sequence = checked_sequence.min(log.get_visible_length()) + 1;
         let sequences = first_sequence..=limit.unwrap_or(u64::MAX).min(log.head.sequence);
-        let unreadable_sequence = self.apply_entries(group_id, log, sequences)?;
+        let unreadable_sequence = self.apply_entries(group_id, log, sequences, record_limit)?;
         if (unreadable_sequence.is_some() || log.visible_limit.is_some())
             && UnreadableLogs::load(&self.store, group_id)?.set_unreadable(
                 &mut self.store,
@@ -131,13 +132,14 @@ impl App {
             && (roster.get_moderation().get_posting_deadline(&membership)).is_some())
     }
 
-    /// Applies the names and settings in `sequences` of `log`, up to the first entry that no key
-    /// opens. Returns the sequence of that entry.
+    /// Applies the names and settings in `sequences` of `log`, and the records up to `record_limit`. It
+    /// stops at the first entry that no key opens, and returns the sequence of that entry.
     fn apply_entries(
         &mut self,
         group_id: GroupId,
         log: &LogRow,
         sequences: RangeInclusive<u64>,
+        record_limit: u64,
     ) -> Result<Option<u64>> {
         // A mirror shows nothing, and a limit would keep it from applying tombstones.
         if sequences.is_empty() || self.is_file_mirror(group_id) {
@@ -155,14 +157,17 @@ impl App {
                     return ControlFlow::Break(());
                 };
                 if header.kind == EntryKind::Annotation {
-                    annotations.push((header, content));
+                    annotations.push((entry.sequence, header, content));
                 } else if self.is_own_devices_group(group_id) {
                     shared_changes.push(content);
                 }
             }
             ControlFlow::Continue(())
         })?;
-        for (header, content) in annotations {
+        for (sequence, header, content) in annotations {
+            if sequence <= record_limit {
+                self.index_record(group_id, log, sequence, header, &content)?;
+            }
             let author = self.get_log_author(log)?.membership;
             self.apply_annotation(group_id, author, header, &content)?;
         }

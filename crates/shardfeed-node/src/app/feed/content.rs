@@ -10,7 +10,7 @@ use shardfeed_core::log::{MAX_PAYLOAD_BYTES, PayloadHeader};
 use shardfeed_core::{GroupId, UserId};
 use shardfeed_store::{ContentEntry, StoreError};
 
-pub(crate) use self::fields::Content;
+pub(crate) use self::fields::{Content, PollDefinition};
 use crate::{App, Error, Reason, Result};
 
 /// The largest `content` of an entry, as JSON text.

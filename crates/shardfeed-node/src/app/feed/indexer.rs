@@ -8,7 +8,7 @@ use shardfeed_store::{
 };
 
 use super::Content;
-use super::terms::extract_terms;
+use super::terms::{extract_terms, normalize_text};
 use super::unindexed::UnindexedEntries;
 use crate::app::{Action, Timer};
 use crate::{App, Event, Result};
@@ -71,7 +71,11 @@ impl App {
             let terms = match self.read_indexed_content(&item)? {
                 Some(content) => {
                     self.handle_indexed_reaction(&item, &content)?;
-                    extract_terms(&content)
+                    let mut terms = extract_terms(&content);
+                    for text in self.list_edit_texts(&item)? {
+                        terms.text.extend([&normalize_text(&text), "\n"]);
+                    }
+                    terms
                 }
                 None => EntryTerms {
                     text: String::new(),

@@ -42,7 +42,7 @@ pub use self::append::PublishedEntry;
 pub(super) use self::arrival_resets::{record_arrival_reset, record_previous_incarnation};
 pub use self::arrivals::Deletion;
 pub use self::branches::{BranchEntry, BranchEntryList};
-pub(crate) use self::content::Content;
+pub(crate) use self::content::{Content, PollDefinition};
 pub use self::content::{MAX_CONTENT_BYTES, MAX_CONTENT_DEPTH, Plaintext};
 pub use self::entries::{Entry, EntryList, EntryQuery};
 pub use self::follows::{Follow, FollowList, MAX_FOLLOW_COUNT, MAX_FOLLOW_PURPOSE_COUNT};
@@ -132,6 +132,9 @@ impl App {
             .collect::<BTreeSet<_>>()
         {
             self.emit_entries_event(topic);
+            if let Topic::Group(group_id) = topic {
+                self.erase_orphaned_edits(group_id)?;
+            }
         }
         self.schedule_indexing();
         if (changes.iter()).any(|change| change.topic == Topic::User(self.get_user_id())) {

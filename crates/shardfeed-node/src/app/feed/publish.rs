@@ -185,6 +185,9 @@ impl App {
     pub(crate) fn delete_shown_entry(&mut self, item: &ContentEntry) -> Result<()> {
         self.append_tombstone(item)?;
         self.withdraw_equal_likes(item)?;
+        if let Some(group_id) = item.log.get_group_id() {
+            self.erase_edits(group_id, item.entry.hash)?;
+        }
         if item.log.scope.as_purpose() == Some(PROFILE_PURPOSE) {
             self.announce_name_everywhere()?;
         }
@@ -224,7 +227,7 @@ impl App {
         Err(create_missing_error(entry_id))
     }
 
-    pub(super) fn append_tombstone(&mut self, item: &ContentEntry) -> Result<()> {
+    pub(in crate::app) fn append_tombstone(&mut self, item: &ContentEntry) -> Result<()> {
         let entry_id = item.entry.hash;
         if item.log.author != self.get_user_id() {
             return Err(Error::Forbidden(format!(

@@ -1,13 +1,14 @@
-//! Indexes entries again whose key arrived after them, or whose terms follow earlier rules.
+//! Indexes entries again whose key or edit arrived after them, or whose terms follow earlier rules.
 
 use shardfeed_store::{EntryFilter, LogCache, LogKey, Relation};
 
 use super::terms::{extract_terms, has_outdated_text};
+use crate::app::messages::edits::take_edited_ids;
 use crate::{App, Result};
 
 /// The number of entries that one slice examines.
 const EXAMINED_ENTRY_COUNT: usize = 512;
-/// The number of sealed entries that one slice indexes. Each may rewrite another chunk of the index.
+/// The number of sealed or edited entries that one slice indexes. Each may rewrite another chunk of the index.
 const SEALED_SLICE_ENTRY_COUNT: usize = 16;
 
 /// The log and sequence of the next sealed entry to examine, or `None` if no held key opens any.
@@ -27,7 +28,30 @@ impl App {
 
     /// Runs one slice, and returns whether the terms of all indexed entries are current.
     pub(super) fn reindex_entries(&mut self) -> Result<bool> {
-        Ok(self.reindex_sealed_entries()? && self.reindex_outdated_entries()?)
+        Ok(self.reindex_sealed_entries()?
+            && self.reindex_edited_entries()?
+            && self.reindex_outdated_entries()?)
+    }
+
+    /// An entry that is not indexed yet, or has not arrived, gets the terms of its edits with its own.
+    fn reindex_edited_entries(&mut self) -> Result<bool> {
+        let entry_ids = take_edited_ids(&mut self.store, SEALED_SLICE_ENTRY_COUNT)?;
+        let filter = EntryFilter {
+            include_excerpts: true,
+            include_hidden: true,
+            ..EntryFilter::default()
+        };
+        let indexed_position = self.store.get_last_position() - self.store.get_term_backlog();
+        for entry_id in &entry_ids {
+            let mut items = self.store.find_entry(entry_id, &filter, None)?.items;
+            items.retain(|item| {
+                item.cursor.position <= indexed_position && item.log.get_group_id().is_some()
+            });
+            if !items.is_empty() {
+                self.index_slice(items)?;
+            }
+        }
+        Ok(entry_ids.len() < SEALED_SLICE_ENTRY_COUNT)
     }
 
     fn reindex_sealed_entries(&mut self) -> Result<bool> {

@@ -20,7 +20,7 @@ impl App {
         &mut self,
         mut range: EntryRange,
         mut fetch_page: impl FnMut(&mut Store, EntryRange) -> Result<EntryPage, StoreError>,
-        is_match: impl Fn(&Entry) -> bool,
+        is_match: impl Fn(&mut Self, &ContentEntry, &Entry) -> Result<bool>,
     ) -> Result<DecodedPage> {
         let limit = range.limit;
         range.limit = (limit + 1).max(FETCH_ENTRY_COUNT_MIN);
@@ -33,7 +33,9 @@ impl App {
                 scanned_count += 1;
                 scanned_bytes += item.entry.payload.len();
                 let previous_cursor = range.after.replace(item.cursor);
-                if let Some(entry) = self.decode_entry(&item)?.filter(&is_match) {
+                if let Some(entry) = self.decode_entry(&item)?
+                    && is_match(self, &item, &entry)?
+                {
                     if items.len() == limit {
                         return Ok(Page {
                             items,

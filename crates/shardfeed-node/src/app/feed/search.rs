@@ -6,7 +6,7 @@ use super::paging::encode_cursor;
 use super::profile::omit_replaced_profiles;
 use super::reactions::Reactions;
 use super::terms::{extract_text, normalize_text};
-use super::{Content, Entry, EntryQuery, PageRequest, Timeline};
+use super::{Content, EntryQuery, PageRequest, Timeline};
 use crate::{App, Error, Result};
 
 /// The longest search text, in characters.
@@ -48,7 +48,11 @@ impl App {
                 let candidates = store.list_search_candidates(&words, &filter, range)?;
                 omit_replaced_profiles(store, candidates)
             },
-            |entry| contains_words(entry, &words),
+            |app, item, entry| {
+                let mut content = Content::from_entry(entry);
+                app.apply_edit(item, &mut content)?;
+                Ok(contains_words(&content, &words))
+            },
         )?;
         if matches.next.is_some() {
             self.postpone_indexing();
@@ -65,8 +69,8 @@ impl App {
     }
 }
 
-fn contains_words(entry: &Entry, words: &[String]) -> bool {
-    let text = extract_text(&Content::from_entry(entry));
+fn contains_words(content: &Content, words: &[String]) -> bool {
+    let text = extract_text(content);
     words.iter().all(|word| text.contains(word))
 }
 

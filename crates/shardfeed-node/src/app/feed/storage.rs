@@ -6,6 +6,7 @@ use shardfeed_store::{StoragePolicy, UserList};
 
 use super::PageRequest;
 use crate::app::Action;
+use crate::app::messages::record_index::RecordIndex;
 use crate::{App, Error, Event, Result};
 
 shardfeed_store::define_tables! {
@@ -259,8 +260,9 @@ impl App {
         topic: Topic,
         selection: Option<&Selection>,
     ) -> Result<()> {
-        if let Topic::Group(_) = topic {
+        if let Topic::Group(group_id) = topic {
             self.mark_own_logs_deleted(&topic)?;
+            RecordIndex(group_id).delete_all(&mut self.store)?;
         }
         Ok(self.store.remove_unselected(&topic, selection)?)
     }

@@ -13,6 +13,7 @@ use super::paging::encode_cursor;
 use super::reactions::Reactions;
 use super::scan::DecodedPage;
 use super::{Content, Entry, EntryOrder, EntryQuery, LIKES_PURPOSE, POSTS_PURPOSE, PageRequest};
+use crate::app::messages::MessageDetails;
 use crate::{App, Error, Result};
 
 /// Replies and likes of one entry are counted up to this number.
@@ -68,6 +69,9 @@ pub struct TimelineEntry {
     pub forked: bool,
     /// The time that orders the entry. In a group it is the same on every device.
     pub logical_clock: u64,
+    /// The edit, quote, reactions and votes of a group message.
+    #[serde(flatten)]
+    pub details: MessageDetails,
 }
 
 /// A page of a timeline.
@@ -107,7 +111,7 @@ impl App {
             None => self.scan_entries(
                 range,
                 |store, range| store.list_entries(&filter, range),
-                |entry| !is_home || Content::from_entry(entry).get_parent_id().is_none(),
+                |_, _, entry| Ok(!is_home || Content::from_entry(entry).get_parent_id().is_none()),
             )?,
         };
         let since_ms = page.next.map_or(0, |cursor| cursor.order_ms + 1);
@@ -257,7 +261,7 @@ impl App {
                 next: rest.first().and(page.last()).map(|(cursor, _)| *cursor),
             })
         };
-        let mut page = self.scan_entries(range, fetch_page, |_| true)?;
+        let mut page = self.scan_entries(range, fetch_page, |_, _, _| Ok(true))?;
         page.next = page.next.map(|cursor| EntryCursor {
             snapshot_position,
             ..cursor
@@ -314,6 +318,7 @@ impl App {
             is_receipt_withdrawn: !stored_elsewhere && (has_receipt || self.was_confirmed(item)?),
             lacks_file: self.lacks_unconfirmed_file(item)?,
             logical_clock: item.cursor.order_ms.min(shardfeed_core::log::MAX_CLOCK),
+            details: self.describe_message(item, &entry)?,
             forked: item.log.fork_sequence.is_some(),
             entry,
         })

@@ -39,6 +39,7 @@ mod links;
 mod lost_copies;
 mod lost_parties;
 mod membership;
+mod messages;
 mod mirror_load;
 mod mirror_quotas;
 mod mirror_refills;

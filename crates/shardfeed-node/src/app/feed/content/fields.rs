@@ -1,10 +1,13 @@
 //! The fields of an entry's content that the node reads. Add the accessor of a new field here.
 
+mod messages;
+
 use std::str::FromStr;
 
 use serde_json::{Map, Value};
 use shardfeed_core::{BlobId, Hash, UserId};
 
+pub(crate) use self::messages::PollDefinition;
 use super::check_limits;
 use crate::app::feed::Entry;
 

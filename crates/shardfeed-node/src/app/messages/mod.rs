@@ -1,0 +1,22 @@
+//! What members add to the messages of a chat: quotes, edits, reactions, votes, sign-ups and announcements.
+//!
+//! A quote, a mention, a poll and a sign-up list are fields of a message. Whatever changes later is a
+//! record, which no list of entries has and no count includes.
+
+mod announcements;
+mod commands;
+mod csv;
+mod details;
+pub(crate) mod edits;
+mod indexing;
+mod record;
+pub(crate) mod record_index;
+mod responses;
+#[cfg(test)]
+mod tests;
+
+pub use self::announcements::Announcement;
+pub use self::details::{MessageDetails, Poll, PollOption, Quote, QuoteState, Reaction, SignUp};
+pub(super) use self::indexing::is_annotation;
+pub use self::record::{MAX_EMOJI_BYTES, MAX_NOTE_BYTES};
+pub use self::responses::MemberResponse;
