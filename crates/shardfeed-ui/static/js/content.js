@@ -88,12 +88,28 @@ function readCount(value) {
 }
 
 /**
+ * Returns the present text of `entry`, which is that of its edit if it has one.
+ * @param {Entry} entry
+ */
+export function readText({ edited_text, content }) {
+  return edited_text ?? readString(content.text);
+}
+
+/** @param {Quote} quote */
+export function summarizeQuote({ text, media_type }) {
+  if (text) return text;
+  return media_type === null
+    ? translate("unsupportedContent")
+    : formatKind({ media_type: readMediaType(media_type) });
+}
+
+/**
  * Returns one line that stands for `entry` in a list.
  * @param {Entry} entry
  */
 export function summarizeEntry(entry) {
   const [attachment] = readAttachments(entry);
-  return readString(entry.content.text).slice(0, 200) || (attachment ? formatKind(attachment) : "");
+  return readText(entry).slice(0, 200) || (attachment ? formatKind(attachment) : "");
 }
 
 /**
@@ -106,7 +122,7 @@ export function describeContent(entry) {
   return lines.join("\n") || JSON.stringify(entry.content).slice(0, 200);
 }
 
-/** @param {Attachment} attachment */
+/** @param {{media_type: string}} attachment */
 function formatKind({ media_type }) {
   const kind = media_type.split("/")[0];
   return translate(

@@ -85,6 +85,47 @@ interface Entry {
   forked: boolean;
   late: boolean;
   is_excerpt: boolean;
+  edited_text: string | null;
+  quote: Quote | null;
+  mentions_everyone: boolean;
+  reactions: { emoji: string; user_count: number; is_own: boolean }[];
+  poll: Poll | null;
+  sign_up: SignUp | null;
+}
+
+interface Quote {
+  entry_id: string;
+  state: "shown" | "deleted" | "hidden" | "missing";
+  author: string | null;
+  author_name: string | null;
+  text: string | null;
+  media_type: string | null;
+}
+
+interface Poll {
+  options: { text: string; vote_count: number; is_own: boolean }[];
+  is_multiple_choice: boolean;
+  voter_count: number;
+}
+
+interface SignUp {
+  row_count: number;
+  own_note: string | null;
+}
+
+interface MemberResponse {
+  user_id: string;
+  name: string | null;
+  emoji: string | null;
+  option_indexes: number[];
+  note: string | null;
+  is_confirmed: boolean;
+}
+
+interface Announcement {
+  message: Entry;
+  confirmation_count: number;
+  is_confirmed: boolean;
 }
 
 interface PostThread {
@@ -182,6 +223,7 @@ interface Chat extends Group {
   last_activity_ms: number;
   request_count: number;
   first_unread_entry_id: string | null;
+  is_from_stranger: boolean;
   is_muted: boolean;
   is_pinned: boolean;
   is_archived: boolean;

@@ -23,7 +23,9 @@ const MAX_VOICE_SECONDS = 300;
  * @param {string} props.placeholder
  * @param {string} props.submitLabel
  * @param {string} [props.groupId] Writes to this group instead of the public `posts` log.
- * @param {object} [props.extraContent]
+ * @param {object | ((text: string) => object)} [props.extraContent]
+ * @param {Child} [props.tools] Further buttons before the text.
+ * @param {(typed: string | null, text: string) => void} [props.handleTyping]
  * @param {() => void} [props.handleSent]
  */
 export function Composer({
@@ -32,6 +34,8 @@ export function Composer({
   submitLabel,
   groupId,
   extraContent = {},
+  tools,
+  handleTyping,
   handleSent,
 }) {
   const draft = getDraft(scope);
@@ -57,7 +61,14 @@ export function Composer({
   /** @param {Event} event */
   function sendDraft(event) {
     event.preventDefault();
-    draft.send(groupId, extraContent).then(handleSent, reportError);
+    const fields = typeof extraContent === "function" ? extraContent(draft.text) : extraContent;
+    draft.send(groupId, fields).then(handleSent, reportError);
+  }
+
+  /** @param {InputEvent & {currentTarget: HTMLTextAreaElement}} event */
+  function handleInput({ currentTarget, data }) {
+    draft.setText(currentTarget.value);
+    handleTyping?.(data, currentTarget.value);
   }
 
   /** @param {KeyboardEvent} event */
@@ -123,8 +134,9 @@ export function Composer({
       <div class="row align-end tight">
         <${FileButton} icon="attach" label=${translate("attachFile")} multiple handleFiles=${addFiles} />
         ${renderIconButton("microphone", translate("recordVoice"), openRecorder)}
+        ${tools}
         <textarea ref=${textArea} rows="1" dir="auto" autocomplete="off" placeholder=${placeholder} aria-label=${placeholder} value=${draft.text}
-          onInput=${(/** @type {{currentTarget: HTMLTextAreaElement}} */ event) => draft.setText(event.currentTarget.value)}
+          onInput=${handleInput}
           onKeyDown=${handleKey} onPaste=${handlePaste} />
         <button class="primary" disabled=${Boolean(draft.sending)}>${submitLabel}</button>
       </div>

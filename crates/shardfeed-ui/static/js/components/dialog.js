@@ -125,7 +125,15 @@ export function renderCommand(command, className = "") {
  * @param {(Command | false | null | undefined)[]} commands
  */
 export function showMenu(title, commands) {
-  openDialog(title, (close) => [
+  openDialog(title, (close) => renderMenuItems(commands, close));
+}
+
+/**
+ * @param {(Command | false | null | undefined)[]} commands
+ * @param {() => void} close Closes the dialog of the menu.
+ */
+export function renderMenuItems(commands, close) {
+  return [
     commands.map(
       (command) =>
         command &&
@@ -135,5 +143,5 @@ export function showMenu(title, commands) {
         }),
     ),
     renderButton(translate("cancel"), close, "borderless"),
-  ]);
+  ];
 }

@@ -1,7 +1,7 @@
-/** Posts and group messages. */
+/** Posts, and the parts that they share with group messages. */
 
 import { publishEntry } from "../api.js";
-import { readAttachments, readId, readString } from "../content.js";
+import { readAttachments, readId, readText } from "../content.js";
 import { formatTimestamp, translate } from "../i18n.js";
 import { refreshQueries, sendChange, status } from "../session.js";
 import { html } from "../ui.js";
@@ -11,7 +11,7 @@ import { Button, renderHint, renderIconButton } from "./controls.js";
 import { showMenu } from "./dialog.js";
 import { renderIcon } from "./icons.js";
 import { UserText } from "./text.js";
-import { renderAvatar, renderUserLink, renderUserName } from "./user.js";
+import { renderUserLink } from "./user.js";
 
 /** @param {Entry} entry */
 export function getEntryKey(entry) {
@@ -46,49 +46,14 @@ export function renderPost(entry, { context, isExpanded } = {}) {
           ${renderIcon("like")}${like_count || ""}
         <//>
         <div class="grow" />
-        ${renderDelivery(entry)}${renderMenuButton(entry, [])}
+        ${renderDelivery(entry)}${renderMenuButton(entry)}
       </footer>
     </article>`;
 }
 
-/**
- * @param {Entry} entry
- * @param {Group} group
- */
-export function renderMessage(entry, group) {
-  const isOwn = entry.author === status.user_id;
-  const hasSender = !isOwn && !group.direct_user_id;
-  const hiddenPath = `/v1/groups/${group.group_id}/hidden`;
-  const adminCommands = [
-    {
-      label: translate("hideMessage"),
-      consequence: translate("hideMessageHint"),
-      action: () => sendChange("PUT", `${hiddenPath}/entries/${entry.entry_id}`),
-    },
-    {
-      label: translate("hideAuthor"),
-      consequence: translate("hideAuthorHint"),
-      action: () => sendChange("PUT", `${hiddenPath}/authors/${entry.author}`),
-    },
-  ];
-  const isModerator = hasSender && group.state === "member" && group.role === "admin";
-  const profileHash = `#/users/${entry.author}`;
-  return html`
-    <div class="row message-row ${isOwn ? "own" : ""}">
-      ${hasSender && html`<a href=${profileHash} tabindex="-1" aria-hidden="true">${renderAvatar(entry.author, entry.author_name)}</a>`}
-      <article class="card message stack">
-        ${hasSender && html`<a href=${profileHash}>${renderUserName(entry.author, entry.author_name)}</a>`}
-        ${renderBody(entry)}
-        <footer class="row wrap muted">
-          ${formatTimestamp(entry.timestamp)}${renderDelivery(entry)}${renderMenuButton(entry, isModerator ? adminCommands : [])}
-        </footer>
-      </article>
-    </div>`;
-}
-
 /** @param {Entry} entry */
 export function renderBody(entry, isExpanded = false) {
-  const text = readString(entry.content.text);
+  const text = readText(entry);
   return [
     entry.forked && html`<p class="notice">${translate("forkedEntry")}</p>`,
     entry.late && renderHint(translate(entry.group_id ? "lateMessage" : "latePost")),
@@ -100,7 +65,7 @@ export function renderBody(entry, isExpanded = false) {
 }
 
 /** @param {Entry} entry */
-function renderDelivery({ author, stored_elsewhere, lacks_file, is_receipt_withdrawn }) {
+export function renderDelivery({ author, stored_elsewhere, lacks_file, is_receipt_withdrawn }) {
   const state = stored_elsewhere ? "stored" : "saved";
   const label = lacks_file ? "savedWithoutFile" : is_receipt_withdrawn ? "receiptWithdrawn" : state;
   return (
@@ -109,12 +74,9 @@ function renderDelivery({ author, stored_elsewhere, lacks_file, is_receipt_withd
   );
 }
 
-/**
- * @param {Entry} entry
- * @param {import("./dialog.js").Command[]} extraCommands
- */
-function renderMenuButton(entry, extraCommands) {
-  const text = readString(entry.content.text);
+/** @param {Entry} entry */
+function renderMenuButton(entry) {
+  const text = readText(entry);
   const commands = [
     Boolean(text) && isSecureContext && { label: translate("copy"), action: () => copyText(text) },
     entry.author === status.user_id && {
@@ -122,7 +84,6 @@ function renderMenuButton(entry, extraCommands) {
       consequence: translate("deleteHint"),
       action: () => sendChange("DELETE", `/v1/entries/${entry.entry_id}`),
     },
-    ...extraCommands,
   ];
   return (
     commands.some(Boolean) &&

@@ -3,6 +3,7 @@
 import { html } from "../ui.js";
 
 const PATHS = {
+  add: "M12 5v14M5 12h14",
   attach: "M4 5h16v14H4zM4 16l5-5 4 4 2-2 5 5M15.5 9h.01",
   back: "M15 5l-7 7 7 7",
   chats: "M4 5h16v11H10l-4 4v-4H4z",

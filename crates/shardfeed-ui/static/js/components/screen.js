@@ -17,11 +17,21 @@ let entryCountBeforeSync;
  * @param {string | null} [props.userId] The user whose name `title` is.
  * @param {string} [props.parentHash] Adds a back button.
  * @param {Child} [props.actions] Shown beside the title.
+ * @param {Child} [props.banner] Stays below the title.
  * @param {Child} [props.footer]
  * @param {() => void} [props.handleScroll]
  * @param {Child} props.children
  */
-export function Screen({ title, userId, parentHash, actions, footer, handleScroll, children }) {
+export function Screen({
+  title,
+  userId,
+  parentHash,
+  actions,
+  banner,
+  footer,
+  handleScroll,
+  children,
+}) {
   const main = useRef(/** @type {HTMLElement | null} */ (null));
   const keeper = useMemo(getScrollKeeper, []);
   useLayoutEffect(() => (main.current ? keeper.attach(main.current) : undefined), []);
@@ -36,6 +46,7 @@ export function Screen({ title, userId, parentHash, actions, footer, handleScrol
         ${renderUserId(userId)}${renderSyncIndicator()}${actions}
       </div>
       ${warning && html`<a class="notice" href=${warning.href}>${translate(warning.key)}</a>`}
+      ${banner}
     </header>
     <main ref=${main} onScroll=${handleScroll}><div class="stack">${children}</div></main>
     ${footer && html`<footer class="stack">${footer}</footer>`}`;

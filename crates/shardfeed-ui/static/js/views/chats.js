@@ -1,6 +1,6 @@
 /** The list of groups, direct conversations and invitations. */
 
-import { fetchList } from "../api.js";
+import { fetchJson, fetchList } from "../api.js";
 import { CodeField } from "../components/codes.js";
 import {
   renderButton,
@@ -25,10 +25,15 @@ import { getChatScope, getDraftText } from "../drafts.js";
 import { formatTimestamp, translate } from "../i18n.js";
 import { getViewState, prepareNavigation } from "../navigation.js";
 import { sendChange, status } from "../session.js";
-import { html } from "../ui.js";
+import { html, useState } from "../ui.js";
 import { fetchProfile } from "../users.js";
 import { renderAlertOffer } from "./alerts.js";
 import { DefaultMirrorCard, formatMirrors } from "./mirrors.js";
+
+/** A shorter list fits on the screen, and has no filters. */
+const MIN_FILTERED_CHAT_COUNT = 5;
+/** More invitations from strangers are collapsed, so that they do not displace the chats. */
+const MAX_EXPANDED_STRANGER_COUNT = 2;
 
 /**
  * Adds the group's name, or the other user's name for a direct conversation.
@@ -126,36 +131,114 @@ export function countBadgeItems(chats) {
 }
 
 /**
+ * The filters of the list, and what its last query found beside its items.
+ * @typedef {object} ListState
+ * @property {string} nameFilter
+ * @property {boolean} isUnreadOnly
+ * @property {number} totalCount
+ * @property {Chat[]} archivedChats
+ * @property {(Chat & {title: string})[]} strangerChats
+ */
+
+/** @param {string} text */
+function foldName(text) {
+  return text.normalize("NFKC").toLowerCase().trim();
+}
+
+/**
+ * A filter also finds archived chats.
  * @param {number} itemCount
  * @param {boolean} isArchive
- * @param {{archivedChats: Chat[]}} state Receives the archived chats.
+ * @param {ListState} state
  */
 async function fetchChats(itemCount, isArchive, state) {
-  /** @type {Page<Chat>} */
-  const { items: allChats } = await fetchList("/v1/chats", "chats");
-  state.archivedChats = allChats.filter((chat) => chat.is_archived);
-  const items = allChats.filter((chat) => chat.is_archived === isArchive);
+  const [name, isUnreadOnly] = [foldName(state.nameFilter), state.isUnreadOnly];
+  /** @type {[Page<Chat>, AlertList]} */
+  const [{ items: allChats }, { alerts }] = await Promise.all([
+    fetchList("/v1/chats", "chats"),
+    fetchJson("/v1/alerts"),
+  ]);
+  const knownChats = allChats.filter((chat) => !chat.is_from_stranger);
+  state.totalCount = knownChats.length;
+  state.archivedChats = knownChats.filter((chat) => chat.is_archived);
+  state.strangerChats = await Promise.all(
+    allChats.filter((chat) => chat.is_from_stranger).map(addTitle),
+  );
   const needsAnswer = (/** @type {Chat} */ chat) =>
     Number(chat.state === "invited" || chat.request_count > 0);
+  let items = knownChats.filter((chat) =>
+    isUnreadOnly
+      ? chat.unread_count > 0 || needsAnswer(chat)
+      : name || chat.is_archived === isArchive,
+  );
+  if (name)
+    items = (await Promise.all(items.map(addTitle))).filter(({ title }) =>
+      foldName(title).includes(name),
+    );
   items.sort((left, right) => needsAnswer(right) - needsAnswer(left));
-  return {
-    items: await Promise.all(items.slice(0, itemCount).map(addTitle)),
-    hasMore: items.length > itemCount,
-  };
+  const hasMention = (/** @type {Chat} */ chat) =>
+    chat.unread_count > 0 &&
+    alerts.some(({ kind, group_id }) => kind === "mention" && group_id === chat.group_id);
+  const page = items.slice(0, itemCount).map((chat) => ({ ...chat, hasMention: hasMention(chat) }));
+  return { items: await Promise.all(page.map(addTitle)), hasMore: items.length > itemCount };
 }
 
 /** @param {boolean} isArchive */
 function useChatList(isArchive) {
-  /** @type {{archivedChats: Chat[]}} */
-  const state = getViewState("archive", { archivedChats: [] });
-  const chats = useList("chats", (itemCount) => fetchChats(itemCount, isArchive, state));
+  /** @type {ListState} */
+  const state = getViewState("chatList", {
+    nameFilter: "",
+    isUnreadOnly: false,
+    totalCount: 0,
+    archivedChats: [],
+    strangerChats: [],
+  });
+  const isFiltered = state.isUnreadOnly || Boolean(state.nameFilter);
+  const chats = useList(`chats ${state.isUnreadOnly} ${state.nameFilter}`, (itemCount) =>
+    fetchChats(itemCount, isArchive, state),
+  );
   const list = renderList(chats, {
     getKey: (chat) => chat.group_id,
     renderItem: (chat) => (chat.state === "invited" ? renderInvitation(chat) : renderChat(chat)),
-    empty: translate(isArchive ? "emptyArchive" : "emptyChats"),
+    empty: isFiltered
+      ? translate("noMatchingChats")
+      : isArchive
+        ? translate("emptyArchive")
+        : state.strangerChats.length === 0 && translate("emptyChats"),
     className: "stack compact",
   });
-  return { list, chatCount: chats.items?.length ?? 0, archivedChats: state.archivedChats };
+  return { list, chatCount: chats.items?.length ?? 0, state, isFiltered };
+}
+
+/**
+ * @param {ListState} state
+ * @param {(change: Partial<ListState>) => void} updateState
+ */
+function renderFilters({ nameFilter, isUnreadOnly }, updateState) {
+  /** @param {{currentTarget: HTMLInputElement}} event */
+  const handleInput = (event) => updateState({ nameFilter: event.currentTarget.value });
+  return html`
+    <div class="row chat-filters">
+      <input class="grow" type="search" aria-label=${translate("filterByName")} placeholder=${translate("filterByName")} value=${nameFilter} onInput=${handleInput} />
+      <button type="button" class="fixed" aria-pressed=${isUnreadOnly} onClick=${() => updateState({ isUnreadOnly: !isUnreadOnly })}>${translate("unreadOnly")}</button>
+    </div>`;
+}
+
+/** @param {(Chat & {title: string})[]} chats */
+function renderStrangerInvitations(chats) {
+  const blockAll = {
+    label: translate("blockStrangers"),
+    consequence: translate("blockStrangersHint"),
+    action: () => sendChange("POST", "/v1/invitations/block-strangers"),
+  };
+  return html`
+    <details class="strangers" open=${chats.length <= MAX_EXPANDED_STRANGER_COUNT}>
+      <summary>${translate("strangerInvitations", { count: chats.length })}</summary>
+      <div class="stack compact">
+        ${renderList({ items: chats, loadNext: undefined }, { getKey: (chat) => chat.group_id, renderItem: renderInvitation, className: "stack compact" })}
+        ${renderCommand(blockAll, "danger")}
+      </div>
+    </details>`;
 }
 
 export function ArchiveView() {
@@ -174,7 +257,14 @@ function renderArchiveLink(chats) {
 }
 
 export function ChatsView() {
-  const { list, chatCount, archivedChats } = useChatList(false);
+  const { list, chatCount, state, isFiltered } = useChatList(false);
+  const { archivedChats, strangerChats } = state;
+  const [, setRevision] = useState(0);
+  /** @param {Partial<ListState>} change */
+  const updateState = (change) => {
+    Object.assign(state, change);
+    setRevision((revision) => revision + 1);
+  };
   const showCreateDialog = () =>
     showFormDialog(
       translate("newGroup"),
@@ -197,7 +287,9 @@ export function ChatsView() {
         ${renderButton(translate("newChat"), () => showUserDialog(translate("newChat"), openDirectConversation))}
         ${renderButton(translate("enterCode"), showJoinDialog)}
       </div>
-      ${archivedChats.length > 0 && renderArchiveLink(archivedChats)}
+      ${(isFiltered || state.totalCount >= MIN_FILTERED_CHAT_COUNT) && renderFilters(state, updateState)}
+      ${!isFiltered && strangerChats.length > 0 && renderStrangerInvitations(strangerChats)}
+      ${!isFiltered && archivedChats.length > 0 && renderArchiveLink(archivedChats)}
       ${list}
       ${chatCount > 0 && renderAlertOffer()}
     <//>`;
@@ -255,7 +347,7 @@ function renderChat(chat) {
     </div>`;
 }
 
-/** @param {Chat & {title: string}} chat */
+/** @param {Chat & {title: string, hasMention?: boolean}} chat */
 function renderChatLink(chat) {
   const { group_id, title, direct_user_id, unread_count, request_count, last_message } = chat;
   return html`
@@ -268,6 +360,7 @@ function renderChatLink(chat) {
           ${last_message && html`<span class="muted fixed">${formatTimestamp(last_message.timestamp)}</span>`}
         </div>
         <div class="row">
+          ${chat.hasMention && html`<span class="danger fixed mention-mark">${translate("mentionMark")}</span>`}
           <p class="grow muted truncate">${describeInactiveChat(chat) ?? summarizeChat(chat)}</p>
           ${status.catch_up?.incomplete_group_ids.includes(group_id) && html`<span class="tag syncing">${translate("chatIncomplete")}</span>`}
           ${request_count > 0 && html`<span class="badge">${translate("requestBadge", { count: request_count })}</span>`}

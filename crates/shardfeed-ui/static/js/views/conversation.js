@@ -1,7 +1,8 @@
 /** The messages of one group or direct conversation. */
 
 import { fetchJson, fetchList, ignoreNotFound } from "../api.js";
-import { Composer } from "../components/composer.js";
+import { useAnnouncementBar } from "../components/announcement.js";
+import { ChatComposer, useReferences } from "../components/chat-composer.js";
 import {
   renderButton,
   renderHint,
@@ -10,8 +11,9 @@ import {
   renderNotice,
 } from "../components/controls.js";
 import { renderCommand } from "../components/dialog.js";
-import { getEntryKey, renderMessage } from "../components/entry.js";
+import { getEntryKey } from "../components/entry.js";
 import { renderList, useTimeline } from "../components/list.js";
+import { renderMessage } from "../components/message.js";
 import { useReadTracking } from "../components/reading.js";
 import { getDeviceState, Screen } from "../components/screen.js";
 import { formatUser } from "../components/user.js";
@@ -41,8 +43,12 @@ const DELIVERY_NOTICE_DELAY_MS = 3000;
 const REQUEST_OVERDUE_MS = 3 * 86_400_000;
 /** Only the newest changes of a group are shown among its messages. */
 const MAX_EVENT_COUNT = 300;
+/** A run of at least this many joins is shown as one line. */
+const MIN_FOLDED_JOIN_COUNT = 3;
+const DIRECT_EVENT_KINDS = ["left", "declined", "recalled"];
 
 /** @typedef {Chat & {title: string}} TitledChat */
+/** @typedef {GroupEvent & {text: string, userText: string}} DescribedEvent */
 
 /** @param {{id: string, secondId: string | null}} props `secondId` is a message to open at. */
 export function ConversationView({ id, secondId }) {
@@ -54,7 +60,7 @@ export function ConversationView({ id, secondId }) {
   });
   // A query by the id of a deleted chat returns the messages of a new one with the same user.
   if (state.chat?.is_deleted)
-    return html`<${Screen} title=${state.chat.title} userId=${state.chat.direct_user_id} parentHash="#/chats" footer=${renderFooter(state.chat, () => {})} />`;
+    return html`<${Screen} title=${state.chat.title} userId=${state.chat.direct_user_id} parentHash="#/chats" footer=${renderFooter(state.chat, null)} />`;
   if (state.chat) return html`<${Conversation} chat=${state.chat} targetId=${secondId} />`;
   const text = state.chat === null && translate("missingChat");
   return html`<${Screen} title=${translate("chats")} parentHash="#/chats"><p class="empty">${text}</p><//>`;
@@ -80,7 +86,11 @@ async function fetchEvents(groupId, profiles) {
   return events.map((event) => {
     const { kind, user_id, author, name } = event;
     const values = { user: formatId(user_id), author: formatId(author), name: name ?? "" };
-    return { ...event, text: findTranslation(`event_${kind}`, values) ?? "" };
+    return {
+      ...event,
+      userText: values.user,
+      text: findTranslation(`event_${kind}`, values) ?? "",
+    };
   });
 }
 
@@ -89,13 +99,36 @@ async function fetchEvents(groupId, profiles) {
  * @param {string} groupId
  */
 function useEvents(groupId) {
-  /** @type {{profiles: Map<string, Profile>, events?: (GroupEvent & {text: string})[]}} */
+  /** @type {{profiles: Map<string, Profile>, events?: DescribedEvent[]}} */
   const state = getViewState("events", { profiles: new Map() });
   useQuery(async () => {
     state.events =
       (await fetchEvents(groupId, state.profiles).catch(console.warn)) ?? state.events ?? [];
   });
   return state.events;
+}
+
+/**
+ * Renders a line for each of `events`, and one expandable line for each long run of joins.
+ * @param {DescribedEvent[]} events
+ */
+function renderEventLines(events) {
+  /** @type {DescribedEvent[][]} */
+  const runs = [];
+  for (const event of events) {
+    const run = runs.at(-1);
+    if (event.kind === "joined" && run?.[0].kind === "joined") run.push(event);
+    else runs.push([event]);
+  }
+  return runs.flatMap((run) =>
+    run.length < MIN_FOLDED_JOIN_COUNT
+      ? run.map(({ text }) => html`<p class="event muted">${text}</p>`)
+      : html`
+        <details class="event muted">
+          <summary>${translate("foldedJoins", { user: run[0].userText, count: run.length - 1 })}</summary>
+          ${run.map(({ userText }) => html`<p>${userText}</p>`)}
+        </details>`,
+  );
 }
 
 /**
@@ -129,6 +162,14 @@ function Conversation({ chat, targetId }) {
     if (!isLoaded) messages.moveTo(entryId);
     keeper.scrollTo(getMessagePosition(entryId));
   }
+  const [highlightedId, setHighlightedId] = useState(targetId);
+  /** @param {string} entryId */
+  function showOriginal(entryId) {
+    setHighlightedId(entryId);
+    showMessage(entryId);
+  }
+  const editor = useReferences(chat);
+  const announcementBar = useAnnouncementBar(chat, showOriginal);
   if (!visit.isStarted) {
     keeper.scrollTo(getMessagePosition(targetId ?? firstUnreadId));
     visit.isStarted = true;
@@ -149,29 +190,31 @@ function Conversation({ chat, targetId }) {
    * @param {Entry | undefined} newer
    */
   const renderEvents = (older, newer) =>
-    (chat.is_deleted ? [] : (events ?? []))
-      .filter(
-        ({ logical_clock }) =>
-          logical_clock > (older?.logical_clock ?? -1) &&
-          logical_clock <= (newer?.logical_clock ?? Infinity),
-      )
-      .filter(({ kind }) => !chat.direct_user_id || kind === "left" || kind === "declined")
-      .map(({ text }) => html`<p class="event muted">${text}</p>`);
+    renderEventLines(
+      (chat.is_deleted ? [] : (events ?? []))
+        .filter(
+          ({ logical_clock }) =>
+            logical_clock > (older?.logical_clock ?? -1) &&
+            logical_clock <= (newer?.logical_clock ?? Infinity),
+        )
+        .filter(({ kind }) => !chat.direct_user_id || DIRECT_EVENT_KINDS.includes(kind)),
+    );
   const olderEntries = new Map(items.map((entry, index) => [entry, items[index + 1]]));
   /** @param {Entry} entry */
   const renderItem = (entry) => html`
     ${(olderEntries.get(entry) || !messages.loadNext) && renderEvents(olderEntries.get(entry), entry)}
     ${entry.entry_id === visit.dividerId && html`<p class="divider muted" role="separator">${translate("unreadDivider")}</p>`}
-    <div class=${entry.entry_id === targetId ? "target" : ""}>${renderMessage(entry, chat)}</div>`;
+    <div class=${entry.entry_id === highlightedId ? "target" : ""}>${renderMessage(entry, chat, { ...editor, showOriginal })}</div>`;
   const isPending =
     chat.state !== "member" ||
     chat.is_hidden ||
     chat.is_partner_blocked ||
     chat.waiting_for === "key" ||
     chat.waiting_for === "history";
-  const footer = html`${jumpButton}${renderFooter(chat, () => showMessage(null))}`;
+  const composer = html`<${ChatComposer} chat=${chat} editor=${editor} handleSent=${() => showMessage(null)} />`;
+  const footer = html`${jumpButton}${renderFooter(chat, composer)}`;
   return html`
-    <${Screen} title=${chat.title} userId=${chat.direct_user_id} parentHash="#/chats" footer=${footer} handleScroll=${reviewPosition}
+    <${Screen} title=${chat.title} userId=${chat.direct_user_id} parentHash="#/chats" banner=${announcementBar} footer=${footer} handleScroll=${reviewPosition}
       actions=${renderIconLink("people", translate("members"), `#/members/${group_id}`)}>
       ${renderList(messages, { getKey: getEntryKey, renderItem, empty: !isPending && translate("emptyConversation"), isReversed: true, className: "stack compact" })}
       ${messages.items && !messages.loadPrevious && renderEvents(items[0], undefined)}
@@ -265,9 +308,9 @@ export function renderRemovalCommands(group, className) {
 
 /**
  * @param {Chat} chat
- * @param {() => void} handleSent
+ * @param {Child} composer Is shown if the user can write.
  */
-function renderFooter(chat, handleSent) {
+function renderFooter(chat, composer) {
   const description = describeInactiveChat(chat);
   if (description) {
     if (chat.waiting_for === "approval") {
@@ -328,8 +371,7 @@ function renderFooter(chat, handleSent) {
   if (deviceState === "removed" || deviceState === "suspended")
     return renderHint(translate(`error_device_${deviceState}`));
   if (!chat.can_post) return renderHint(translate("error_only_admins_post"));
-  return html`
-    <${Composer} scope=${getChatScope(chat)} groupId=${chat.group_id} placeholder=${translate("writeMessage")} submitLabel=${translate("send")} handleSent=${handleSent} />`;
+  return composer;
 }
 
 /**
