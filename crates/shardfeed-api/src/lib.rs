@@ -19,6 +19,7 @@ mod follows;
 mod group_links;
 mod groups;
 mod json_limits;
+mod messages;
 mod metrics;
 mod mirrors;
 mod moderation;
@@ -97,6 +98,7 @@ struct BaseDocument;
 fn create_api() -> ApiRouter {
     OpenApiRouter::default()
         .merge(alerts::create_router())
+        .merge(messages::create_router())
         .merge(blobs::create_router())
         .merge(bundles::create_router())
         .merge(cards::create_router())

@@ -161,6 +161,7 @@ struct Chat {
     unread_count: u64,
     first_unread_entry_id: Option<Hash>,
     request_count: Count,
+    is_from_stranger: bool,
     settings: ChatSettings,
 }
 
@@ -178,6 +179,7 @@ enum GroupEventKind {
     MessageHidden,
     Ended,
     NameChanged,
+    Recalled,
 }
 
 #[uniffi::remote(Record)]

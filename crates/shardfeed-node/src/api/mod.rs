@@ -12,6 +12,7 @@ mod export;
 mod feed;
 mod groups;
 pub(crate) mod media;
+mod messages;
 mod mirrors;
 mod social;
 mod speech;
