@@ -148,6 +148,7 @@ impl Simulation<'_> {
             members.insert(group, self.check_roster(group, &nodes)?);
         }
         self.check_fork_delivery(&nodes, &members)?;
+        self.check_chat_settings(&nodes)?;
         for (index, entry) in self.model.entries.iter().enumerate() {
             let is_kept =
                 (entry.keeper).is_some_and(|keeper| self.model.is_decision_durable(keeper));

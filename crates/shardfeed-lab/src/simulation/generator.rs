@@ -386,6 +386,10 @@ impl Generator {
             }
             return Some(self.generate_creation(group));
         };
+        if self.rng.random_bool(0.3) {
+            let is_muted = self.rng.random();
+            self.push_call(node, Operation::SetMuted { group, is_muted });
+        }
         let users = model
             .users
             .keys()

@@ -3,6 +3,7 @@
 //! A seed generates a [`Script`] of nodes, operations and faults. Safety is checked throughout;
 //! then every fault is healed and all nodes must converge within [`DELIVERY_BOUND`].
 
+mod alerts;
 mod command;
 mod convergence;
 mod decisions;

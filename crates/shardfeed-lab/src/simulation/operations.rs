@@ -70,6 +70,7 @@ impl Simulation<'_> {
                 self.change_roster(node, group, ChangeKind::Departure, own_user)
             }
             Operation::DeleteChat { group } => self.delete_chat(node, group),
+            Operation::SetMuted { group, is_muted } => self.set_muted(node, group, is_muted),
             Operation::LeaveAndDelete { group } => {
                 self.change_roster(node, group, ChangeKind::Departure, own_user)?;
                 self.check_safety(node)?;

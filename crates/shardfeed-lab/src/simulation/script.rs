@@ -130,6 +130,8 @@ pub enum Operation {
     Leave { group: GroupIndex },
     /// Deletes the chat of `group`, if the node knows that its user has left.
     DeleteChat { group: GroupIndex },
+    /// Mutes or unmutes `group`, and reads the alerts.
+    SetMuted { group: GroupIndex, is_muted: bool },
     /// `Leave`, then `DeleteChat`.
     LeaveAndDelete { group: GroupIndex },
     /// Revokes the device that `target` was after `wipe_count` wipes.
