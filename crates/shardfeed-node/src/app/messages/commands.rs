@@ -168,6 +168,7 @@ impl App {
                     user_id,
                     author: user_id,
                     name: None,
+                    previous_name: None,
                     timestamp,
                     logical_clock,
                 });
