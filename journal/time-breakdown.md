@@ -121,6 +121,14 @@ The text is held-out Chinese SMS, joined to the scenario's lengths; its limit co
   A slow device host set the p99.
 - **The storm is unchanged.** From 27 to 67 s, around the relay's crash and return, the missing entries fell by 2.6 million; afterwards by 1.7 million every 10 s. The relays received 170 MB of control messages.
 
+## After parts for pulls and the replay of live updates
+
+### Question
+
+Two things appear only with 8,000 devices, which need about 7,000 processor seconds and so do not fit on 32 cores. Which functions occupy a relay's engine thread
+while 4,000 devices return to it with compressed text? And did the replay of live updates and the reserve for small fills, which emptied the late deliveries of
+`valley-storm-800`, do so in `valley-storm`? One run each on the same 25 machines answers both; the first has a profiler on the relays' machines.
+
 ## The first fixes, alone
 
 The fixes of removal and storage before the redesign did not slow a catch-up. Three alternating runs each of 0.4.0 with the corrected loader and of `6a41506c`, with the three scenarios at the same time on 32 cores:
