@@ -5,6 +5,7 @@ mod breakdown;
 mod causes;
 mod checks;
 mod copies;
+mod delays;
 mod fault_window;
 mod files;
 mod histogram;
@@ -30,6 +31,9 @@ pub use self::breakdown::{
     Breakdown, HostCatchUpReport, PhaseReport, SlowDeviceReport, TailReport,
 };
 pub use self::copies::{ComponentClassReport, CopiesReport};
+pub use self::delays::{
+    DelayClass, DelayReport, DelayedDelivery, EndpointState, MAX_PROMPT_LATENCY_S, TopicClass,
+};
 pub use self::fault_window::FaultWindow;
 pub use self::files::{FilesReport, HeldFiles};
 pub use self::histogram::Histogram;
@@ -103,6 +107,8 @@ pub struct Report {
     pub live_during_recovery: LatencyReport,
     /// Deliveries over an existing path, whose receiver or author was catching up at the write.
     pub live_during_catch_up: LatencyReport,
+    /// Those of them that took more than 5 s, by their circumstances.
+    pub delayed_deliveries: Vec<DelayReport>,
     /// Live latency outside the faults and over time.
     #[serde(flatten)]
     pub live_by_time: LiveReport,
@@ -175,6 +181,8 @@ pub struct InviteReport {
     pub first_message: LatencyReport,
     /// The distribution of `all_announcements_p99_s`.
     pub all_announcements: LatencyReport,
+    /// The five joins that took longest to all announcements.
+    pub slowest: Vec<JoinRecord>,
 }
 
 /// A latency distribution.
@@ -315,6 +323,11 @@ impl Report {
         let compute_join_p99 = |get_duration: fn(&JoinRecord) -> f64| {
             compute_percentile(record.joins.iter().map(get_duration), 99)
         };
+        let mut slowest_joins = record.joins.clone();
+        slowest_joins.sort_by(|left, right| {
+            (right.all_announcements_s).total_cmp(&left.all_announcements_s)
+        });
+        slowest_joins.truncate(5);
         let relays = resources::summarize_relays(plan, record);
         let find_max_bytes =
             |get_bytes: fn(&RelayReport) -> u64| relays.iter().map(get_bytes).max().unwrap_or(0);
@@ -348,11 +361,13 @@ impl Report {
                     .iter()
                     .map(|join| join.all_announcements_s)
                     .collect(),
+                slowest: slowest_joins,
             },
             live: (&record.live).into(),
             live_across_valleys: (&record.live_across_valleys).into(),
             live_during_recovery: (&record.live_during_recovery).into(),
             live_during_catch_up: (&rejoin::merge_catch_up_latencies(plan, record)).into(),
+            delayed_deliveries: delays::summarize_delays(plan, record),
             live_by_time: live::summarize_live(
                 plan,
                 &record.live_by_time,

@@ -105,6 +105,14 @@ pub struct CatchUpRecord {
 /// One completed join.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct JoinRecord {
+    /// The invitee's device.
+    pub node: NodeIndex,
+    /// The relay to which it has an access link.
+    pub relay: Option<NodeIndex>,
+    /// The time of the join call.
+    pub called_at_s: f64,
+    /// From the join call until a member had admitted the device.
+    pub admission_s: f64,
     /// From the invitation to its arrival at the invitee.
     pub invitation_s: f64,
     /// From the join call to the first readable message.
@@ -225,6 +233,8 @@ pub struct Record {
     pub live_to_catching_up: Histogram,
     /// Live latency to all other devices with a path, by entry of a rejoining device.
     pub live_from_rejoining: BTreeMap<EntryIndex, Histogram>,
+    /// The slow deliveries among `live_to_catching_up` and `live_from_rejoining`.
+    pub delayed_deliveries: Vec<super::DelayedDelivery>,
     /// Live latency by the time of the write.
     pub live_by_time: LiveRecord,
     /// Empty unless the scenario has a `sleep` event.
@@ -284,6 +294,7 @@ impl Record {
             self.add_upload(entry, time_ms);
         }
         self.joins.extend(other.joins);
+        self.delayed_deliveries.extend(other.delayed_deliveries);
         self.refills.extend(other.refills);
         self.live.merge(&other.live);
         self.live_across_valleys.merge(&other.live_across_valleys);

@@ -90,6 +90,63 @@ fn list_times<const COUNT: usize>(title: &str, rows: [(&str, &LatencyReport); CO
     table
 }
 
+/// Lists the classes that have at least 1% of the slow deliveries.
+fn list_delays(report: &Report) -> Rows {
+    let mut rows = create_rows(&[
+        "Live entries over 5 s",
+        "Receiver",
+        "Author",
+        "Gap",
+        "Count",
+        "Share",
+        "50%",
+        "90%",
+        "Excerpt in 5 s",
+        "Written, 50%",
+    ]);
+    let delays = &report.delayed_deliveries;
+    let total_count: u64 = delays.iter().map(|delay| delay.latency.count).sum();
+    for delay in (delays.iter()).filter(|delay| 100 * delay.latency.count >= total_count) {
+        let (class, latency) = (delay.class, &delay.latency);
+        rows.push(vec![
+            format_name(class.topic),
+            format_name(class.receiver),
+            format_name(class.author),
+            class.has_gap.to_string(),
+            latency.count.to_string(),
+            format_percent(latency.count as f64 / total_count as f64),
+            format!("{:.1} s", latency.p50_s),
+            format!("{:.1} s", latency.p90_s),
+            delay.prompt_excerpt_count.to_string(),
+            format!("{:.1} s", delay.written_p50_s),
+        ]);
+    }
+    rows
+}
+
+fn list_slowest_joins(report: &Report) -> Rows {
+    let mut rows = create_rows(&[
+        "Slowest joins",
+        "Relay",
+        "Called at",
+        "Admission",
+        "First message",
+        "All announcements",
+    ]);
+    for join in &report.invites.slowest {
+        let times_s = [
+            join.called_at_s,
+            join.admission_s,
+            join.first_message_s,
+            join.all_announcements_s,
+        ];
+        let names = [format!("Node {}", join.node), format_name(join.relay)];
+        let times = times_s.map(|time_s| format!("{time_s:.1} s"));
+        rows.push(names.into_iter().chain(times).collect());
+    }
+    rows
+}
+
 fn list_activities(rejoin: &RejoinReport) -> Rows {
     let breakdown = &rejoin.breakdown;
     let title = format!("Until 90% had finished, at {:.1} s", breakdown.p90_at_s);
@@ -369,6 +426,8 @@ impl fmt::Display for Tables<'_> {
             ("Opened file", &report.blob_fetches),
         ];
         write_table(formatter, list_times("Request", times))?;
+        write_table(formatter, list_delays(report))?;
+        write_table(formatter, list_slowest_joins(report))?;
         write_table(formatter, self.list_relays())
     }
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::Context;
 use shardfeed_core::{GroupId, UserId};
 use shardfeed_node::app::feed::{EntryQuery, LogKind, LogQuery, MAX_PAGE_LIMIT, PageRequest};
+use shardfeed_node::app::groups::GroupState;
 use shardfeed_node::{App, Event, Result};
 
 use super::Worker;
@@ -76,13 +77,20 @@ impl Join<'_> {
         worker
             .call_node(node, move |app| app.join_group(group_id))
             .await?;
-        let (first_message_s, all_announcements_s) = tokio::try_join!(
+        let (admission_s, first_message_s, all_announcements_s) = tokio::try_join!(
+            self.wait_until("the admission", move |app| {
+                Ok(app.get_group(group_id)?.state == GroupState::Member)
+            }),
             self.wait_until("the first message", move |app| has_message(app, group_id)),
             self.wait_until("all announcements", move |app| has_logs_of(
                 app, group_id, authors
             )),
         )?;
         Ok(JoinRecord {
+            node,
+            relay: worker.plan.topology.find_relay(node),
+            called_at_s: invited_s,
+            admission_s: admission_s - invited_s,
             invitation_s: invited_s - invitation.at_s,
             first_message_s: first_message_s - invited_s,
             all_announcements_s: all_announcements_s - invited_s,

@@ -403,6 +403,7 @@ impl NodeRunner {
         };
         for (entry, timestamp_ms) in self.call_auditor(identify_entries).await? {
             self.tracker.add_timestamp(entry, timestamp_ms, now_s);
+            self.tracker.add_excerpt(entry, now_s);
         }
         Ok(())
     }

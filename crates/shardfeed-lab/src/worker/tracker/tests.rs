@@ -80,6 +80,28 @@ fn timely_delivery_has_no_violation() {
 }
 
 #[test]
+fn slow_live_deliveries_during_a_catch_up_are_classified() {
+    let count_deliveries = |latency_s: f64| {
+        let report = build_report(
+            |_, entry| {
+                Some(match entry.time_s {
+                    ..0.0 => 50.0,
+                    time_s => time_s + latency_s,
+                })
+            },
+            |_, _| {},
+        );
+        let delays = report.delayed_deliveries.iter();
+        let delayed_count: u64 = delays.map(|delay| delay.latency.count).sum();
+        (delayed_count, report.live_during_catch_up.count)
+    };
+    let (delayed_count, total_count) = count_deliveries(60.0);
+    assert!(total_count > 0);
+    assert_eq!(delayed_count, total_count);
+    assert!(matches!(count_deliveries(4.0), (0, 1..)));
+}
+
+#[test]
 fn late_or_missing_live_entry_breaks_delivery() {
     for arrival_s in [90.0, f64::INFINITY] {
         let report = build_report(

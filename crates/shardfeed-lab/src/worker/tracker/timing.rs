@@ -4,7 +4,7 @@ use super::{Expected, Tracker, find_last_arrival};
 use crate::plan::{
     DELIVERY_DEADLINE_S, EntryIndex, NodeIndex, Plan, PlannedEntry, Requirement, Role, Target,
 };
-use crate::report::{LateDelivery, Record};
+use crate::report::{DelayedDelivery, LateDelivery, MAX_PROMPT_LATENCY_S, Record};
 
 /// A delivery counts as live only on a path that was up this long before the write.
 const PATH_WARM_UP_S: f64 = 10.0;
@@ -109,6 +109,22 @@ impl Tracker {
         find_last_arrival(history, 0.0).is_some_and(|arrival_s| arrival_s <= entry.time_s)
     }
 
+    fn describe_delay(&self, index: EntryIndex, latency_s: f64) -> DelayedDelivery {
+        let get_log = |entry: &PlannedEntry| (entry.author, entry.device, entry.target);
+        let entry = self.plan.traffic.get_entry(index);
+        let previous = (self.get_written(entry.time_s).iter())
+            .rfind(|other| get_log(self.plan.traffic.get_entry(other.entry)) == get_log(entry));
+        DelayedDelivery {
+            entry: index,
+            node: self.node,
+            latency_s: latency_s as f32,
+            has_gap: previous
+                .is_some_and(|other| !other.is_shown || f64::from(other.arrival_s) > entry.time_s),
+            has_prompt_excerpt: (self.excerpt_times_s.get(&index))
+                .is_some_and(|&time_s| f64::from(time_s) <= entry.time_s + MAX_PROMPT_LATENCY_S),
+        }
+    }
+
     pub(super) fn record_latency(
         &self,
         index: EntryIndex,
@@ -150,6 +166,11 @@ impl Tracker {
             } else if is_rejoining(source) {
                 let histogram = record.live_from_rejoining.entry(index).or_default();
                 histogram.add_sample(latency_s);
+            }
+            if latency_s > MAX_PROMPT_LATENCY_S && (is_rejoining(self.node) || is_rejoining(source))
+            {
+                let delivery = self.describe_delay(index, latency_s);
+                record.delayed_deliveries.push(delivery);
             }
         }
         if !was_steady || !reachability.is_connected(source, self.node, entry.time_s, arrival_s) {
