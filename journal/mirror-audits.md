@@ -36,13 +36,14 @@ Relays send a device only the start ids, 7 bytes each as before, and a history w
 
 ## False histories
 
-A history is unsigned. By reading, a neighbouring relay that claims hop count 0 can forge one that includes every answer. Members then extend their audits, and do not compare a later true history with the same start id.
+A history was unsigned, so any relay on its way could forge one that includes every answer. Members then extended their audits, and did not compare a later true history with the same start id.
 
 | Option | Result |
 |---|---|
 | Accept histories only from pinned relays | Not kept. A mirror that dials a relay is not pinned there, so all 24 members audited it after each restart in `members_ask_once_after_a_rollback_of_the_mirror_and_not_after_a_restart`. |
 | Compare every later history | Not built. A device requests a history only for a new start id, so it would need one request per link. |
-| Sign the history, or prove each number with a hash chain | Not built. It would fix the cause. |
+| Prove each number with a hash chain | Not built. It does not bind the history to the new start id, so a relay could repeat the history of the start before the rollback. |
+| **The mirror's device signs the start id and the history** | Chosen. It costs 64 bytes per history, and a member keeps the device's id with each complete audit. |
 
 ## The response cache
 

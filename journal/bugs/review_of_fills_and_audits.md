@@ -9,6 +9,8 @@ The reviewer had written none of the code.
 - Devices had the relay's limit of 384 MiB on held chunks. They have 128 MiB again.
 - Every node listened on IPv6, where no NAT hides a device, and any peer can test whom the user follows. Listening only on IPv4 broke discovery on a LAN without IPv4.
   A device with default settings now closes connections from global IPv6 addresses outside its /64. Only the classification of addresses has a test.
+- A relay could forge a mirror's start history. Members then skipped the audit after a rollback, and lost files stayed marked as stored elsewhere. The mirror now [signs it](../mirror-audits.md#false-histories).
+  Test: `holder_refills_a_restored_mirror_although_its_relay_forges_the_history`.
 
 ## Open
 
@@ -17,7 +19,6 @@ These rest on reading, and have no test.
 | Fault | Proposed fix |
 |---|---|
 | The first fault remains while the relay is congested. | |
-| The start histories in hints are unsigned, and a neighbouring relay can claim a hop count of 0. Once `extend_audit` has stored a start id, a later true history with that id is not compared. | Sign the history. [One attempt failed](../mirror-audits.md#false-histories). |
 | A peer can leave a fill of 16 MiB of labels in its own channel. A `FetchGap` now searches only 32,768, but each evaluation still walks the whole fill for a port that waits. | Limit the labels per fill, and keep a running count of the pending bytes. |
 | Any datagram that starts like a DTLS handshake takes one of 256 pending sessions, before the cookie. One host now evicts only its own, but forged source addresses evict any. | Check the cookie before a session exists. |
 | A relay with waiting downloads forwards no `Keep` to a device, so files of unmirrored groups get no second copy meanwhile. | |

@@ -42,6 +42,15 @@ impl Network {
         Ok(())
     }
 
+    /// Makes `relay` tell its devices that the other mirrors have lost nothing in their last start.
+    pub fn forge_start_histories(&mut self, relay: NodeIndex) {
+        let forge = |app: &mut App| {
+            app.forge_start_histories();
+            Ok(())
+        };
+        self.call(relay, forge).expect("the relay is up");
+    }
+
     /// Shuts `node` down cleanly and returns its store.
     pub fn stop_node(&mut self, node: NodeIndex) -> Store {
         drop(self.run_step(node, Engine::shut_down));

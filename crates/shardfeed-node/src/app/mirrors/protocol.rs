@@ -18,7 +18,7 @@ use super::contact::Attempt;
 
 use super::key_gaps::PartitionMask;
 use super::key_packages::{KeyPackage, MAX_NAMED_RECIPIENTS};
-use super::start_history::AnswerId;
+use super::start_history::{AnswerReceipt, SignedHistory};
 use crate::app::alerts::PushSubscription;
 use crate::app::{Action, CircuitInput, Service};
 use crate::{App, Error, Result};
@@ -65,8 +65,8 @@ enum Message {
         Vec<GroupRequest>,
         Option<PushSubscription>,
     ),
-    /// The answer's id, the mirror's history, and one decision per requested group.
-    Answer(AnswerId, Vec<AnswerId>, Vec<Decision>),
+    /// The answer's receipt, the mirror's history, and one decision per requested group.
+    Answer(AnswerReceipt, Option<SignedHistory>, Vec<Decision>),
 }
 
 struct Circuit {
@@ -195,10 +195,12 @@ impl App {
                     }
                     decisions.push(decision);
                 }
-                let own = &mut self.start_ids.own;
-                let answer_id = own.record_answer(&mut self.store)?;
-                let history = own.get_earlier_answers().to_vec();
-                let answer = Message::Answer(answer_id, history, decisions);
+                let receipt = AnswerReceipt {
+                    id: self.start_ids.own.record_answer(&mut self.store)?,
+                    device_id: self.get_device_id(),
+                };
+                let history = self.start_ids.own.get_history().cloned();
+                let answer = Message::Answer(receipt, history, decisions);
                 self.send_mirror_message(circuit, &answer);
                 return Ok(());
             }
@@ -221,11 +223,11 @@ impl App {
                     return Ok(());
                 }
             }
-            (Message::Answer(answer_id, history, decisions), Some(audits))
+            (Message::Answer(receipt, history, decisions), Some(audits))
                 if decisions.len() == audits.len() =>
             {
                 let decisions = audits.into_iter().zip(decisions);
-                self.handle_mirror_answer(mirror_id, answer_id, &history, decisions)?;
+                self.handle_mirror_answer(mirror_id, receipt, history.as_ref(), decisions)?;
             }
             _ => return Err(create_protocol_error("it is out of order or too long")),
         }

@@ -16,7 +16,7 @@ use super::contact::{AuditObstacle, Contact};
 use super::join_queue::is_large;
 use super::key_gaps::PartitionMask;
 use super::protocol::{Decision, GroupRequest, MAX_REQUESTED_GROUPS};
-use super::start_history::{AnswerId, StartId};
+use super::start_history::{AnswerReceipt, SignedHistory, StartId};
 use crate::app::attachments::Keeper;
 use crate::app::membership::{GroupState, MembershipHistory};
 use crate::app::{Action, Service, Timer};
@@ -324,8 +324,8 @@ impl App {
     pub(super) fn handle_mirror_answer(
         &mut self,
         mirror_id: UserId,
-        answer_id: AnswerId,
-        history: &[AnswerId],
+        receipt: AnswerReceipt,
+        history: Option<&SignedHistory>,
         decisions: impl Iterator<Item = (Audit, Decision)>,
     ) -> Result<()> {
         for (audit, decision) in decisions {
@@ -334,10 +334,10 @@ impl App {
                     .get_contact_mut(mirror_id)
                     .contains_group(audit.group_id)
             {
-                self.handle_decision(mirror_id, answer_id, &audit, &decision)?;
+                self.handle_decision(mirror_id, receipt, &audit, &decision)?;
             }
         }
-        self.handle_start_id(mirror_id, answer_id.start_id, history)
+        self.handle_start_id(mirror_id, receipt.id.start_id, history)
     }
 
     /// Called when a circuit closes before its request is answered.
@@ -379,11 +379,11 @@ impl App {
     fn handle_decision(
         &mut self,
         mirror_id: UserId,
-        answer_id: AnswerId,
+        receipt: AnswerReceipt,
         audit: &Audit,
         decision: &Decision,
     ) -> Result<()> {
-        let (now, group_id, start_id) = (self.now, audit.group_id, answer_id.start_id);
+        let (now, group_id, start_id) = (self.now, audit.group_id, receipt.id.start_id);
         let mut record = self.load_audit_record(group_id, mirror_id)?;
         let is_pushing = matches!(decision, Decision::Holding(inventory) if inventory.is_pushing);
         (self.push_registration).record_answer(
@@ -436,7 +436,7 @@ impl App {
         record.verified_start_id = (state == MirrorState::Active).then_some(start_id);
         self.save_audit_record(group_id, mirror_id, &record)?;
         let is_complete = state == MirrorState::Active && outcome == Some(AuditOutcome::Complete);
-        let complete = is_complete.then_some((answer_id, audit));
+        let complete = is_complete.then_some((receipt, audit));
         self.save_complete_audit(group_id, mirror_id, complete)?;
         let contact = self.get_contact_mut(mirror_id);
         contact.handle_answer(
@@ -475,7 +475,7 @@ impl App {
         &mut self,
         mirror_id: UserId,
         start_id: StartId,
-        history: &[AnswerId],
+        history: Option<&SignedHistory>,
     ) -> Result<()> {
         let now = self.now;
         let outdated_ids = (self.get_contact_mut(mirror_id)).handle_start_id(now, start_id);

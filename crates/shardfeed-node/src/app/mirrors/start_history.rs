@@ -2,8 +2,12 @@
 //!
 //! A mirror cannot detect that its disk image was restored. It therefore numbers its answers, and
 //! commits each number before the answer leaves. A disk that has the number has all that the answer listed.
+//! Relays carry the history to members, so the mirror signs it.
 
 use serde::{Deserialize, Serialize};
+use shardfeed_core::codec::encode_value;
+use shardfeed_core::crypto::{Signature, SigningKey, VerifyingKey, compute_hash};
+use shardfeed_core::{DeviceId, Hash};
 use shardfeed_store::Store;
 
 use crate::Result;
@@ -26,11 +30,36 @@ pub(super) struct AnswerId {
     pub(super) sequence: u64,
 }
 
-impl AnswerId {
-    /// Whether a mirror with `history` still has the state in which it gave this answer.
-    pub(super) fn is_in_history(self, history: &[AnswerId]) -> bool {
-        (history.iter())
-            .any(|last| last.start_id == self.start_id && last.sequence >= self.sequence)
+/// An answer, and the mirror's device that gave it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct AnswerReceipt {
+    pub(super) id: AnswerId,
+    pub(super) device_id: DeviceId,
+}
+
+/// The last answer of each earlier start whose state a mirror has.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct SignedHistory {
+    pub(super) answers: Vec<AnswerId>,
+    signature: Signature,
+}
+
+fn hash_history(start_id: StartId, answers: &[AnswerId]) -> Hash {
+    compute_hash(
+        "shardfeed v1 mirror history",
+        &[&start_id, &encode_value(&answers)],
+    )
+}
+
+impl SignedHistory {
+    /// Whether the mirror still had the state of `receipt` at its start `start_id`.
+    pub(super) fn proves_answer(&self, start_id: StartId, receipt: AnswerReceipt) -> bool {
+        let AnswerReceipt { id, device_id } = receipt;
+        (self.answers.iter())
+            .any(|last| last.start_id == id.start_id && last.sequence >= id.sequence)
+            && VerifyingKey::from(device_id)
+                .verify_hash(&hash_history(start_id, &self.answers), &self.signature)
+                .is_ok()
     }
 }
 
@@ -51,7 +80,8 @@ struct StoredAnswers {
 /// A mirror's start id, and the earlier starts whose state it has.
 pub(super) struct StartHistory {
     last_answer: AnswerId,
-    earlier_answers: Vec<AnswerId>,
+    /// `None` if it has the state of no earlier start.
+    history: Option<SignedHistory>,
     /// `None` until the store has been read.
     conditions: Option<AnswerConditions>,
 }
@@ -63,7 +93,7 @@ impl StartHistory {
                 start_id,
                 sequence: 0,
             },
-            earlier_answers: Vec::new(),
+            history: None,
             conditions: None,
         }
     }
@@ -72,20 +102,26 @@ impl StartHistory {
         self.last_answer.start_id
     }
 
-    /// Returns the last answer of each earlier start.
-    pub(super) fn get_earlier_answers(&self) -> &[AnswerId] {
-        &self.earlier_answers
+    pub(super) fn get_history(&self) -> Option<&SignedHistory> {
+        self.history.as_ref()
     }
 
     /// Reads the history at the first call. Returns whether `conditions` have changed since that call.
-    pub(super) fn load(&mut self, store: &Store, conditions: AnswerConditions) -> Result<bool> {
+    pub(super) fn load(
+        &mut self,
+        store: &Store,
+        conditions: AnswerConditions,
+        key: &SigningKey,
+    ) -> Result<bool> {
         if let Some(previous) = self.conditions.replace(conditions) {
             return Ok(previous != conditions);
         }
         let stored = store.get_row(ANSWERS, &())?;
         if let Some(stored) = stored.filter(|stored| stored.conditions == conditions) {
-            self.earlier_answers = stored.answers;
-            self.earlier_answers.truncate(MAX_HISTORY_LENGTH);
+            let mut answers = stored.answers;
+            answers.truncate(MAX_HISTORY_LENGTH);
+            let signature = key.sign_hash(&hash_history(self.get_start_id(), &answers));
+            self.history = Some(SignedHistory { answers, signature });
         }
         Ok(false)
     }
@@ -94,7 +130,8 @@ impl StartHistory {
     pub(super) fn record_answer(&mut self, store: &mut Store) -> Result<AnswerId> {
         self.last_answer.sequence += 1;
         if let Some(conditions) = self.conditions.filter(|_| !store.is_disk_full()) {
-            let answers = [&[self.last_answer], &self.earlier_answers[..]].concat();
+            let mut answers = vec![self.last_answer];
+            answers.extend(self.history.iter().flat_map(|history| &history.answers));
             let stored = StoredAnswers {
                 conditions,
                 answers,

@@ -1,7 +1,7 @@
 //! Tells members that a mirror has restarted, and may therefore have lost data.
 //!
 //! A mirror draws a start id at each start. Relays exchange these ids along the shortest paths and
-//! give their devices the list. It is only a hint to ask the mirror, so it is not signed. A device that
+//! give their devices the list. An id is only a hint to ask the mirror, so it is not signed. A device that
 //! sees a new id first requests the mirror's [history](super::start_history) from its relay.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,7 +12,9 @@ use serde::{Deserialize, Serialize};
 use shardfeed_core::{Instant, UserId};
 use shardfeed_sync::{LinkId, LinkKind};
 
-use super::start_history::{AnswerConditions, AnswerId, MAX_HISTORY_LENGTH, StartHistory, StartId};
+use super::start_history::{
+    AnswerConditions, MAX_HISTORY_LENGTH, SignedHistory, StartHistory, StartId,
+};
 use crate::app::{Action, Timer};
 use crate::{App, Result};
 
@@ -41,7 +43,13 @@ pub(crate) struct StartHint {
 struct StartDetails {
     /// The sender's distance to the mirror.
     hop_count: u8,
-    history: Vec<AnswerId>,
+    history: Option<SignedHistory>,
+}
+
+impl StartHint {
+    fn get_history(&self) -> Option<&SignedHistory> {
+        self.details.as_ref()?.history.as_ref()
+    }
 }
 
 pub(crate) struct StartIds {
@@ -107,7 +115,7 @@ impl App {
             (0, false),
             own_prefix,
             own.get_start_id(),
-            own.get_earlier_answers(),
+            own.get_history(),
         )];
         for (is_trusted, hints) in self.start_ids.received.values() {
             for hint in hints {
@@ -115,7 +123,7 @@ impl App {
                     && details.hop_count < MAX_HOP_COUNT
                 {
                     let rank = (details.hop_count + 1, !is_trusted);
-                    candidates.push((rank, hint.mirror_prefix, hint.start_id, &details.history));
+                    candidates.push((rank, hint.mirror_prefix, hint.start_id, hint.get_history()));
                 }
             }
         }
@@ -129,7 +137,7 @@ impl App {
                     details: (is_for_relay || requested_prefixes.contains(&mirror_prefix)).then(
                         || StartDetails {
                             hop_count,
-                            history: history.to_vec(),
+                            history: history.cloned(),
                         },
                     ),
                 });
@@ -138,13 +146,25 @@ impl App {
         nearest.into_values().collect()
     }
 
+    /// Changes the received histories so that they include every answer of their starts.
+    #[cfg(feature = "testing")]
+    pub(crate) fn forge_start_histories(&mut self) {
+        let hints = (self.start_ids.received.values_mut()).flat_map(|(_, hints)| hints);
+        for history in hints.filter_map(|hint| hint.details.as_mut()?.history.as_mut()) {
+            for answer_id in &mut history.answers {
+                answer_id.sequence = u64::MAX;
+            }
+        }
+    }
+
     /// Reads this mirror's history, or renews its start id if the store was rebuilt meanwhile.
     pub(super) fn load_start_history(&mut self) -> Result<()> {
         let conditions = AnswerConditions {
             incarnation: self.store.read_cursor().incarnation,
             quota_bytes: self.config.mirrors.quota_bytes,
         };
-        match self.start_ids.own.load(&self.store, conditions)? {
+        let key = &self.get_device_keys().signing_key().clone();
+        match self.start_ids.own.load(&self.store, conditions, key)? {
             true => self.renew_start_id(),
             false => Ok(()),
         }
@@ -190,8 +210,7 @@ impl App {
         let previous = (self.start_ids.received.remove(&link)).map(|(_, previous)| previous);
         for hint in &mut hints {
             if let Some(details) = &mut hint.details {
-                details.history.truncate(MAX_HISTORY_LENGTH);
-                details.history.shrink_to_fit();
+                (details.history).take_if(|history| history.answers.len() > MAX_HISTORY_LENGTH);
             } else if let Some(known) = (previous.iter().flatten()).find(|known| {
                 (known.mirror_prefix, known.start_id) == (hint.mirror_prefix, hint.start_id)
             }) {
@@ -203,17 +222,12 @@ impl App {
         self.schedule_start_hints();
         let mut requested_prefixes = Vec::new();
         for (mirror_id, hint) in self.match_start_hints(&hints) {
-            match &hint.details {
-                Some(details) => {
-                    self.handle_start_id(mirror_id, hint.start_id, &details.history)?
-                }
-                None if self
-                    .get_contact_mut(mirror_id)
-                    .has_other_start_id(hint.start_id) =>
-                {
-                    requested_prefixes.push(hint.mirror_prefix)
-                }
-                None => self.handle_start_id(mirror_id, hint.start_id, &[])?,
+            if hint.details.is_none()
+                && (self.get_contact_mut(mirror_id)).has_other_start_id(hint.start_id)
+            {
+                requested_prefixes.push(hint.mirror_prefix);
+            } else {
+                self.handle_start_id(mirror_id, hint.start_id, hint.get_history())?;
             }
         }
         Ok(requested_prefixes)
@@ -224,8 +238,7 @@ impl App {
         let received = self.start_ids.received.values();
         let hints = Vec::from_iter(received.flat_map(|(_, hints)| hints.iter().cloned()));
         for (mirror_id, hint) in self.match_start_hints(&hints) {
-            let history = hint.details.as_ref().map(|details| &details.history[..]);
-            self.handle_start_id(mirror_id, hint.start_id, history.unwrap_or_default())?;
+            self.handle_start_id(mirror_id, hint.start_id, hint.get_history())?;
         }
         Ok(())
     }

@@ -164,6 +164,30 @@ fn members_ask_once_after_a_rollback_of_the_mirror_and_not_after_a_restart() {
 }
 
 #[test]
+fn holder_refills_a_restored_mirror_although_its_relay_forges_the_history() {
+    let fixture = &mut Fixture::new(7);
+    create_mirrored_group(fixture, &[RIGHT_RELAY]);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    let backup = copy_store(fixture, RIGHT_RELAY);
+    fixture.attach_file(FOUNDER, Visibility::Group, PHOTO_BYTES);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    // Listing the members asks the mirror, so the last complete audit covers the file.
+    fixture.call(FOUNDER, |app, group_id| app.list_members(group_id));
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    assert!(fixture.get_file_bytes(RIGHT_RELAY) > PHOTO_BYTES as u64);
+
+    fixture.network.disconnect(FOUNDER, LEFT_RELAY);
+    replace_store(fixture, RIGHT_RELAY, backup);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    assert!(fixture.get_file_bytes(RIGHT_RELAY) < PHOTO_BYTES as u64);
+    fixture.network.forge_start_histories(LEFT_RELAY);
+    fixture.network.connect(FOUNDER, LEFT_RELAY);
+    fixture.wait_for_value(true, |fixture| {
+        fixture.get_file_bytes(RIGHT_RELAY) > PHOTO_BYTES as u64
+    });
+}
+
+#[test]
 fn only_a_member_with_a_file_that_no_audit_covered_asks_a_restarted_mirror() {
     let fixture = &mut Fixture::new(5);
     create_mirrored_group(fixture, &[RIGHT_RELAY]);

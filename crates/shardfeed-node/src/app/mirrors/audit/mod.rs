@@ -18,7 +18,7 @@ use shardfeed_store::LogRow;
 use self::file_inventory::{compute_file_digest, compute_file_tag};
 use super::key_gaps::{KeyGaps, PartitionMask};
 use super::protocol::GroupRequest;
-use super::start_history::{AnswerId, StartId};
+use super::start_history::{AnswerReceipt, SignedHistory, StartId};
 use crate::app::attachments::{Keeper, Reference};
 use crate::{App, Result};
 
@@ -27,7 +27,7 @@ shardfeed_store::define_tables! {
     const AUDIT_RECORDS: Table<(UserId, GroupId), AuditRecord> =
         ("volatile/mirror audits", Derived, User);
     /// Maps the same to the last audit in which the mirror lacked nothing, if no other has followed.
-    const COMPLETE_AUDITS: Table<(UserId, GroupId), (AnswerId, Holdings)> =
+    const COMPLETE_AUDITS: Table<(UserId, GroupId), (AnswerReceipt, Holdings)> =
         ("volatile/complete mirror audits", Derived, User);
 }
 
@@ -279,13 +279,13 @@ impl App {
         &mut self,
         group_id: GroupId,
         mirror_id: UserId,
-        complete: Option<(AnswerId, &Audit)>,
+        complete: Option<(AnswerReceipt, &Audit)>,
     ) -> Result<()> {
         let key = (mirror_id, group_id);
         match complete {
             // Without the row, the next start of the mirror costs one audit.
-            Some((answer_id, audit)) if !self.store.is_disk_full() => {
-                (self.store).put_row(COMPLETE_AUDITS, &key, &(answer_id, audit.holdings))?
+            Some((receipt, audit)) if !self.store.is_disk_full() => {
+                (self.store).put_row(COMPLETE_AUDITS, &key, &(receipt, audit.holdings))?
             }
             _ => drop(self.store.delete_row(COMPLETE_AUDITS, &key)?),
         }
@@ -299,14 +299,15 @@ impl App {
         group_id: GroupId,
         mirror_id: UserId,
         start_id: StartId,
-        history: &[AnswerId],
+        history: Option<&SignedHistory>,
     ) -> Result<bool> {
         let mut record = self.load_audit_record(group_id, mirror_id)?;
         let complete = self
             .store
             .get_row(COMPLETE_AUDITS, &(mirror_id, group_id))?;
-        let Some((_, holdings)) = complete.filter(|(answer_id, _)| {
-            record.verified_start_id.is_some() && answer_id.is_in_history(history)
+        let Some((_, holdings)) = complete.filter(|(receipt, _)| {
+            record.verified_start_id.is_some()
+                && history.is_some_and(|history| history.proves_answer(start_id, *receipt))
         }) else {
             return Ok(false);
         };
