@@ -16,10 +16,8 @@ import {
 test("a group goes through invitation, unread messages and exclusion", async ({ cluster }) => {
   const relay = await cluster.startNode("--relay");
   const lanNode = await cluster.startMember("Lan", relay);
-  const [mei, lan] = [
-    await cluster.openApp(await cluster.startMember("Mei", relay)),
-    await cluster.openApp(lanNode),
-  ];
+  const meiNode = await cluster.startMember("Mei", relay);
+  const [mei, lan] = [await cluster.openApp(meiNode), await cluster.openApp(lanNode)];
   await followLinks(mei, "Chats");
   await submitDialog(mei, "New group", { "Group name": "Tea growers" });
   await followLinks(mei, "Members");
@@ -29,9 +27,11 @@ test("a group goes through invitation, unread messages and exclusion", async ({ 
   await expect(mei.getByText("Invited, has not joined yet")).toBeVisible();
 
   const badge = lan.locator("nav .badge");
-  await expect(badge).toHaveText("1");
   await followLinks(lan, "Chats");
   await expect(lan.locator("section")).toContainText(/Tea growers.*Mei/);
+  await expect(badge).toBeHidden();
+  await lanNode.followUser(meiNode);
+  await expect(badge).toHaveText("1");
   await clickButton(lan, "Accept");
   await submitComposer(lan, "Hello");
   await followLinks(lan, "Timeline");

@@ -98,6 +98,29 @@ test("a quote leads to its original, and follows an edit and a recall", async ({
   await expect(quote).toHaveText("引用的消息已删除。");
 });
 
+test("a draft keeps its quote and its mention across a reload", async ({ cluster }) => {
+  const { admin, member, group_id, openChat } = await createChat(cluster);
+  await admin.publishTexts({ group_id }, ["八点开会"]);
+  const lan = await openChat(member);
+  await selectCommand(lan, "八点开会", "引用");
+  await selectCommand(lan, "八点开会", "@ 提醒");
+  await lan.reload();
+  await expect(lan.getByRole("textbox")).toHaveValue("@阿梅 ");
+  await expect(lan.locator(".quoting")).toContainText("八点开会");
+  await clickButton(lan, "发送");
+  await admin.waitForEntries(`group_id=${group_id}`, 2);
+  const { entries } = await admin.callApi("GET", `/v1/timeline?group_id=${group_id}`);
+  expect(entries[0].content).toEqual({
+    text: "@阿梅",
+    reply_to: entries[1].entry_id,
+    mentions: [admin.userId],
+  });
+  await expect(lan.getByRole("textbox")).toHaveValue("");
+  await lan.reload();
+  await expect(lan.getByRole("article")).toHaveCount(2);
+  await expect(lan.locator(".quoting")).toHaveCount(0);
+});
+
 test("a mention marks the chat until it is seen", async ({ cluster }) => {
   const { admin, member, openChat } = await createChat(cluster);
   const [mei, lan] = [await openChat(admin), await openScreen(cluster, member, "#/chats")];
@@ -214,6 +237,7 @@ test("the list is filtered, and strangers are declined together", async ({ clust
   const titles = lan.locator(".chat strong");
   await expect(lan.getByText("陌生人的邀请（3）")).toBeVisible();
   await expect(lan.getByText("优惠 1.")).toBeHidden();
+  await expect(lan.locator("nav .badge")).toHaveText("1");
   await lan.getByLabel("按名称查找").fill("水");
   await expect(titles).toHaveText(["水果", "水利"]);
   await lan.getByLabel("按名称查找").fill("");

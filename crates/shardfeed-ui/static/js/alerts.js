@@ -59,7 +59,9 @@ function describeAlert({ kind, unread_count, preview }) {
   const text =
     kind === "invitation"
       ? translate("alertInvitation")
-      : (preview?.entry && summarizeEntry(preview.entry)) || translate("alertMessage");
+      : (preview?.entry &&
+          summarizeEntry({ ...preview.entry, edited_text: preview.edited_text })) ||
+        translate("alertMessage");
   const parts = [
     unread_count > 1 && translate("alertCount", { count: unread_count }),
     kind === "mention" && translate("alertMention"),

@@ -14,7 +14,9 @@ const REVISION = ".revision";
 /** The checksum of the last state without a revision that was taken from local storage. */
 const LEGACY_CHECKSUM = ".legacyChecksum";
 /** Earlier releases appended these to a draft's key in local storage. The empty one names the text. */
-const FIELD_NAMES = /** @type {const} */ (["", ".id", ".submission", REVISION, LEGACY_CHECKSUM]);
+const LEGACY_NAMES = /** @type {const} */ (["", ".id", ".submission", REVISION, LEGACY_CHECKSUM]);
+/** `.quote` is the id of the quoted message, and `.mentions` has the mentioned users as JSON. */
+const FIELD_NAMES = /** @type {const} */ ([...LEGACY_NAMES, ".quote", ".mentions"]);
 const ENCRYPTION_KEY_NAME = "shardfeed.draftEncryptionKey";
 const KEY_BYTES = 32;
 const NONCE_BYTES = 12;
@@ -76,14 +78,14 @@ async function saveState(key) {
   const fields = Object.fromEntries(FIELD_NAMES.map((name) => [name, state?.[name] ?? null]));
   // Revision 0 makes a release that does not read `blob` skip the record.
   const record =
-    fields[""] || fields[".submission"]
+    fields[""] || fields[".submission"] || fields[".quote"] || fields[".mentions"]
       ? { [REVISION]: "0", blob: new Blob([JSON.stringify(fields)]) }
       : fields;
   unsavedKeys.add(key);
   if (!(await accessDraftStore((store) => store.put(record, key + STATE_SUFFIX))))
     return writeBackups();
   if (states.get(key) === state) unsavedKeys.delete(key);
-  for (const name of FIELD_NAMES) localStorage.removeItem(key + name);
+  for (const name of LEGACY_NAMES) localStorage.removeItem(key + name);
   const backup = localStorage.getItem(key + BACKUP_SUFFIX);
   if (!backup || getRevision(readBackup(key)) > getRevision(state)) return;
   localStorage.removeItem(key + BACKUP_SUFFIX);
@@ -145,9 +147,9 @@ function readBackup(key) {
  * @returns {DraftState | undefined}
  */
 function readLegacyState(key, record) {
-  const values = FIELD_NAMES.map((name) => localStorage.getItem(key + name));
+  const values = LEGACY_NAMES.map((name) => localStorage.getItem(key + name));
   if (values.every((value) => value === null)) return undefined;
-  const state = Object.fromEntries(FIELD_NAMES.map((name, index) => [name, values[index]]));
+  const state = Object.fromEntries(LEGACY_NAMES.map((name, index) => [name, values[index]]));
   if (state[REVISION] !== null) return state;
   const bytes = new TextEncoder().encode(JSON.stringify(values));
   state[LEGACY_CHECKSUM] = String(bytes.reduce((sum, byte) => (Math.imul(sum, 31) + byte) | 0, 0));

@@ -17,13 +17,14 @@ import { InputError, reportError } from "./errors.js";
 import { translate } from "./i18n.js";
 import { createLinkedController } from "./locks.js";
 import { getPublishedName, preparePicture } from "./media.js";
+import { useLayoutEffect, useState } from "./ui.js";
 
 const MAX_FILE_BYTES = 1024 ** 3;
 const MAX_FILE_COUNT = 20;
 
 /**
  * A draft that is being published. It is saved, so that another page can complete it.
- * @typedef {{entry: object, draftId: string, typedText: string, fileIds: (string | undefined)[]}} Submission
+ * @typedef {{entry: {content: {reply_to?: string}}, draftId: string, typedText: string, fileIds: (string | undefined)[]}} Submission
  */
 
 /** @type {Map<string, Draft>} */
@@ -63,6 +64,21 @@ export async function resumeSubmissions() {
   );
 }
 
+/**
+ * Returns the draft of `scope`, and renders the component again after each of its changes.
+ * @param {string} scope
+ */
+export function useDraft(scope) {
+  const draft = getDraft(scope);
+  const [, setRevision] = useState(0);
+  useLayoutEffect(() => {
+    const rerender = () => setRevision((revision) => revision + 1);
+    draft.addEventListener("change", rerender);
+    return () => draft.removeEventListener("change", rerender);
+  }, [draft]);
+  return draft;
+}
+
 /** Dispatches `change` after every change. */
 class Draft extends EventTarget {
   /** @type {OutgoingFile[]} */
@@ -99,9 +115,25 @@ class Draft extends EventTarget {
     // After an empty draft, what the user writes is another message, even with the same text.
     const isEmpty = !text && this.files.length === 0;
     const draftId = isEmpty ? null : (getDraftField(this.scope, ".id") ?? createRandomId());
-    const write = updateDraftState(this.scope, { "": text, ".id": draftId, ...otherFields });
+    const fields = { "": text, ".id": draftId, ...(!text && { ".mentions": null }) };
+    const write = updateDraftState(this.scope, { ...fields, ...otherFields });
     this.#notify();
     return write;
+  }
+
+  /** The id of the message that the draft quotes. */
+  get quotedId() {
+    return getDraftField(this.scope, ".quote");
+  }
+
+  /** @param {string | null} entryId */
+  setQuotedId(entryId) {
+    return this.setText(this.text, { ".quote": entryId });
+  }
+
+  /** Pairs of a mentioned user and its label in the text. @returns {[string, string][]} */
+  get mentions() {
+    return JSON.parse(getDraftField(this.scope, ".mentions") ?? "[]");
   }
 
   /** @param {OutgoingFile[]} files */
@@ -130,10 +162,10 @@ class Draft extends EventTarget {
     ]);
   }
 
-  /** Deletes the text and the files. */
+  /** Deletes the text, the quote and the files. */
   async discardContent() {
     await this.#setFiles([]);
-    await this.setText("");
+    await this.setText("", { ".quote": null });
   }
 
   /** @param {OutgoingFile} file */
@@ -212,7 +244,8 @@ class Draft extends EventTarget {
       // What the user typed or chose meanwhile is the start of the next message.
       const text = this.text.startsWith(typedText) ? this.text.slice(typedText.length) : this.text;
       const nextId = text || this.files.length > 0 ? createRandomId() : null;
-      this.setText(text, { ".id": nextId, ".submission": null });
+      const quotedId = this.quotedId === entry.content.reply_to ? null : this.quotedId;
+      this.setText(text, { ".id": nextId, ".submission": null, ".quote": quotedId });
     } finally {
       if (isPending()) await updateDraftState(this.scope, { ".submission": null });
     }

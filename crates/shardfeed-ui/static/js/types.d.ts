@@ -236,7 +236,12 @@ interface Alert {
   unread_count: number;
   is_new: boolean;
   is_silent: boolean;
-  preview: { group_name: string | null; user_name: string | null; entry: Entry | null } | null;
+  preview: {
+    group_name: string | null;
+    user_name: string | null;
+    entry: Entry | null;
+    edited_text: string | null;
+  } | null;
 }
 
 interface AlertList {

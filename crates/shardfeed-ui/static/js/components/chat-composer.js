@@ -1,11 +1,11 @@
 /** The composer of a chat: it adds quotes, mentions, polls and sign-up lists. */
 
-import { createRandomId, fetchList, publishEntry } from "../api.js";
+import { createRandomId, fetchJson, fetchList, ignoreNotFound, publishEntry } from "../api.js";
 import { summarizeEntry } from "../content.js";
-import { getChatScope, getDraft } from "../drafts.js";
+import { getChatScope, getDraft, useDraft } from "../drafts.js";
 import { InputError, reportError } from "../errors.js";
 import { translate } from "../i18n.js";
-import { refreshQueries, status } from "../session.js";
+import { refreshQueries, status, useQuery } from "../session.js";
 import { html, useState } from "../ui.js";
 import { Composer } from "./composer.js";
 import { renderButton, renderCheckbox, renderField, renderIconButton } from "./controls.js";
@@ -18,44 +18,33 @@ const EVERYONE = "everyone";
 /** An at sign at the end of the text, unless it continues an email address. */
 const MENTION_START = /(?<![\w.])[@＠]$/;
 
-/**
- * What a draft refers to. `labels` maps a user id or `EVERYONE` to its mention in the text.
- * @typedef {{quotedEntry: Entry | null, labels: Map<string, string>}} References
- */
-
-/** By the scope of the draft. @type {Map<string, References>} */
-const draftReferences = new Map();
+function focusText() {
+  /** @type {HTMLElement | null} */ (document.querySelector(".composer textarea"))?.focus();
+}
 
 /**
- * Returns the references of the draft of `chat`, and the functions that change them.
  * @param {Group} chat
+ * @param {Entry} entry
  */
-export function useReferences(chat) {
-  const scope = getChatScope(chat);
-  const [, setRevision] = useState(0);
-  const references = draftReferences.get(scope) ?? { quotedEntry: null, labels: new Map() };
-  draftReferences.set(scope, references);
-  const focusText = () =>
-    /** @type {HTMLElement | null} */ (document.querySelector(".composer textarea"))?.focus();
-  return {
-    references,
-    /** @param {Entry | null} entry */
-    quoteMessage(entry) {
-      references.quotedEntry = entry;
-      setRevision((revision) => revision + 1);
-      if (entry) focusText();
-    },
-    /** @param {{user_id: string, name: string | null}} user */
-    mentionUser({ user_id, name }) {
-      const [draft, label] = [getDraft(scope), `@${name ?? user_id.slice(0, 8)}`];
-      // A mention that the user has deleted must not return with that of a namesake.
-      for (const [id, other] of references.labels)
-        if (!hasLabel(draft.text, other)) references.labels.delete(id);
-      references.labels.set(user_id, label);
-      draft.setText(`${draft.text.replace(MENTION_START, "")}${label} `);
-      focusText();
-    },
-  };
+export function quoteMessage(chat, entry) {
+  getDraft(getChatScope(chat)).setQuotedId(entry.entry_id);
+  focusText();
+}
+
+/**
+ * @param {Group} chat
+ * @param {{user_id: string, name: string | null}} user `name` becomes part of the message.
+ */
+export function mentionUser(chat, { user_id, name }) {
+  const [draft, label] = [getDraft(getChatScope(chat)), `@${name ?? user_id.slice(0, 8)}`];
+  // A mention that the user has deleted must not return with that of a namesake.
+  const others = draft.mentions.filter(
+    ([id, other]) => id !== user_id && hasLabel(draft.text, other),
+  );
+  draft.setText(`${draft.text.replace(MENTION_START, "")}${label} `, {
+    ".mentions": JSON.stringify([...others, [user_id, label]]),
+  });
+  focusText();
 }
 
 /**
@@ -71,15 +60,14 @@ function hasLabel(text, label) {
 }
 
 /**
- * Returns the fields of a message with `text`. A mention whose label the user has deleted is omitted.
- * @param {References} references
- * @param {string} text
+ * Returns the fields of the message in `draft`. A mention whose label the user has deleted is omitted.
+ * @param {ReturnType<typeof getDraft>} draft
  */
-function buildReferenceFields({ quotedEntry, labels }, text) {
-  const ids = [...labels].filter(([, label]) => hasLabel(text, label)).map(([id]) => id);
+function buildReferenceFields({ quotedId, mentions: labels, text }) {
+  const ids = labels.filter(([, label]) => hasLabel(text, label)).map(([id]) => id);
   const mentions = ids.filter((id) => id !== EVERYONE);
   return {
-    ...(quotedEntry && { reply_to: quotedEntry.entry_id }),
+    ...(quotedId && { reply_to: quotedId }),
     ...(mentions.length > 0 && { mentions }),
     ...(ids.includes(EVERYONE) && { mentions_everyone: true }),
   };
@@ -103,11 +91,9 @@ function MemberPicker({ users, selectUser }) {
     })}`;
 }
 
-/**
- * @param {Group} chat
- * @param {ReturnType<typeof useReferences>["mentionUser"]} mentionUser
- */
-async function showMentionDialog({ group_id, role }, mentionUser) {
+/** @param {Group} chat */
+async function showMentionDialog(chat) {
+  const { group_id, role } = chat;
   /** @type {Page<Member>} */
   const { items } = await fetchList(`/v1/groups/${group_id}/members`, "members");
   const users = [
@@ -117,7 +103,7 @@ async function showMentionDialog({ group_id, role }, mentionUser) {
   openDialog(translate("mention"), (close) => {
     const selectUser = (/** @type {Member} */ user) => {
       close();
-      mentionUser(user);
+      mentionUser(chat, user);
     };
     return [
       html`<${MemberPicker} users=${users} selectUser=${selectUser} />`,
@@ -134,9 +120,9 @@ function buildPollContent({ text, options: lines, is_multiple_choice }) {
   return { text, poll: { options, is_multiple_choice: Boolean(is_multiple_choice) } };
 }
 
-/** @param {{chat: Group, editor: ReturnType<typeof useReferences>, handleSent: () => void}} props */
-export function ChatComposer({ chat, editor, handleSent }) {
-  const { references, quoteMessage, mentionUser } = editor;
+/** @param {{chat: Group, handleSent: () => void}} props */
+export function ChatComposer({ chat, handleSent }) {
+  const draft = useDraft(getChatScope(chat));
   /**
    * @param {string} label
    * @param {Child} fields
@@ -161,7 +147,7 @@ export function ChatComposer({ chat, editor, handleSent }) {
     showMenu(translate("chatTools"), [
       !chat.direct_user_id && {
         label: translate("mention"),
-        action: () => showMentionDialog(chat, mentionUser),
+        action: () => showMentionDialog(chat),
       },
       createCommand(translate("newPoll"), pollFields(), buildPollContent),
       createCommand(
@@ -179,27 +165,28 @@ export function ChatComposer({ chat, editor, handleSent }) {
    */
   const offerMention = (typed, text) => {
     if (!chat.direct_user_id && typed === text.at(-1) && MENTION_START.test(text))
-      showMentionDialog(chat, mentionUser).catch(reportError);
-  };
-  const { quotedEntry } = references;
-  /** A message that the user has quoted while this one was sent keeps its quote. */
-  const finishMessage = () => {
-    if (references.quotedEntry === quotedEntry) quoteMessage(null);
-    if (!getDraft(getChatScope(chat)).text) references.labels.clear();
-    handleSent();
+      showMentionDialog(chat).catch(reportError);
   };
   return html`
-    ${
-      quotedEntry &&
-      html`
-      <div class="row quoting">
-        <p class="grow truncate quote muted">
-          ${formatUser({ user_id: quotedEntry.author, name: quotedEntry.author_name })}: <bdi>${summarizeEntry(quotedEntry)}</bdi>
-        </p>
-        ${renderIconButton("close", translate("removeQuote"), () => quoteMessage(null))}
-      </div>`
-    }
-    <${Composer} scope=${getChatScope(chat)} groupId=${chat.group_id} placeholder=${translate("writeMessage")} submitLabel=${translate("send")}
-      extraContent=${(/** @type {string} */ text) => buildReferenceFields(references, text)}
-      tools=${renderIconButton("add", translate("chatTools"), showTools)} handleTyping=${offerMention} handleSent=${finishMessage} />`;
+    ${draft.quotedId && html`<${DraftQuote} key=${draft.quotedId} entryId=${draft.quotedId} remove=${() => draft.setQuotedId(null)} />`}
+    <${Composer} scope=${draft.scope} groupId=${chat.group_id} placeholder=${translate("writeMessage")} submitLabel=${translate("send")}
+      extraContent=${() => buildReferenceFields(draft)}
+      tools=${renderIconButton("add", translate("chatTools"), showTools)} handleTyping=${offerMention} handleSent=${handleSent} />`;
+}
+
+/**
+ * A draft holds only the id of its quote, so it follows an edit or a deletion.
+ * @param {{entryId: string, remove: () => unknown}} props
+ */
+function DraftQuote({ entryId, remove }) {
+  /** @type {Entry | null | undefined} */
+  const entry = useQuery(() => fetchJson(`/v1/entries/${entryId}`).catch(ignoreNotFound));
+  const summary = entry
+    ? html`${formatUser({ user_id: entry.author, name: entry.author_name })}: <bdi>${summarizeEntry(entry)}</bdi>`
+    : entry === null && translate("quote_hidden");
+  return html`
+    <div class="row quoting">
+      <p class="grow truncate quote muted">${summary}</p>
+      ${renderIconButton("close", translate("removeQuote"), remove)}
+    </div>`;
 }

@@ -1,6 +1,6 @@
 /** The form for a post, reply or message. */
 
-import { getDraft } from "../drafts.js";
+import { useDraft } from "../drafts.js";
 import { reportError } from "../errors.js";
 import { formatBytes, formatDuration, translate } from "../i18n.js";
 import { isResizable } from "../media.js";
@@ -38,16 +38,11 @@ export function Composer({
   handleTyping,
   handleSent,
 }) {
-  const draft = getDraft(scope);
+  const draft = useDraft(scope);
   const [, setRevision] = useState(0);
   const [recording, setRecording] = useState(
     /** @type {{stop: () => Promise<OutgoingFile>} | null} */ (null),
   );
-  useLayoutEffect(() => {
-    const rerender = () => setRevision((revision) => revision + 1);
-    draft.addEventListener("change", rerender);
-    return () => draft.removeEventListener("change", rerender);
-  }, [draft]);
   const isMounted = useRef(true);
   useLayoutEffect(
     () => () => {

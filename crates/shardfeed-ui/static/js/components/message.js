@@ -7,6 +7,7 @@ import { formatTimestamp, translate } from "../i18n.js";
 import { sendChange, status } from "../session.js";
 import { html } from "../ui.js";
 import { addTitle, formatTitle } from "../views/chats.js";
+import { mentionUser, quoteMessage } from "./chat-composer.js";
 import { copyText } from "./codes.js";
 import { Button, renderButton, renderHint, renderIconButton } from "./controls.js";
 import { openDialog, renderMenuItems, showFormDialog } from "./dialog.js";
@@ -19,19 +20,11 @@ const EMOJIS = ["👍", "❤️", "😄", "🙏", "😮", "😢"];
 const MAX_SHOWN_REACTION_COUNT = 8;
 
 /**
- * What a message can ask of its conversation.
- * @typedef {object} MessageActions
- * @property {(entryId: string) => void} showOriginal
- * @property {(entry: Entry) => void} quoteMessage
- * @property {(user: {user_id: string, name: string | null}) => void} mentionUser
- */
-
-/**
  * @param {Entry} entry
  * @param {Group} group
- * @param {MessageActions} actions
+ * @param {(entryId: string) => void} showOriginal
  */
-export function renderMessage(entry, group, actions) {
+export function renderMessage(entry, group, showOriginal) {
   const { author, author_name, content, quote, poll, sign_up } = entry;
   const isOwn = author === status.user_id;
   const hasSender = !isOwn && !group.direct_user_id;
@@ -45,7 +38,7 @@ export function renderMessage(entry, group, actions) {
       <article class="card message stack ${isPlain ? "plain" : ""} ${isMentioned ? "mentioned" : ""}">
         ${hasSender && html`<a href=${profileHash}>${renderUserName(author, author_name, group.group_id)}</a>`}
         ${content.is_forwarded === true && renderHint(translate("forwarded"))}
-        ${quote && renderQuote(quote, actions)}
+        ${quote && renderQuote(quote, showOriginal)}
         ${renderBody(entry)}
         ${poll && renderPoll(entry, poll, canRespond(group))}
         ${sign_up && renderSignUp(entry, sign_up, canRespond(group))}
@@ -53,7 +46,7 @@ export function renderMessage(entry, group, actions) {
         <footer class="row wrap muted">
           ${entry.edited_text !== null && html`<span>${translate("edited")}</span>`}
           ${formatTimestamp(entry.timestamp)}${renderDelivery(entry)}
-          ${renderIconButton("more", translate("more"), () => showMessageMenu(entry, group, actions))}
+          ${renderIconButton("more", translate("more"), () => showMessageMenu(entry, group))}
         </footer>
       </article>
     </div>`;
@@ -70,9 +63,9 @@ export function canRespond({ state, is_hidden, is_partner_blocked }) {
 
 /**
  * @param {Quote} quote
- * @param {MessageActions} actions
+ * @param {(entryId: string) => void} showOriginal
  */
-function renderQuote(quote, { showOriginal }) {
+function renderQuote(quote, showOriginal) {
   if (quote.state !== "shown")
     return html`<p class="quote muted">${translate(`quote_${quote.state}`)}</p>`;
   const name = formatUser({ user_id: quote.author ?? "", name: quote.author_name });
@@ -145,9 +138,8 @@ async function showForwardDialog(entry) {
 /**
  * @param {Entry} entry
  * @param {Group} group
- * @param {MessageActions} actions
  */
-function listCommands(entry, group, { quoteMessage, mentionUser }) {
+function listCommands(entry, group) {
   const { entry_id, author, author_name } = entry;
   const text = readText(entry);
   const isOwn = author === status.user_id;
@@ -156,12 +148,12 @@ function listCommands(entry, group, { quoteMessage, mentionUser }) {
   const isAdmin = !group.direct_user_id && group.state === "member" && group.role === "admin";
   const groupPath = `/v1/groups/${group.group_id}`;
   return [
-    canPost && { label: translate("quote"), action: () => quoteMessage(entry) },
+    canPost && { label: translate("quote"), action: () => quoteMessage(group, entry) },
     canPost &&
       !isOwn &&
       !group.direct_user_id && {
         label: translate("mention"),
-        action: () => mentionUser({ user_id: author, name: author_name }),
+        action: () => mentionUser(group, { user_id: author, name: author_name }),
       },
     Boolean(text) && isSecureContext && { label: translate("copy"), action: () => copyText(text) },
     isKnownType && { label: translate("forward"), action: () => showForwardDialog(entry) },
@@ -203,15 +195,14 @@ function listCommands(entry, group, { quoteMessage, mentionUser }) {
 /**
  * @param {Entry} entry
  * @param {Group} group
- * @param {MessageActions} actions
  */
-function showMessageMenu(entry, group, actions) {
+function showMessageMenu(entry, group) {
   openDialog(translate("message"), (close) => {
     const renderEmoji = (/** @type {string} */ emoji) =>
       renderButton(emoji, () => toggleReaction(entry, emoji).then(close), "borderless");
     return [
       canRespond(group) && html`<div class="row emojis">${EMOJIS.map(renderEmoji)}</div>`,
-      renderMenuItems(listCommands(entry, group, actions), close),
+      renderMenuItems(listCommands(entry, group), close),
     ];
   });
 }

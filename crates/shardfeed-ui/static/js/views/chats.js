@@ -121,14 +121,16 @@ export function renderInvitationButtons({ group_id }) {
 }
 
 /**
- * Counts the unread messages, requests and invitations of the chats that are not muted.
+ * Counts the unread messages, requests and invitations of the chats that are neither muted nor a stranger's.
  * @param {Partial<Chat>[]} chats
  */
 export function countBadgeItems(chats) {
   const countItems = (
-    /** @type {Partial<Chat>} */ { state, is_muted, unread_count = 0, request_count = 0 },
-  ) => (is_muted ? 0 : unread_count + request_count + Number(state === "invited"));
-  return chats.reduce((sum, chat) => sum + countItems(chat), 0);
+    /** @type {Partial<Chat>} */ { state, unread_count = 0, request_count = 0 },
+  ) => unread_count + request_count + Number(state === "invited");
+  return chats
+    .filter((chat) => !chat.is_muted && !chat.is_from_stranger)
+    .reduce((sum, chat) => sum + countItems(chat), 0);
 }
 
 /**

@@ -2,7 +2,7 @@
 
 import { fetchJson, fetchList, ignoreNotFound } from "../api.js";
 import { useAnnouncementBar } from "../components/announcement.js";
-import { ChatComposer, useReferences } from "../components/chat-composer.js";
+import { ChatComposer } from "../components/chat-composer.js";
 import {
   renderButton,
   renderHint,
@@ -174,7 +174,6 @@ function Conversation({ chat, targetId }) {
     setHighlightedId(entryId);
     showMessage(entryId);
   }
-  const editor = useReferences(chat);
   const announcementBar = useAnnouncementBar(chat, showOriginal);
   if (!visit.isStarted) {
     keeper.scrollTo(getMessagePosition(targetId ?? firstUnreadId));
@@ -210,14 +209,14 @@ function Conversation({ chat, targetId }) {
   const renderItem = (entry) => html`
     ${(olderEntries.get(entry) || !messages.loadNext) && renderEvents(olderEntries.get(entry), entry)}
     ${entry.entry_id === visit.dividerId && html`<p class="divider muted" role="separator">${translate("unreadDivider")}</p>`}
-    <div class=${entry.entry_id === highlightedId ? "target" : ""}>${renderMessage(entry, chat, { ...editor, showOriginal })}</div>`;
+    <div class=${entry.entry_id === highlightedId ? "target" : ""}>${renderMessage(entry, chat, showOriginal)}</div>`;
   const isPending =
     chat.state !== "member" ||
     chat.is_hidden ||
     chat.is_partner_blocked ||
     chat.waiting_for === "key" ||
     chat.waiting_for === "history";
-  const composer = html`<${ChatComposer} chat=${chat} editor=${editor} handleSent=${() => showMessage(null)} />`;
+  const composer = html`<${ChatComposer} chat=${chat} handleSent=${() => showMessage(null)} />`;
   const footer = html`${jumpButton}${renderFooter(chat, composer)}`;
   return html`
     <${Screen} title=${chat.title} userId=${chat.direct_user_id} parentHash="#/chats" banner=${announcementBar} footer=${footer} handleScroll=${reviewPosition}
