@@ -1,6 +1,6 @@
 //! Every entry of a run: history, the backlog of outages, and live traffic.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 
 use rand::RngExt;
@@ -78,6 +78,7 @@ pub struct Traffic {
     pub entries: Vec<PlannedEntry>,
     public_entries: Vec<Vec<EntryIndex>>,
     group_entries: Vec<Vec<EntryIndex>>,
+    upload_ends: HashSet<EntryIndex>,
 }
 
 impl Traffic {
@@ -101,6 +102,7 @@ impl Traffic {
             }
         }
         Ok(Self {
+            upload_ends: list_upload_ends(plan, &entries),
             entries,
             public_entries,
             group_entries,
@@ -117,6 +119,12 @@ impl Traffic {
         (0..).zip(&self.entries)
     }
 
+    /// Whether `entry` is the last that a rejoining device writes to one log before its return. Nodes
+    /// show a log in order, so the upload of that log ends with it.
+    pub fn ends_uploaded_log(&self, entry: EntryIndex) -> bool {
+        self.upload_ends.contains(&entry)
+    }
+
     /// Returns the public entries of `author`.
     pub fn get_public_entries(&self, author: MemberIndex) -> &[EntryIndex] {
         self.public_entries
@@ -128,6 +136,16 @@ impl Traffic {
     pub fn get_group_entries(&self, group: GroupIndex) -> &[EntryIndex] {
         &self.group_entries[group as usize]
     }
+}
+
+fn list_upload_ends(plan: &Plan, entries: &[PlannedEntry]) -> HashSet<EntryIndex> {
+    let uploads = (0..).zip(entries).filter(|(_, entry)| {
+        let rejoin = (entry.source).and_then(|source| plan.faults.get_node(source).rejoin);
+        entry.delivery == Delivery::Published
+            && rejoin.is_some_and(|rejoin| entry.time_s < rejoin.at_s)
+    });
+    let logs = uploads.map(|(index, entry)| ((entry.source, entry.target), index));
+    HashMap::<_, _>::from_iter(logs).into_values().collect()
 }
 
 /// Removes the history of the logs that `history.omit_idle_logs` leaves out.

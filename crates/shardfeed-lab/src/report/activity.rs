@@ -12,6 +12,9 @@ use super::{Direction, Record};
 use crate::plan::{NodeIndex, Plan};
 use crate::step_meter::WorkTimes;
 
+/// Bounds a device's record at about 3 kB, however long its catch-up takes.
+const MAX_SERIES_LENGTH: usize = 180;
+
 /// What a thread did or waited for. A device's wait gets the first one that applies.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -163,11 +166,30 @@ pub struct DeviceActivity {
     pub(super) linked_at_s: Option<f64>,
     work: WorkSeries,
     access: Vec<AccessUsage>,
+    /// Each element of `work` and `access` is the mean of 2 to this power seconds.
+    merge_count: u32,
     /// The device's own division of what it received from relays.
     causes: BTreeMap<ByteCause, i64>,
 }
 
 impl DeviceActivity {
+    /// Averages adjacent seconds until at most [`MAX_SERIES_LENGTH`] elements remain. Nothing may be added afterwards.
+    pub(crate) fn merge_seconds(mut self) -> Self {
+        while self.work.0.len().max(self.access.len()) > MAX_SERIES_LENGTH {
+            let work = self.work.0.chunks(2).map(|pair| {
+                std::array::from_fn(|index| pair.iter().map(|times| times[index]).sum::<u32>() / 2)
+            });
+            let access = self.access.chunks(2).map(|pair| AccessUsage {
+                sent_bytes: pair.iter().map(|usage| usage.sent_bytes).sum::<u32>() / 2,
+                received_bytes: pair.iter().map(|usage| usage.received_bytes).sum::<u32>() / 2,
+                relay: pair.iter().rev().find_map(|usage| usage.relay),
+            });
+            (self.work.0, self.access) = (work.collect(), access.collect());
+            self.merge_count += 1;
+        }
+        self
+    }
+
     /// Adds a step that ended at `time_s`.
     pub(crate) fn add_step(&mut self, time_s: f64, times: WorkTimes, is_linked: bool) {
         self.work.add_times(time_s, times);
@@ -196,8 +218,12 @@ impl DeviceActivity {
 
     /// Returns the last relay from which the device received bytes before `time_s`.
     pub(super) fn find_last_relay(&self, time_s: f64) -> Option<NodeIndex> {
-        let seconds = self.access.iter().take(time_s.ceil() as usize);
-        seconds.rev().find_map(|usage| usage.relay)
+        let length = (time_s.ceil() as usize).div_ceil(1 << self.merge_count);
+        self.access
+            .iter()
+            .take(length)
+            .rev()
+            .find_map(|usage| usage.relay)
     }
 }
 
@@ -278,9 +304,10 @@ impl<'a> ActivityAnalysis<'a> {
             let start_s = period.start.max(second as f64);
             // Nothing is measured before the return.
             let share = overlap_s / (second as f64 + 1.0 - start_s);
-            let usage = device.access.get(second).copied().unwrap_or_default();
+            let index = second >> device.merge_count;
+            let usage = device.access.get(index).copied().unwrap_or_default();
             relay = usage.relay.or(relay);
-            let work_s = device.work.add_second_to(&mut total, second, share);
+            let work_s = device.work.add_second_to(&mut total, index, share);
             let free_s = (overlap_s - work_s).max(0.0);
             let byte_count = f64::from(usage.sent_bytes.max(usage.received_bytes));
             let transfer_s = rate.map_or(0.0, |rate| free_s.min(byte_count / rate * share));
@@ -405,5 +432,30 @@ mod tests {
         let report = analysis.summarize_relay(relay, &(1.0..5.0)).unwrap();
         assert_eq!(report.outbound_share, 0.25);
         assert_eq!(report.engine_shares.0[&Activity::Fault], 0.25);
+    }
+
+    #[test]
+    fn long_catch_up_has_a_short_record_with_the_same_totals() {
+        let text = "name = 'test'\nseed = 1\npopulation.members = 2\nlinks.access.kbit_s = 8";
+        let plan = Plan::generate(Scenario::parse(text, &[]).unwrap()).unwrap();
+        let (mut device, mut record) = (DeviceActivity::default(), Record::default());
+        for second in (0..1000).step_by(2) {
+            let times = WorkTimes {
+                computing: Duration::from_millis(200),
+                ..WorkTimes::default()
+            };
+            device.add_step(f64::from(second) + 0.5, times, true);
+            device.add_received_bytes(second.into(), plan.topology.relays.start, 400);
+        }
+        let device = device.merge_seconds();
+        assert!(shardfeed_core::codec::encode_value(&device).len() < 3000);
+        record.activities.insert(0, device);
+        let actual = ActivityAnalysis::new(&plan, &record).divide_device_time(0, 0.0..1000.0);
+        let expected = [
+            (Activity::Computing, 100.0),
+            (Activity::Transferring, 200.0),
+            (Activity::Idle, 700.0),
+        ];
+        assert_eq!(actual.round_values(), Activities(expected.into()));
     }
 }

@@ -66,6 +66,7 @@ impl fmt::Display for Report {
             p50_s,
             p99_s,
             missed_count,
+            direct_missed_count,
             overhead_bytes,
             undelivered_share,
             undelivered_direct_share,
@@ -74,7 +75,7 @@ impl fmt::Display for Report {
         {
             writeln!(
                 formatter,
-                "wakes: {count}, {missed_count} missed, p50 {p50_s:.2} s, p99 {p99_s:.2} s, \
+                "wakes: {count}, {missed_count} missed, {direct_missed_count} in direct chats, p50 {p50_s:.2} s, p99 {p99_s:.2} s, \
                  {overhead_bytes} bytes of overhead each; undelivered: {:.1}% of available \
                  messages, {:.1}% in direct chats",
                 100.0 * undelivered_share,

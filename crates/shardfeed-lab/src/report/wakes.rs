@@ -42,6 +42,8 @@ pub struct WakeReport {
     pub p99_s: f64,
     /// Wakes that ended before their entries had arrived.
     pub missed_count: usize,
+    /// Wakes that ended without such an entry of a direct chat, also one from the backlog of a rejoin.
+    pub direct_missed_count: usize,
     /// The mean bytes received in a wake beyond contents, files and one signature per run.
     pub overhead_bytes: u64,
     /// Of the group messages that a reachable holder had at a wake of a device, the share that the
@@ -168,6 +170,7 @@ pub(super) fn summarize_wakes(plan: &Plan, record: &WakeRecord, stop_s: f64) -> 
         return WakeReport::default();
     };
     let (mut durations, mut missed_count, mut useful_bytes) = (Vec::new(), 0, 0);
+    let mut direct_missed_count = 0;
     let (mut messages, mut direct_messages) = (Deliveries::default(), Deliveries::default());
     for node in plan.topology.devices.clone() {
         let Some(wakes) = &plan.faults.get_node(node).wakes else {
@@ -193,6 +196,13 @@ pub(super) fn summarize_wakes(plan: &Plan, record: &WakeRecord, stop_s: f64) -> 
                 .fold(wake.start, |end_s, (.., arrival_s)| end_s.max(*arrival_s));
             durations.push(end_s - wake.start);
             missed_count += usize::from(end_s > wake.end);
+            let lacks_direct_entry = entries.iter().any(|&(index, entry, arrival_s)| {
+                let group = entry.target.as_group();
+                arrival_s > wake.end
+                    && group.is_some_and(|group| plan.population.is_direct_chat(group))
+                    && record.is_available(plan, index, node, wake.start)
+            });
+            direct_missed_count += usize::from(lacks_direct_entry);
             useful_bytes += count_useful_bytes(&entries, wake);
         }
         for &(index, entry, arrival_s) in &entries {
@@ -218,6 +228,7 @@ pub(super) fn summarize_wakes(plan: &Plan, record: &WakeRecord, stop_s: f64) -> 
         p50_s: compute_percentile(durations.iter().copied(), 50),
         p99_s: compute_percentile(durations.iter().copied(), 99),
         missed_count,
+        direct_missed_count,
         overhead_bytes: overhead_bytes / durations.len().max(1) as u64,
         undelivered_share: messages.available.compute_ratio(),
         undelivered_direct_share: direct_messages.available.compute_ratio(),
@@ -267,6 +278,7 @@ mod tests {
         let report = summarize_run(1.5);
         assert!(report.count >= 12, "{report:?}");
         assert_eq!((report.p99_s, report.missed_count), (1.5, 0));
+        assert_eq!(report.direct_missed_count, 0);
     }
 
     #[test]
@@ -281,5 +293,6 @@ mod tests {
         let report = summarize_run(60.0);
         assert!(report.missed_count > report.count / 2, "{report:?}");
         assert!(report.undelivered_direct_share > 0.0, "{report:?}");
+        assert!(report.direct_missed_count > 0, "{report:?}");
     }
 }

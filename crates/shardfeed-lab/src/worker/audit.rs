@@ -17,7 +17,7 @@ use crate::report::Check;
 const LOGS_PER_QUERY: usize = 1024;
 
 /// Committed entries that have not been read back yet.
-#[derive(Debug, Default)]
+#[derive(Debug, Clone, Default)]
 pub(super) struct Commits {
     /// For each log, its sequence before the commits, and the commits.
     logs: BTreeMap<(Topic, LogId), (u64, Vec<Commit>)>,

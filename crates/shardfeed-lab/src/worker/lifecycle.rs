@@ -1,5 +1,6 @@
 //! Starts and crashes a node, and replaces its data directory.
 
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -13,6 +14,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::Worker;
 use super::commit_log::{CommitLog, read_commit_log};
+use super::crash_audit::CrashAudit;
 use super::network::{ShapedTransport, classify_receiver, format_node_address, list_peers};
 use super::runner::NodeRunner;
 use super::running_node::RunningNode;
@@ -128,8 +130,8 @@ impl NodeRunner {
         Ok(Node::start(config).await?)
     }
 
-    async fn start_relay(&self) -> anyhow::Result<RunningNode> {
-        let (plan, listener) = (&self.worker.plan, LoopbackListener::bind().await?);
+    fn create_relay_config(&self, proxy_address: SocketAddr) -> RelayConfig {
+        let plan = &self.worker.plan;
         let peers = list_peers(&self.worker, self.index).into_iter();
         let valley_relays = Vec::from_iter(
             plan.topology
@@ -148,7 +150,7 @@ impl NodeRunner {
                     format_node_address(relay),
                 )
             });
-        let config = RelayConfig {
+        RelayConfig {
             siblings: siblings.collect(),
             node: self.index,
             seed: plan.get_identity_seed(self.index, self.worker.clock.read_time_s()),
@@ -156,9 +158,14 @@ impl NodeRunner {
             data_directory: self.get_directory(),
             peers: peers.map(|peer| (peer.key, peer.address)).collect(),
             wall_clock_offset_ms: self.compute_wall_clock_offset_ms(),
-            proxy_address: listener.get_address(),
+            proxy_address,
             settings: self.select_relay_settings(),
-        };
+        }
+    }
+
+    async fn start_relay(&self) -> anyhow::Result<RunningNode> {
+        let listener = LoopbackListener::bind().await?;
+        let config = self.create_relay_config(listener.get_address());
         let process = RelayProcess::spawn(&config, self.create_notification_handler()?)?;
         let relay_address = process.send_request(Request::GetListenAddress).await?;
         let proxy = proxy_connections(listener, relay_address, self.create_transport());
@@ -284,17 +291,45 @@ impl NodeRunner {
 
     /// Stops the node without a flush, then checks that its disk has everything that it had shown.
     pub(super) async fn crash_node(&mut self) -> anyhow::Result<()> {
-        // Reading a relay's commits takes seconds, so they are checked after the restart.
-        if self.get_role() != Role::Relay {
+        let is_relay = self.get_role() == Role::Relay;
+        if !is_relay {
             self.read_commits().await?;
         }
         self.record_counters().await?;
         self.abort_node().await?;
+        // The arrival times of a relay's commits can be read only while it has that disk.
+        if is_relay && (self.worker.plan.faults.get_node(self.index).disk_losses).is_empty() {
+            return self.start_crash_audit().await;
+        }
         self.open_node().await?;
         self.audit_restart().await?;
         self.abort_node().await?;
         // Hidden entries are read again from the start of their log if a disk loss follows.
         self.commits.lock().rewind_logs();
+        Ok(())
+    }
+
+    async fn start_crash_audit(&self) -> anyhow::Result<()> {
+        let source = self.get_directory();
+        let directory = source.with_extension(format!("crash-{}", read_unix_ms()));
+        let audit = CrashAudit {
+            worker: self.worker.clone(),
+            node: self.index,
+            commits: self.commits.lock().clone(),
+            shown: self.tracker.list_durable_entries(),
+        };
+        let (listener, copy) = (LoopbackListener::bind().await?, directory.clone());
+        tokio::task::spawn_blocking(move || copy_directory(&source, &copy)).await??;
+        let config = RelayConfig {
+            data_directory: directory,
+            settings: RelaySettings::default(),
+            ..self.create_relay_config(listener.get_address())
+        };
+        self.worker.crash_audits.lock().spawn(async move {
+            // Nothing accepts its connections, so it cannot fetch a lost entry again.
+            let _listener = listener;
+            audit.check_copy(config).await
+        });
         Ok(())
     }
 

@@ -5,6 +5,7 @@ mod audit;
 mod blob;
 mod clock;
 mod commit_log;
+mod crash_audit;
 mod join;
 mod lifecycle;
 mod mirror_audit;
@@ -59,6 +60,7 @@ struct Worker {
     network: Network,
     record: Mutex<Record>,
     slots: Vec<NodeSlot>,
+    crash_audits: Mutex<JoinSet<()>>,
 }
 
 /// The state of one node that other tasks read.
@@ -155,6 +157,7 @@ pub fn run_worker() -> anyhow::Result<()> {
         clock: RunClock::default(),
         network: Network::new(&plan, &config),
         record: Mutex::default(),
+        crash_audits: Mutex::default(),
         slots: config.nodes.clone().map(|_| NodeSlot::default()).collect(),
         config,
         plan,
@@ -250,6 +253,8 @@ async fn run_nodes(worker: &Arc<Worker>) -> anyhow::Result<()> {
         .map(NodeRunner::finish)
         .collect();
     audits.join_all().await;
+    let crash_audits = std::mem::take(&mut *worker.crash_audits.lock());
+    crash_audits.join_all().await;
     Ok(())
 }
 
@@ -262,7 +267,12 @@ fn record_usage(worker: &Worker, baseline: ProcessUsage) -> anyhow::Result<()> {
     record.repairs.add_counts(role, take_repair_counts());
     let activities = (nodes.clone().zip(&worker.slots))
         .filter(|(node, _)| worker.plan.faults.get_node(*node).rejoin.is_some())
-        .map(|(node, slot)| (node, std::mem::take(&mut *slot.activity.lock())));
+        .map(|(node, slot)| {
+            (
+                node,
+                std::mem::take(&mut *slot.activity.lock()).merge_seconds(),
+            )
+        });
     record.activities.extend(activities);
     record.processes.push(ProcessRecord {
         nodes,

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use self::chats::NewestEntries;
 use self::timing::{compute_joined_history_time, compute_transfer_time};
-use crate::plan::{Delivery, EntryIndex, NodeIndex, Plan, PlannedEntry, Requirement, Target};
+use crate::plan::{EntryIndex, NodeIndex, Plan, PlannedEntry, Requirement, Target};
 use crate::report::{CatchUpRecord, Check, LateDelivery, Record, RefillRecord};
 
 /// Links are still being dialled this long after time 0.
@@ -130,7 +130,7 @@ impl Tracker {
             if expected.requirement == Requirement::Required {
                 self.check_deadline(entry, source, arrival_s);
             }
-            if self.is_reachable_backlog(&planned) {
+            if self.is_reachable_backlog(entry) {
                 record.add_upload(entry, (arrival_s * 1000.0) as u32);
             }
             self.record_latency(entry, source, arrival_s, record);
@@ -140,9 +140,13 @@ impl Tracker {
     /// Notes that `entry`, which has `timestamp_ms`, has been shown since `arrival_s`, also as an excerpt.
     pub(super) fn add_timestamp(&mut self, entry: EntryIndex, timestamp_ms: u64, arrival_s: f64) {
         let planned = self.plan.traffic.get_entry(entry);
+        // What the device wrote during its outage can be the newest entry of a chat.
+        let rejoin = self.plan.faults.get_node(self.node).rejoin;
+        let is_own_live_entry = planned.source == Some(self.node)
+            && rejoin.is_none_or(|rejoin| planned.time_s >= rejoin.at_s);
         if let Some(group) = planned.target.as_group()
             && !self.is_caught_up()
-            && planned.source != Some(self.node)
+            && !is_own_live_entry
             && let Ok(index) =
                 (self.expected).binary_search_by_key(&entry, |expected| expected.entry)
         {
@@ -151,14 +155,11 @@ impl Tracker {
         }
     }
 
-    /// Whether `entry` is in the backlog of another, rejoining device that can reach this node.
-    fn is_reachable_backlog(&self, entry: &PlannedEntry) -> bool {
-        entry.delivery == Delivery::Published
-            && entry.source.is_some_and(|source| {
-                let rejoin = self.plan.faults.get_node(source).rejoin;
-                source != self.node
-                    && rejoin.is_some_and(|rejoin| entry.time_s < rejoin.at_s)
-                    && self.plan.is_reachable_at_rejoin(source, self.node)
+    /// Whether `entry` ends a log in the backlog of another, rejoining device that can reach this node.
+    fn is_reachable_backlog(&self, entry: EntryIndex) -> bool {
+        self.plan.traffic.ends_uploaded_log(entry)
+            && (self.plan.traffic.get_entry(entry).source).is_some_and(|source| {
+                source != self.node && self.plan.is_reachable_at_rejoin(source, self.node)
             })
     }
 
@@ -196,6 +197,15 @@ impl Tracker {
         shown
             .iter()
             .for_each(|&entry| self.add_arrival(entry, now_s, record));
+    }
+
+    /// Lists the shown entries that neither a fork nor an exclusion may hide.
+    pub(super) fn list_durable_entries(&self) -> Vec<EntryIndex> {
+        let shown = self.expected.iter().filter(|expected| expected.is_shown);
+        let entries = shown.map(|expected| expected.entry).filter(|&entry| {
+            !(self.plan).may_become_hidden(self.node, self.plan.traffic.get_entry(entry))
+        });
+        entries.collect()
     }
 
     pub(super) fn is_caught_up(&self) -> bool {
@@ -364,7 +374,7 @@ impl Tracker {
         }
         for entry in missing
             .into_iter()
-            .filter(|&entry| self.is_reachable_backlog(self.plan.traffic.get_entry(entry)))
+            .filter(|&entry| self.is_reachable_backlog(entry))
         {
             record.add_upload(entry, u32::MAX);
         }

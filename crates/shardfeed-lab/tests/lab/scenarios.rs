@@ -352,6 +352,22 @@ fn resumed_relay_that_lacks_a_logged_commit_breaks_durability() {
 }
 
 #[test]
+fn crashed_relays_are_audited_on_copies_that_are_deleted() {
+    let directory = tempfile::tempdir().unwrap();
+    let crash =
+        "[[events]]\nat_s = 3\nkind = 'crash'\ntarget = 'relays'\nshare = 1\nduration_s = 1";
+    let scenario = format!("{}\n{crash}", include_str!("small.toml"));
+    std::fs::write(directory.path().join("crash.toml"), scenario).unwrap();
+    let arguments = "run crash.toml --report report.json --data-dir stores";
+    let output = run_lab(directory.path(), arguments);
+    assert_complete_run(&output, &read_report(directory.path()));
+    for file in directory.path().join("stores").read_dir().unwrap() {
+        let name = file.unwrap().file_name();
+        assert!(!name.to_string_lossy().contains("crash"), "{name:?}");
+    }
+}
+
+#[test]
 fn data_directory_with_files_is_refused() {
     let directory = tempfile::tempdir().unwrap();
     std::fs::write(directory.path().join("notes.txt"), "text").unwrap();

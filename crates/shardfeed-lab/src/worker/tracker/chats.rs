@@ -18,7 +18,7 @@ struct Chat {
 }
 
 impl NewestEntries {
-    /// Notes an entry of another device that is shown since `arrival_s`, also as an excerpt.
+    /// Notes an entry that is shown since `arrival_s`, also as an excerpt.
     pub(super) fn add_entry(
         &mut self,
         group: GroupIndex,
