@@ -108,6 +108,10 @@ impl Topology {
         devices.extend(drawn.iter().map(|index| lan_devices[index]));
         devices.sort_unstable();
         for (device, offset) in devices.into_iter().zip((0..relays_per_valley).cycle()) {
+            let offset = match scenario.topology.one_relay_per_member {
+                true => self.nodes[device].member % relays_per_valley,
+                false => offset,
+            };
             let first_relay = self.relays.start + self.nodes[device].valley * relays_per_valley;
             self.add_link(device as NodeIndex, first_relay + offset);
         }

@@ -196,6 +196,8 @@ pub struct TopologyConfig {
     pub lan_share: f64,
     /// The share of devices with a link to a relay.
     pub relay_access: f64,
+    /// Whether all devices of a member use one relay. Otherwise they alternate between the valley's relays.
+    pub one_relay_per_member: bool,
 }
 
 impl Default for TopologyConfig {
@@ -207,6 +209,7 @@ impl Default for TopologyConfig {
             lan_peers: 0,
             lan_share: 1.0,
             relay_access: 1.0,
+            one_relay_per_member: false,
         }
     }
 }
