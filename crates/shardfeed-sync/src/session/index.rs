@@ -1,12 +1,47 @@
-//! Finds the link sessions that share a topic, without a scan over all sessions.
+//! Finds the link sessions that share a topic, without a scan over all sessions, and the user of a short id.
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
-use shardfeed_core::{Selection, Subscription, Topic};
+use shardfeed_core::{Hash, Selection, Subscription, Topic, UserId};
 
 use super::table::SlotId;
 use crate::LinkId;
+
+/// Devices name further users by their whole ids.
+const MAX_KNOWN_USER_COUNT: usize = 1 << 20;
+/// Anyone can create users with the same prefix, so only this many are compared.
+const MAX_CANDIDATE_COUNT: usize = 8;
+const PREFIX_BYTES: usize = 3;
+
+/// The prefix of a user id, followed by a hash of the id. The hash is salted, so no collision can be prepared.
+pub(super) type ShortUserId = [u8; 6];
+
+pub(super) fn compute_short_id(user_id: &UserId, salt: &Hash) -> ShortUserId {
+    let hash: [u8; 32] = blake3::keyed_hash(&salt.0, &user_id.0).into();
+    std::array::from_fn(|index| [&user_id.0, &hash][usize::from(index >= PREFIX_BYTES)][index])
+}
+
+/// The users whose topics a relay has stored since its start, or before.
+#[derive(Default)]
+pub(super) struct KnownUsers(BTreeSet<UserId>);
+
+impl KnownUsers {
+    pub(super) fn insert_topic(&mut self, topic: Topic) {
+        if let Topic::User(user_id) = topic
+            && self.0.len() < MAX_KNOWN_USER_COUNT
+        {
+            self.0.insert(user_id);
+        }
+    }
+
+    pub(super) fn find_user(&self, short_id: ShortUserId, salt: &Hash) -> Option<UserId> {
+        let mut first_id = UserId([0; 32]);
+        first_id.0[..PREFIX_BYTES].copy_from_slice(&short_id[..PREFIX_BYTES]);
+        let mut candidates = self.0.range(first_id..).take(MAX_CANDIDATE_COUNT).copied();
+        candidates.find(|user_id| compute_short_id(user_id, salt) == short_id)
+    }
+}
 
 #[derive(Default)]
 pub(super) struct TopicIndex {

@@ -13,6 +13,7 @@ use shardfeed_core::codec::encode_value;
 use shardfeed_core::{GroupId, Hash, Secret, Selection, Subscription, Topic};
 
 use super::frame::{Target, TopicFrame};
+use super::index::compute_short_id;
 use super::node::{NodeState, ServiceId};
 use super::service::SharedService;
 use super::state::{Session, SessionKind, SharedTopic};
@@ -24,6 +25,8 @@ const TAG_PADDING_MULTIPLE: usize = 32;
 /// A relay with more private topics and services shares them in sessions only with its own devices.
 /// The router connects it to their other subscribers.
 const MAX_RELAY_TAGS_PER_LINK: usize = 1_024;
+/// A larger table is proposed without short ids, because each slot that the relay closes costs a scan.
+const MAX_SHORT_ID_SLOT_COUNT: usize = 2_048;
 /// Scanning this many slots takes about as long as reading one head.
 const SLOTS_PER_HEAD_READ: usize = 64;
 /// Every private topic is ordered at or after this one.
@@ -165,7 +168,7 @@ impl Session {
             );
         }
         match (frame, self.is_proposer(node)) {
-            (TopicFrame::SlotProposal(SlotProposal::Named(_)), false)
+            (TopicFrame::SlotProposal(SlotProposal::Named(_) | SlotProposal::Follow(_)), false)
                 if self.kind != SessionKind::Downlink =>
             {
                 return Err(SessionError::ProtocolViolation(
@@ -173,14 +176,23 @@ impl Session {
                 ));
             }
             (TopicFrame::SlotProposal(proposal), false) => {
+                let proposal = self.expand_proposal(node, proposal);
+                let is_unknown = matches!(proposal, SlotProposal::Follow(_));
                 if self.table.append_proposal(proposal)? != id {
                     return Err(SessionError::ProtocolViolation(
                         "offer with an unexpected slot id",
                     ));
                 }
+                if is_unknown {
+                    self.request_budget.charge_request(node.now, 0);
+                    self.close_slot(node, id);
+                }
             }
             (TopicFrame::Answer(answer), true) => self.table.insert_answer(id, answer)?,
-            (TopicFrame::Close, _) => self.remove_slot(node, id),
+            (TopicFrame::Close, _) => {
+                self.advertisements.needs_ordering |= self.kind == SessionKind::Uplink;
+                self.remove_slot(node, id)
+            }
             _ => {
                 return Err(SessionError::ProtocolViolation(
                     "table frame from the wrong end",
@@ -190,6 +202,19 @@ impl Session {
         self.is_table_stale = true;
         self.saved.is_table_modified = true;
         Ok(())
+    }
+
+    /// Replaces a short id with that of a known user.
+    fn expand_proposal(&self, node: &NodeState, proposal: SlotProposal) -> SlotProposal {
+        if let SlotProposal::Follow(short_id) = proposal
+            && let Some(user_id) = node.known_users.find_user(short_id, &self.salt)
+        {
+            return SlotProposal::Named(Arc::new(Subscription {
+                topic: Topic::User(user_id),
+                selection: Selection::AllPurposes,
+            }));
+        }
+        proposal
     }
 
     /// Binds, answers, proposes and closes slots after a change at either end.
@@ -331,8 +356,17 @@ impl Session {
             });
         }
         // The set is ordered by tag, so a slot's id does not reveal whether it is padding.
-        for proposal in missing {
+        // A later proposal may replace one whose short id the relay did not know.
+        let has_short_ids = self.table.is_new() && missing.len() <= MAX_SHORT_ID_SLOT_COUNT;
+        for mut proposal in missing {
             let id = self.table.append_proposal(proposal.clone())?;
+            if let SlotProposal::Named(subscription) = &proposal
+                && let (Topic::User(user_id), Selection::AllPurposes) =
+                    (&subscription.topic, &subscription.selection)
+                && has_short_ids
+            {
+                proposal = SlotProposal::Follow(compute_short_id(user_id, &self.salt));
+            }
             self.send_table_frame(id, TopicFrame::SlotProposal(proposal));
         }
         Ok(())

@@ -8,7 +8,7 @@ use shardfeed_core::replica::{Head, Replica, ReplicaError};
 use shardfeed_core::{Hash, Instant, Secret, SeededRng, Selection, Subscription, Topic};
 
 use super::fragment::PartialBatch;
-use super::index::TopicIndex;
+use super::index::{KnownUsers, TopicIndex};
 use super::limits::MAX_PARTIAL_BATCHES;
 use super::locks::TopicLocks;
 use super::negotiate::Binding;
@@ -49,6 +49,7 @@ pub(super) struct NodeState {
     /// On a relay, its private topics and services by the tags with which devices offer them.
     pub(super) relay_tags: HashMap<Tag, (Secret, Binding)>,
     pub(super) index: TopicIndex,
+    pub(super) known_users: KnownUsers,
     /// On a relay, the topics that have just got their first subscribing device.
     pub(super) newly_followed_topics: Vec<Topic>,
     pub(super) locks: TopicLocks,
@@ -88,6 +89,7 @@ impl NodeState {
             services: BTreeMap::new(),
             relay_tags: HashMap::new(),
             index: TopicIndex::default(),
+            known_users: KnownUsers::default(),
             newly_followed_topics: Vec::new(),
             locks: TopicLocks::default(),
             uploaders: LinkedHashMap::new(),

@@ -11,12 +11,15 @@ use shardfeed_core::codec::{DecodeError, Reader, write_bytes, write_varint};
 use shardfeed_core::{Hash, Selection, Subscription};
 
 use super::frame::{read_public_topic, write_public_topic};
+use super::index::ShortUserId;
 use super::limits::{MAX_PURPOSE_BYTES, MAX_SLOTS, MAX_TABLE_PURPOSES, check_limit};
 use super::{Result, SessionError};
 use crate::MemoryUsage;
 
 /// A slot and its element of the topic index.
 const SLOT_BYTES: usize = 64;
+/// Starts a [`SlotProposal::Follow`]. It is the header of no selection.
+const FOLLOW_HEADER: u8 = 8;
 
 pub(super) type SlotId = u32;
 /// A truncated keyed hash of the table's salt.
@@ -26,6 +29,9 @@ pub(super) type Tag = [u8; 10];
 pub(super) enum SlotProposal {
     /// A public subscription sent to a relay. It needs no answer.
     Named(Arc<Subscription>),
+    /// Stands for the `Named` proposal of all purposes of a user on the wire. A relay that does not know
+    /// the user closes the slot.
+    Follow(ShortUserId),
     /// Recognisable only by a peer that holds the same topic or key. It selects everything or all
     /// purposes.
     Tagged { tag: Tag, is_complete: bool },
@@ -81,6 +87,11 @@ impl SlotTable {
                 + (self.offered_purpose_count + self.answered_purpose_count) * MAX_PURPOSE_BYTES,
             shared_item_count: self.slots.len(),
         }
+    }
+
+    /// Whether the table has never had a slot.
+    pub(super) fn is_new(&self) -> bool {
+        self.next_id == 0
     }
 
     pub(super) fn list_slots(&self) -> &[Slot] {
@@ -213,7 +224,7 @@ impl SlotProposal {
 
     pub(super) fn get_tag(&self) -> Option<&Tag> {
         match self {
-            Self::Named(_) => None,
+            Self::Named(_) | Self::Follow(_) => None,
             Self::Tagged { tag, .. } => Some(tag),
             Self::TaggedPart(part) => Some(&part.0),
         }
@@ -225,12 +236,16 @@ impl SlotProposal {
             Self::Tagged {
                 is_complete: true, ..
             } => &Selection::Complete,
-            Self::Tagged { .. } => &Selection::AllPurposes,
+            Self::Tagged { .. } | Self::Follow(_) => &Selection::AllPurposes,
             Self::TaggedPart(part) => &part.1,
         }
     }
 
     pub(super) fn encode(&self, output: &mut Vec<u8>) {
+        if let Self::Follow(short_id) = self {
+            output.push(FOLLOW_HEADER);
+            return output.extend(short_id);
+        }
         write_selection(output, self.get_selection(), matches!(self, Self::Named(_)));
         match self {
             Self::Named(subscription) => write_public_topic(output, &subscription.topic),
@@ -239,6 +254,10 @@ impl SlotProposal {
     }
 
     pub(super) fn decode(reader: &mut Reader<'_>) -> std::result::Result<Self, DecodeError> {
+        if reader.clone().read_u8()? == FOLLOW_HEADER {
+            let [_, short_id @ ..]: [u8; 7] = reader.read_array()?;
+            return Ok(Self::Follow(short_id));
+        }
         Ok(match read_selection(reader)? {
             (selection, true) => Self::Named(Arc::new(Subscription {
                 topic: read_public_topic(reader)?,

@@ -235,6 +235,9 @@ impl Replicator {
         let live_topics = std::mem::take(&mut self.node.live_topics);
         for change in changes {
             let topic = change.topic;
+            if self.node.config.is_relay {
+                self.node.known_users.insert_topic(topic);
+            }
             self.node.prefetches.remove_topic(&topic);
             self.node.response_cache.remove_topic(&topic);
             let mut committed = CommittedChange::new(change, live_topics.contains(&topic));
@@ -264,7 +267,8 @@ impl Replicator {
         {
             self.wake_pulls(fetch.into_held_pulls());
         }
-        self.warm_up.read_fingerprints(replica);
+        self.warm_up
+            .read_fingerprints(&mut self.node.known_users, replica);
         self.recheck_due_refusals(replica);
         self.release_advertisements();
         self.apply_shared_changes();

@@ -4,6 +4,8 @@
 use shardfeed_core::Topic;
 use shardfeed_core::replica::Replica;
 
+use crate::session::index::KnownUsers;
+
 const TOPICS_PER_STEP: usize = 256;
 
 pub(super) struct WarmUp {
@@ -23,12 +25,11 @@ impl WarmUp {
     }
 
     /// A session that needs a fingerprint reports any failure to read it.
-    pub(super) fn read_fingerprints(&mut self, replica: &mut dyn Replica) {
+    pub(super) fn read_fingerprints(&mut self, users: &mut KnownUsers, replica: &mut dyn Replica) {
         let topics = (self.unread_topics).get_or_insert_with(|| {
-            replica
-                .list_changed_topics(0)
-                .unwrap_or_default()
-                .into_iter()
+            let topics = replica.list_changed_topics(0).unwrap_or_default();
+            (topics.iter()).for_each(|(topic, _)| users.insert_topic(*topic));
+            topics.into_iter()
         });
         for (topic, _) in topics
             .filter(|(topic, _)| topic.is_public())

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shardfeed_core::replica::Replica;
-use shardfeed_core::{Hash, Topic};
+use shardfeed_core::{Hash, Selection, Subscription, Topic};
 
 use super::network::{Network, create_group_topic, create_key};
 use super::{create_pair, create_user_topics};
@@ -40,6 +40,31 @@ fn an_unchanged_known_peer_costs_a_constant_number_of_bytes() {
     let known_bytes = network.run_seconds(3_600);
     assert!(network.is_synced(link));
     assert!(known_bytes <= 48, "{known_bytes} bytes");
+}
+
+#[test]
+fn a_first_connection_names_the_users_that_the_relay_knows_by_short_ids() {
+    let topics = create_user_topics(300);
+    for (known_count, max_bytes) in [(300, 6_000), (270, 8_000), (0, 30_000)] {
+        let mut network = Network::new(1);
+        let (relay, device) = (network.add_relay(), network.add_device(&[]));
+        for &topic in &topics {
+            let selection = Selection::AllPurposes;
+            network.subscribe(device, Subscription { topic, selection });
+        }
+        network.fill_topics(device, &topics, 1, 1);
+        network.fill_topics(relay, &topics[..known_count], 1, 1);
+        let link = network.open_link(device, relay);
+        let byte_count = network.run_seconds(5);
+        assert!(byte_count < max_bytes, "{known_count}: {byte_count} bytes");
+        network.fill_topics(relay, &topics, 1, 1);
+        network.run_seconds(5);
+        network.assert_converged(&[device, relay], &topics);
+
+        network.close_session(link);
+        network.open_link(device, relay);
+        assert!(network.run_seconds(5) <= 48);
+    }
 }
 
 #[test]
