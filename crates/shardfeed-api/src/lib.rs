@@ -8,6 +8,7 @@ mod blobs;
 mod bundles;
 mod card_sheet;
 mod cards;
+mod channels;
 mod chats;
 mod community;
 mod devices;
@@ -102,6 +103,7 @@ fn create_api() -> ApiRouter {
         .merge(blobs::create_router())
         .merge(bundles::create_router())
         .merge(cards::create_router())
+        .merge(channels::create_router())
         .merge(community::create_router())
         .merge(devices::create_router())
         .merge(entries::create_router())

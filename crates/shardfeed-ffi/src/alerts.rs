@@ -9,6 +9,8 @@ use shardfeed_node::app::alerts::{
 use shardfeed_node::app::feed::Entry;
 use shardfeed_node::app::groups::{ChatSettings, ChatSettingsUpdate};
 
+use shardfeed_node::app::community::OfficialPost;
+
 use crate::{error::Result, node::Node};
 
 #[uniffi::remote(Record)]
@@ -33,6 +35,7 @@ enum AlertKind {
     Message,
     Mention,
     Invitation,
+    UrgentNotice,
 }
 
 #[uniffi::remote(Record)]
@@ -41,13 +44,14 @@ struct AlertPreview {
     user_id: Option<UserId>,
     user_name: Option<String>,
     entry: Option<Entry>,
+    notice: Option<OfficialPost>,
 }
 
 #[uniffi::remote(Record)]
 struct Alert {
     alert_id: Hash,
     kind: AlertKind,
-    group_id: GroupId,
+    group_id: Option<GroupId>,
     unread_count: u64,
     is_new: bool,
     is_silent: bool,

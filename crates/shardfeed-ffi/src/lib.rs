@@ -4,6 +4,7 @@
 
 mod alerts;
 mod blobs;
+mod channels;
 mod community;
 mod devices;
 mod error;

@@ -116,6 +116,8 @@ define_reasons! {
     CursorReordered: Conflict,
     /// Only the devices of a community's own identity may do this.
     NotOffice: Forbidden,
+    /// Only the office and the officers of a channel may post in it.
+    NotOfficer: Forbidden,
     /// This user has not enrolled in a community.
     NotEnrolled: Conflict,
     /// This user or the code belongs to another community.

@@ -9,6 +9,7 @@ use clap::{Args, Subcommand};
 use notify_rust::{Notification, NotificationHandle};
 use serde_json::Value;
 
+use super::channels::format_post_label;
 use super::context::Context;
 use super::output::{
     escape_text, format_cell, format_fields, normalize_json, parse_response, parse_text,
@@ -145,6 +146,10 @@ fn iter_items(array: &Value) -> impl Iterator<Item = &Value> {
 /// Returns the title and the body of a notification.
 fn describe_alert(alert: &Value) -> (String, String) {
     let preview = &alert["preview"];
+    if let Some(text) = preview["notice"]["text"].as_str() {
+        let body = format!("{}: {text}", format_cell(&preview["user_name"]));
+        return (format_post_label(&preview["notice"]), body);
+    }
     let (user_name, group_name) = (
         preview["user_name"].as_str(),
         preview["group_name"].as_str(),
@@ -197,6 +202,9 @@ impl Desktop {
                 .appname("Shardfeed")
                 .summary(&title)
                 .body(&escape_markup(&body));
+            if alert["kind"] == "urgent_notice" {
+                notification.timeout(notify_rust::Timeout::Never);
+            }
             if alert["is_silent"] == false && !std::mem::replace(&mut has_sounded, true) {
                 notification.sound_name("message-new-instant");
             }

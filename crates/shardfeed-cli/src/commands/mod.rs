@@ -5,6 +5,7 @@ mod backup;
 mod blobs;
 mod bundles;
 mod cards;
+mod channels;
 mod community;
 mod context;
 mod devices;
@@ -82,6 +83,9 @@ enum Command {
     /// Enrol in a community, or run one
     #[command(subcommand)]
     Community(community::Command),
+    /// Read and write a community's official channels and warnings
+    #[command(subcommand)]
+    Channel(channels::Command),
     /// Issue, print and withdraw a community's member cards
     #[command(subcommand)]
     Card(cards::Command),
@@ -158,6 +162,7 @@ fn run_command(arguments: Arguments) -> Result<()> {
         Command::Group(command) => groups::run_command(&context, command),
         Command::Mirror(command) => mirrors::run_command(&context, command),
         Command::Community(command) => community::run_command(&context, command),
+        Command::Channel(command) => channels::run_command(&context, command),
         Command::Card(command) => cards::run_command(&context, command),
         Command::Node(command) => node::run_command(&context, command),
         Command::Storage(command) => storage::run_command(&context, command),

@@ -182,7 +182,7 @@ fn format_responses(entry: &Value) -> Vec<String> {
     lines
 }
 
-fn format_timestamp(milliseconds: &Value) -> String {
+pub(super) fn format_timestamp(milliseconds: &Value) -> String {
     match milliseconds.as_i64().map(Timestamp::from_millisecond) {
         Some(Ok(timestamp)) => timestamp
             .to_zoned_datetime(TimeZone::system())

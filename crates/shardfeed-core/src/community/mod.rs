@@ -2,6 +2,7 @@
 //! cards enrol its members. Everything here is verified offline. See `docs/protocol/community.md`.
 
 mod card;
+mod channel;
 mod credential;
 mod group_offer;
 mod record;
@@ -9,10 +10,12 @@ mod record;
 mod tests;
 
 pub use card::{BatchSecret, Card, CardId, CardTerms, MAX_CARD_USES, ParseCardIdError, VillageKey};
+pub use channel::{CHANNEL_PURPOSE, ChannelContent, MAX_NOTICE_CHARACTERS, URGENT_PURPOSE};
 pub use credential::{Credential, HolderTag, MemberAttestation};
 pub use group_offer::{GroupOffer, GroupOptIn};
 pub use record::{
-    Batch, CommunityState, CredentialStatus, Officer, Record, Relay, VersionedRecord, Village,
+    Batch, CommunityState, CredentialStatus, Officer, Record, Relay, TermHead, VersionedRecord,
+    Village,
 };
 
 /// The purpose of the logs that hold a community's [`Record`]s.

@@ -17,6 +17,25 @@ pub struct Officer {
     pub title: String,
     /// The village, or `None` for the whole community.
     pub village_id: Option<u32>,
+    /// The version of the record that appointed the officer for this village. Its posts name it.
+    #[serde(default)]
+    pub term: u64,
+}
+
+impl Officer {
+    /// Whether the officer may post in the channel of `village_id`, or of the whole community.
+    pub fn serves_village(&self, village_id: Option<u32>) -> bool {
+        self.village_id.is_none() || self.village_id == village_id
+    }
+}
+
+/// The last entry of one log that a former officer wrote with authority.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TermHead {
+    /// The entry's sequence.
+    pub sequence: u64,
+    /// The entry's hash, which also binds its log and the earlier entries.
+    pub entry_id: Hash,
 }
 
 /// A relay of the community.
@@ -80,6 +99,12 @@ pub enum Record {
         card_id: CardId,
         holder: Option<HolderTag>,
     },
+    /// Keeps the official posts up to `heads` that `user_id` wrote as `officer`, whose term has ended.
+    EndedTerm {
+        user_id: UserId,
+        officer: Officer,
+        heads: BTreeSet<TermHead>,
+    },
 }
 
 impl Record {
@@ -137,6 +162,8 @@ pub struct CommunityState {
     pub name: Option<String>,
     /// The present officers.
     pub officers: BTreeMap<UserId, Officer>,
+    /// The former officers who had posted, by user and term, with the ends of their posts.
+    pub ended_terms: BTreeMap<(UserId, u64), (Officer, BTreeSet<TermHead>)>,
     /// The present relays.
     pub relays: BTreeMap<UserId, Relay>,
     /// The villages.
@@ -188,6 +215,14 @@ impl CommunityState {
                 Record::Holders { card_id, holders } => _ = state.holders.insert(card_id, holders),
                 Record::Withdrawal { card_id, holder } => {
                     state.withdrawals.insert((card_id, holder));
+                }
+                Record::EndedTerm {
+                    user_id,
+                    officer,
+                    heads,
+                } => {
+                    let ended = state.ended_terms.entry((user_id, officer.term));
+                    ended.or_insert((officer, BTreeSet::new())).1.extend(heads)
                 }
             }
         }

@@ -6,6 +6,7 @@
 
 mod alerts;
 mod blobs;
+mod channels;
 mod community;
 mod devices;
 mod export;

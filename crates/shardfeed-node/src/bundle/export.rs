@@ -166,14 +166,17 @@ impl ExportState {
         let mut topics: Vec<_> = changed_topics
             .filter(|topic| options.includes_topic(topic))
             .collect();
-        // Settings, inbox messages and the own root and keyring come first, because they add subscriptions.
+        // Settings, inbox messages the own root and keyring and the community's records come first, because
+        // they add subscriptions.
         let own_devices = app.get_own_devices_group_id().map(Topic::Group);
         let own_user = Topic::User(app.get_user_id());
+        let community = (app.find_own_community()?).map(|state| Topic::User(state.community_id));
         topics.sort_by_key(|topic| {
             (
                 Some(*topic) != own_devices,
                 !matches!(topic, Topic::Inbox(_)),
                 *topic != own_user,
+                Some(*topic) != community,
             )
         });
         Ok(Self {

@@ -12,7 +12,7 @@ use super::format::{
     BLOCK_BYTES, Block, BlockId, Frame, FrameReader, Item, create_damage_error, take_items,
 };
 use crate::engine::Engine;
-use crate::{Node, Result};
+use crate::{App, Node, Result};
 
 /// The size of the items that one commit covers.
 const STEP_BYTES: usize = 256 * 1024;
@@ -124,12 +124,14 @@ impl ImportState {
     }
 
     /// Stores the items that one commit covers. The commit applies what they mean for later items:
-    /// an inbox message or a setting adds subscriptions.
+    /// an inbox message, a setting or a community's record adds subscriptions.
     fn run_step(&mut self, engine: &mut Engine) -> Result<()> {
         let (row_count, user_id) =
             engine.call(|app| Ok((app.store.get_read_row_count(), app.get_user_id())))?;
+        let community_id = (engine.call(App::find_own_community)?).map(|state| state.community_id);
         while let Some(item) = self.items.pop_front() {
-            let needs_commit = matches!(item, Item::Batch(Topic::Inbox(owner) | Topic::User(owner), _) if owner == user_id);
+            let needs_commit = matches!(item, Item::Batch(Topic::Inbox(owner) | Topic::User(owner), _)
+                if owner == user_id || Some(owner) == community_id);
             self.store_item(engine, item)?;
             let read_count =
                 engine.call(|app| Ok(app.store.get_read_row_count().wrapping_sub(row_count)))?;

@@ -16,10 +16,20 @@ pub(super) enum Command {
     /// the earlier ones; `shardfeed peer remove` removes one.
     #[command(mut_arg("relay", |argument| argument.hide(true)))]
     Setup(Box<Config>),
+    /// Make the running relay serve a community
+    Join {
+        /// The community's user id
+        code: String,
+    },
 }
 
 pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
     match command {
         Command::Setup(overrides) => setup::set_up_relay(context, *overrides),
+        Command::Join { code } => {
+            let client = context.create_client()?;
+            let response = client.put("/v1/relay/community", &serde_json::json!({"code": code}))?;
+            context.print_response(&response, "This relay serves the community")
+        }
     }
 }

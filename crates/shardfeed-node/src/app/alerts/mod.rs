@@ -18,12 +18,16 @@ pub use self::push_service::{KNOWN_PUSH_ORIGINS, PushRequest};
 use self::table::{AlertTable, ChatAlert, MessageReference};
 pub(crate) use self::update::AlertSchedule;
 use super::Action;
+use super::community::{OfficialPost, OfficialPostKind};
 use super::feed::{Entry, PageRequest, encode_cursor};
 use crate::{App, Event, Result};
 
 shardfeed_store::define_tables! {
     const ALERT_SETTINGS: Table<(), AlertSettings> = ("alert settings/v1", Copied, Machine);
 }
+
+/// The id of the one alert for urgent notices.
+const NOTICE_ALERT_ID: Hash = Hash([0xff; 32]);
 
 /// How this device presents alerts.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
@@ -45,6 +49,8 @@ pub enum AlertKind {
     Mention,
     /// An invitation is unanswered.
     Invitation,
+    /// An urgent notice of the user's community is unread. No setting mutes it.
+    UrgentNotice,
 }
 
 /// What a notification says.
@@ -59,6 +65,8 @@ pub struct AlertPreview {
     pub user_name: Option<String>,
     /// The newest message or mention; null for an invitation.
     pub entry: Option<Entry>,
+    /// The urgent notice. Show its `kind` and times with its text.
+    pub notice: Option<OfficialPost>,
 }
 
 /// The one notification of a chat.
@@ -69,9 +77,9 @@ pub struct Alert {
     pub alert_id: Hash,
     /// The reason.
     pub kind: AlertKind,
-    /// The chat to open.
-    #[schema(value_type = String)]
-    pub group_id: GroupId,
+    /// The chat to open; null for an urgent notice.
+    #[schema(value_type = Option<String>)]
+    pub group_id: Option<GroupId>,
     /// The number of unread messages in the chat, up to 999.
     pub unread_count: u64,
     /// Whether anything was added after the cursor. Otherwise the alert only corrects the earlier one:
@@ -79,7 +87,7 @@ pub struct Alert {
     pub is_new: bool,
     /// Whether to show it without a sound.
     pub is_silent: bool,
-    /// Null if the user hides previews.
+    /// Null if the user hides previews, except for an urgent notice.
     pub preview: Option<AlertPreview>,
 }
 
@@ -96,6 +104,25 @@ pub struct AlertList {
     pub is_snapshot: bool,
     /// The `after` value of the next call. It stays valid across restarts.
     pub cursor: String,
+}
+
+fn describe_notice(notice: OfficialPost, is_new: bool, settings: AlertSettings) -> Alert {
+    Alert {
+        alert_id: NOTICE_ALERT_ID,
+        kind: AlertKind::UrgentNotice,
+        group_id: None,
+        unread_count: 1,
+        is_new,
+        is_silent: !is_new || notice.kind != OfficialPostKind::Warning && settings.is_silent,
+        // A notice is public, and without its times an old warning would look current.
+        preview: Some(AlertPreview {
+            group_name: None,
+            user_id: Some(notice.author),
+            user_name: Some(notice.author_name.clone()),
+            entry: None,
+            notice: Some(notice),
+        }),
+    }
 }
 
 impl App {
@@ -121,6 +148,14 @@ impl App {
                 Some(alert) => list.alerts.push(alert),
                 None if list.is_snapshot => {}
                 None => list.withdrawn_ids.push(chat_id.0),
+            }
+        }
+        if list.is_snapshot || table.notice.sequence > after_sequence {
+            let is_new = list.is_snapshot || table.notice.raised_sequence > after_sequence;
+            match self.find_alerting_notice()? {
+                Some(notice) => list.alerts.push(describe_notice(notice, is_new, settings)),
+                None if list.is_snapshot => {}
+                None => list.withdrawn_ids.push(NOTICE_ALERT_ID),
             }
         }
         Ok(list)
@@ -219,12 +254,13 @@ impl App {
             user_id,
             user_name: profile.and_then(|profile| profile.name).or(invitation_name),
             entry,
+            notice: None,
         };
         let is_new = sequence > after_sequence;
         Ok(Some(Alert {
             alert_id,
             kind,
-            group_id,
+            group_id: Some(group_id),
             unread_count: self.find_unread(group_id)?.0,
             is_new,
             is_silent: !is_new || settings.is_silent,

@@ -13,6 +13,7 @@ use crate::app::settings::ChatId;
 shardfeed_store::define_tables! {
     const FEED_HEAD: Table<(), FeedHead> = ("volatile/alert feed head", Derived, User);
     const CHAT_ALERTS: Table<Hash, ChatAlert> = ("volatile/chat alerts", Derived, User);
+    const NOTICE_ALERT: Table<(), NoticeAlert> = ("volatile/notice alert", Derived, User);
 }
 
 /// An alert is withdrawn once this many of its newest messages are read or deleted.
@@ -105,11 +106,36 @@ impl ChatAlert {
     }
 }
 
+/// The one alert for the unread urgent notices.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct NoticeAlert {
+    /// The notice that it shows, and whether an all-clear has ended that.
+    shown: Option<(Hash, bool)>,
+    /// The sequence of the last change.
+    pub(super) sequence: u64,
+    /// The sequence at which it last showed another notice.
+    pub(super) raised_sequence: u64,
+}
+
+impl NoticeAlert {
+    /// Gives the alert the next sequence of `head` if a client must show something else.
+    pub(super) fn publish(&mut self, head: &mut FeedHead, shown: Option<(Hash, bool)>) {
+        if shown != self.shown {
+            head.sequence += 1;
+            if shown.map(|(id, _)| id) != self.shown.map(|(id, _)| id) {
+                self.raised_sequence = head.sequence;
+            }
+            (self.shown, self.sequence) = (shown, head.sequence);
+        }
+    }
+}
+
 /// The feed in memory, during one update or query.
 #[derive(Clone)]
 pub(super) struct AlertTable {
     pub(super) head: FeedHead,
     pub(super) alerts: BTreeMap<ChatId, ChatAlert>,
+    pub(super) notice: NoticeAlert,
 }
 
 impl AlertTable {
@@ -118,6 +144,7 @@ impl AlertTable {
         Ok(Self {
             head: store.get_row(FEED_HEAD, &())?.unwrap_or_default(),
             alerts: rows.map(|(id, alert)| (ChatId(id), alert)).collect(),
+            notice: store.get_row(NOTICE_ALERT, &())?.unwrap_or_default(),
         })
     }
 
@@ -132,6 +159,9 @@ impl AlertTable {
             if saved.alerts.get(chat_id) != Some(alert) {
                 store.put_row(CHAT_ALERTS, &chat_id.0, alert)?;
             }
+        }
+        if self.notice != saved.notice {
+            store.put_row(NOTICE_ALERT, &(), &self.notice)?;
         }
         if self.head.feed_id == 0 {
             self.head.feed_id = rng.random_range(1..=u32::MAX);

@@ -81,6 +81,19 @@ impl App {
         Ok(())
     }
 
+    /// Updates the alert for urgent notices at once, also during a catch-up.
+    pub(in crate::app) fn update_notice_alert(&mut self) -> Result<()> {
+        let notice = self.find_alerting_notice()?;
+        let shown = notice.map(|notice| (notice.entry_id, notice.ended_at.is_some()));
+        let saved = AlertTable::load(&self.store)?;
+        let mut table = saved.clone();
+        table.notice.publish(&mut table.head, shown);
+        if table.notice != saved.notice && table.save(&mut self.store, &mut self.rng, &saved)? {
+            self.push_action(Action::Emit(Event::Alerts));
+        }
+        Ok(())
+    }
+
     fn is_catching_up(&self) -> bool {
         self.alerts.incomplete_group_ids.is_some() || self.start_ids.is_catching_up()
     }

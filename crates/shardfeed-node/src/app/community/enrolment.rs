@@ -144,7 +144,6 @@ impl App {
     }
 
     pub(in crate::app) fn handle_enrolment_change(&mut self) -> Result<()> {
-        self.update_community_interests()?;
         self.report_community_change()
     }
 

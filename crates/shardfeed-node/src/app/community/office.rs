@@ -10,8 +10,9 @@ use shardfeed_core::community::{
 use shardfeed_core::crypto::compute_hash;
 use shardfeed_core::{GroupId, UserId};
 
+use super::channel_logs::list_term_heads;
 use super::records::VillageLog;
-use crate::app::feed::{Audience, Profile, ProfileUpdate, normalize_text};
+use crate::app::feed::{Audience, Profile, ProfileUpdate, PublishedEntry, normalize_text};
 use crate::engine::PeerCode;
 use crate::{App, Error, Reason, Result};
 
@@ -47,9 +48,20 @@ pub struct VillageUpdate {
     pub follow_ids: Option<Vec<UserId>>,
 }
 
+/// Removes the spaces between two Chinese characters, with which registers align short names.
+fn remove_padding(name: &str) -> String {
+    let is_han =
+        |letter: char| matches!(letter, '\u{3400}'..='\u{9fff}' | '\u{20000}'..='\u{323af}');
+    name.split_whitespace().fold(String::new(), |joined, word| {
+        let is_adjacent = joined.is_empty() || joined.ends_with(is_han) && word.starts_with(is_han);
+        joined + if is_adjacent { "" } else { " " } + word
+    })
+}
+
 /// Cleans the `text` of the parameter `field` like a profile's name.
 pub(super) fn parse_name(field: &str, text: &str) -> Result<String> {
     let name = Profile::new(UserId::default(), Some(text), None).name;
+    let name = name.as_deref().map(remove_padding);
     name.filter(|name| name.chars().count() <= MAX_NAME_CHARACTERS)
         .ok_or_else(|| {
             Error::InvalidArgument(format!(
@@ -89,23 +101,39 @@ impl App {
         self.publish_records(vec![Record::Charter { name }])
     }
 
-    /// Appoints `user_id` as an officer, or removes it if `officer` is `None`.
+    /// Appoints `user_id` as an officer, or removes it if `officer` is `None`. A removal, or a move to another
+    /// village, keeps the official posts that this device has received.
     pub fn set_officer(&mut self, user_id: UserId, officer: Option<NewOfficer>) -> Result<()> {
         let state = self.require_office()?;
         self.validate_invitee(user_id)?;
+        let held = state.officers.get(&user_id);
         let parse_officer = |officer: NewOfficer| {
             (officer.village_id.map(|id| get_village(&state, id))).transpose()?;
             Ok::<_, Error>(Officer {
                 name: parse_name("name", &officer.name)?,
                 title: parse_name("title", &officer.title)?,
                 village_id: officer.village_id,
+                term: (held.filter(|held| held.village_id == officer.village_id))
+                    .map_or(state.version.saturating_add(1), |held| held.term),
             })
         };
         let officer = officer.map(parse_officer).transpose()?;
-        if state.officers.get(&user_id) == officer.as_ref() {
+        if held == officer.as_ref() {
             return Ok(());
         }
-        self.publish_records(vec![Record::Officer { user_id, officer }])
+        let heads = list_term_heads(&self.store, user_id)?;
+        let ended = held.filter(|held| {
+            !heads.is_empty() && officer.as_ref().is_none_or(|new| new.term != held.term)
+        });
+        let ended = ended.cloned().map(|officer| Record::EndedTerm {
+            user_id,
+            officer,
+            heads,
+        });
+        let records = ended
+            .into_iter()
+            .chain([Record::Officer { user_id, officer }]);
+        self.publish_records(records.collect())
     }
 
     /// Lists the relay whose identity is `user_id` at `address`, or removes it if that is `None`.
@@ -242,6 +270,7 @@ impl App {
         }
         let listing = log.create_listing(group_id, offer);
         self.publish_json(format_village_purpose(village_id), &[listing])
+            .map(drop)
     }
 
     pub(super) fn load_own_village_log(&mut self, village_id: u32) -> Result<VillageLog> {
@@ -278,10 +307,13 @@ impl App {
         self.schedule_all_card_checks()
     }
 
-    fn publish_json(&mut self, purpose: String, values: &[impl Serialize]) -> Result<()> {
+    pub(super) fn publish_json(
+        &mut self,
+        purpose: String,
+        values: &[impl Serialize],
+    ) -> Result<Vec<PublishedEntry>> {
         let encode = |value| serde_json::to_vec(value).expect("a record serializes");
         let contents = Vec::from_iter(values.iter().map(encode));
         self.publish_bytes(&Audience::Public(purpose), &contents)
-            .map(drop)
     }
 }

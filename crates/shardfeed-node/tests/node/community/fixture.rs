@@ -51,6 +51,7 @@ impl Fixture {
             app.add_village(VILLAGE_NAME)
         });
         fixture.village_id = village_id;
+        fixture.join_community(RELAY);
         let card = fixture.issue_card(HEAD_NAME);
         assert_eq!(fixture.scan_card(&card), HEAD);
         fixture.wait_for_enrolment(HEAD, EnrolmentState::Enrolled);
@@ -70,6 +71,20 @@ impl Fixture {
 
     pub(super) fn get_user_id(&mut self, node: NodeIndex) -> UserId {
         self.call(node, |app| Ok(app.get_user_id()))
+    }
+
+    fn join_community(&mut self, relay: NodeIndex) {
+        let code = self.get_user_id(OFFICE).to_string();
+        self.call(relay, |app| app.join_community(&code));
+    }
+
+    /// Adds a relay that serves the community without being listed. It and the first one pin each other.
+    pub(super) fn add_relay(&mut self) -> NodeIndex {
+        let relay = self.network.add_relay();
+        self.join_community(relay);
+        self.network.connect(relay, RELAY);
+        self.network.connect(RELAY, relay);
+        relay
     }
 
     pub(super) fn create_group(&mut self) -> GroupId {

@@ -1,6 +1,7 @@
 //! Communities: records, enrolment and who is who.
 
 mod badges;
+mod channels;
 mod enrolment;
 mod fixture;
 mod office;
