@@ -45,6 +45,11 @@ impl Store {
             .insert(encode_name(peer, kind), state.to_vec());
     }
 
+    /// Whether the next commit writes a peer's record.
+    pub fn has_unsaved_peer_states(&self) -> bool {
+        !self.peer_states.records.is_empty()
+    }
+
     /// Writes the pending records in a transaction of their own.
     pub(crate) fn commit_peer_states(&mut self) -> Result<(), StoreError> {
         if self.peer_states.records.is_empty() {

@@ -116,6 +116,12 @@ impl Store {
         self.database.check_failure().is_err()
     }
 
+    /// Whether a write or the failure of one is pending. Until a commit consumes a failure, it
+    /// fails every call, also a read.
+    pub fn needs_commit(&self) -> bool {
+        self.has_uncommitted_writes() || self.has_failed_statement()
+    }
+
     /// Discards every write since the last commit, as a crash does.
     pub fn rollback(&mut self) -> Result<(), StoreError> {
         self.changes.clear();

@@ -256,7 +256,7 @@ fn run_relay_step(
     let mut storer_time = Duration::ZERO;
     if let Some((_, storer)) = engine.start_step() {
         let storer_started_at = read_thread_time()?;
-        storer.store_and_commit();
+        storer.run();
         storer_time = read_thread_time()? - storer_started_at;
     }
     engine.finish_step()?;

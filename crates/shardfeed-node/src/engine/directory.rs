@@ -200,13 +200,8 @@ impl Engine {
     }
 
     fn send_directory_message(&mut self, link: LinkId, message: &DirectoryMessage) {
-        if let Some(state) = self.links.get_link_mut(link)
-            && let Err(error) = state.send_message(
-                Priority::Interactive,
-                Protocol::Directory,
-                encode_value(message),
-            )
-        {
+        let (priority, bytes) = (Priority::Interactive, encode_value(message));
+        if let Err(error) = self.send_after_commit(link, priority, Protocol::Directory, bytes) {
             self.reject_link(link, &error);
         }
     }

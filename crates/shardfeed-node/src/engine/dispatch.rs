@@ -25,15 +25,29 @@ impl Engine {
         loop {
             if let Some(event) = self.replicator.poll_event() {
                 self.handle_replicator_event(event);
-            } else if let Some(event) = self.router.poll_event() {
+            } else if let Some(event) = self.poll_router_event() {
                 self.handle_router_event(event);
             } else if let Some((link, state)) = self.router.poll_peer_state() {
                 self.save_router_state(link, &state);
             } else {
-                self.read_pending_fingerprints();
+                // The router would report the fingerprints before the commit.
+                if !(self.needs_commit() && self.can_defer_commit()) {
+                    self.read_pending_fingerprints();
+                }
                 return has_progressed;
             }
             has_progressed = true;
+        }
+    }
+
+    fn poll_router_event(&mut self) -> Option<RouterEvent> {
+        let has_data = matches!(
+            self.router.peek_event()?,
+            RouterEvent::Update { .. } | RouterEvent::CircuitMessage { .. }
+        );
+        match has_data && self.are_writes_postponed() {
+            true => None,
+            false => self.router.poll_event(),
         }
     }
 
@@ -231,7 +245,10 @@ impl Engine {
                     self.replicator.mark_lan_circuit(circuit);
                 }
             }
-            RouterEvent::Claim { channel, event } => self.handle_claim_event(channel, event),
+            RouterEvent::Claim { channel, event } => {
+                self.handle_claim_event(channel, event);
+                self.record_export();
+            }
             RouterEvent::TunnelOpened { circuit, peer } => self.open_tunnel_session(circuit, &peer),
             RouterEvent::CircuitMessage { circuit, bytes } => {
                 tracing::trace!(target: "shardfeed_wire", circuit = circuit.0, bytes = %data_encoding::HEXLOWER.encode_display(&bytes), "circuit message received");
@@ -285,8 +302,12 @@ impl Engine {
             RouterEvent::FillRequested { channel, request } => {
                 self.subscribers.handle_fill_request(channel, request)
             }
-            RouterEvent::ParentChanged => self
-                .run_subscribers(|subscribers, context| subscribers.handle_parent_change(context)),
+            RouterEvent::ParentChanged => {
+                self.run_subscribers(|subscribers, context| {
+                    subscribers.handle_parent_change(context)
+                });
+                self.record_export();
+            }
             RouterEvent::PublicInterest {
                 subscription,
                 is_active,

@@ -1,9 +1,9 @@
 //! The whole node as one state machine, driven by the tokio runtime and by the simulator.
 //!
 //! A driver repeats three stages: it sets the clock and queues every pending input with
-//! [`Engine::push_input`], it calls [`Engine::run_step`], and it drains [`Engine::poll_output`]. The
-//! step commits before it produces any output, so nothing is sent, shown or acknowledged unless it
-//! is durable.
+//! [`Engine::push_input`], it calls [`Engine::run_step`], and it drains [`Engine::poll_output`]. A
+//! write is committed before any output depends on it, so nothing is sent, shown or acknowledged unless
+//! it is durable.
 
 mod address;
 mod admission;
@@ -18,6 +18,7 @@ mod first_sync;
 mod forwarder;
 pub(crate) mod forwarding_limit;
 pub(crate) mod full_disk;
+mod held_messages;
 mod identity;
 mod input;
 pub(crate) mod introductions;
@@ -42,6 +43,7 @@ mod transmit;
 mod tunnels;
 mod urgency;
 mod versions;
+mod write_schedule;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -86,7 +88,7 @@ pub(crate) use self::relay_info::has_relay_info;
 pub use self::status::{PeerStatus, TrafficCounters};
 use self::step::Steps;
 pub use self::storer::Storer;
-use self::storer::{SessionInput, StorerOutcome};
+use self::storer::{SessionInputs, StorerOutcome};
 pub use self::subscriber::CatchUp;
 pub use self::transmit::MessageFilter;
 pub use self::versions::{IncompatibleHosts, UpgradeSide};
@@ -95,8 +97,6 @@ pub use crate::app::attachments::MAX_REPLICA_BYTES;
 use crate::{App, Event, Result};
 
 const RELOAD_RETRY_INTERVAL: Duration = Duration::from_secs(1);
-/// The longest time for which the copy of the keys and settings lacks a change.
-const VALUE_BACKUP_DELAY: Duration = Duration::from_secs(10);
 
 /// The settings of an [`Engine`].
 #[derive(Debug, Clone, Default)]
@@ -194,8 +194,12 @@ pub struct Engine {
     check_interval_bytes: usize,
     steps: Steps,
     link_inputs: InputQueue<forwarder::QueuedInput>,
-    session_inputs: InputQueue<SessionInput>,
+    session_inputs: SessionInputs,
     storer_outcome: StorerOutcome,
+    write_schedule: write_schedule::WriteSchedule,
+    held_messages: held_messages::HeldMessages,
+    /// Whether the router may hold an entry that is not committed yet.
+    has_uncommitted_export: bool,
     deferred: DeferredWork,
     forwarding_limit: forwarding_limit::ForwardingLimit,
     disk_probe: full_disk::DiskProbe,
@@ -255,10 +259,11 @@ impl Engine {
                 stopwatch: None,
             },
             link_inputs: InputQueue::new(&config.step, InputClass::Backhaul),
-            // Devices' requests are cheap and fill the uplink, and their subscriptions tell a relay
-            // what to import first.
-            session_inputs: InputQueue::new(&config.step, InputClass::Other),
+            session_inputs: SessionInputs::new(&config.step),
             storer_outcome: StorerOutcome::default(),
+            write_schedule: Default::default(),
+            held_messages: Default::default(),
+            has_uncommitted_export: false,
             deferred: DeferredWork::default(),
             forwarding_limit: Default::default(),
             disk_probe: Default::default(),
@@ -324,9 +329,11 @@ impl Engine {
         let has_input = !(self.link_inputs.is_empty()
             && self.session_inputs.is_empty()
             && self.deferred.admissions.count_links() == 0
-            && self.deferred.forwarder_events.is_empty());
+            && self.deferred.forwarder_events.is_empty()
+            && self.router.peek_event().is_none());
         [
             has_input.then_some(self.app.now),
+            self.write_schedule.poll_timeout(self.app.now),
             self.reload_at,
             self.save_value_backup_at,
             self.channels.poll_timeout(self.app.now),
@@ -400,37 +407,14 @@ impl Engine {
         log_failure("save the forwarding usage", self.save_forwarding_usage());
     }
 
-    fn update_value_backup(&mut self) {
-        let now = self.app.now;
-        if self
-            .save_value_backup_at
-            .take_if(|due_at| *due_at <= now)
-            .is_some()
-        {
-            self.app.store.save_value_backup();
-        }
-        if self.app.store.is_value_backup_stale() {
-            self.save_value_backup_at
-                .get_or_insert(now + VALUE_BACKUP_DELAY);
-        }
-    }
-
-    fn commit_and_transmit(&mut self) -> Result<(), StoreError> {
-        let result = self.split().1.commit_writes();
-        self.handle_commit_result(result)?;
-        // An action may have caused a write; then transmission waits for the next commit.
-        if !self.needs_commit() {
-            self.transmit_messages();
-        }
-        Ok(())
-    }
-
     fn handle_commit_result(
         &mut self,
         result: Result<Vec<TopicChange>, StoreError>,
     ) -> Result<(), StoreError> {
+        self.has_uncommitted_export = false;
         let changes = result.inspect_err(|error| self.reset_after_rollback(error))?;
         self.uncommitted_peers.clear();
+        self.release_held_messages();
         // Actions come first: a new epoch's key must replace the old one before its entries leave.
         self.apply_actions();
         if !changes.is_empty() {
@@ -440,6 +424,7 @@ impl Engine {
             self.outputs.push_back(Output::Committed(changes));
         }
         self.run_subscribers(|subscribers, context| subscribers.handle_commit(context));
+        self.record_export();
         Ok(())
     }
 
@@ -470,6 +455,7 @@ impl Engine {
         self.replicator
             .set_disk_full(self.disk_probe.is_disk_full());
         (self.channels, self.subscribers, self.receipts) = Default::default();
+        self.held_messages = Default::default();
         self.reload_at = Some(self.app.now + RELOAD_RETRY_INTERVAL);
         for link in self.connections.list_links() {
             self.remove_connection(link, LinkFailure::new(reason));

@@ -1,5 +1,7 @@
 //! The stages of a step in which queued input is forwarded and stored.
 
+use std::time::Duration;
+
 use shardfeed_store::StoreError;
 use shardfeed_sync::LinkId;
 use shardfeed_sync::link::Link;
@@ -9,7 +11,10 @@ use super::forwarder::ForwarderEvent;
 use super::input::{InputBudget, StepConfig, Stopwatch};
 use super::memory::NEW_LINK_INPUT_BYTES;
 use super::storer::SessionInput;
-use super::{Engine, Forwarder, Input, Storer, log_failure};
+use super::{Engine, Forwarder, Input, Output, Storer, log_failure};
+
+/// The longest time for which the copy of the keys and settings lacks a change.
+const VALUE_BACKUP_DELAY: Duration = Duration::from_secs(10);
 
 pub(super) struct Steps {
     pub(super) config: StepConfig,
@@ -42,8 +47,9 @@ impl Engine {
     /// operations called since the last step were not saved; the engine stays usable.
     pub fn run_step(&mut self) -> Result<(), StoreError> {
         if let Some((_, storer)) = self.start_step() {
-            storer.store_and_commit();
+            storer.run();
         }
+        self.write_schedule.can_defer_commit = false;
         self.finish_step()
     }
 
@@ -52,15 +58,24 @@ impl Engine {
     /// forwarded traffic does not wait for the disk. Always call [`finish_step`](Self::finish_step) next.
     #[must_use]
     pub fn start_step(&mut self) -> Option<(Forwarder<'_>, Storer<'_>)> {
+        // The forwarder's bytes must not overtake those that the driver has yet to poll.
+        let has_output = (self.outputs.iter()).any(|output| matches!(output, Output::Transmit(..)));
+        self.write_schedule.can_defer_commit = self.app.config.is_relay && !has_output;
         let mut budget = self.steps.create_budget();
-        while self.session_inputs.is_empty() || !self.can_commit_early() {
+        loop {
             self.get_forwarder().forward_input(&mut budget);
             self.handle_forwarder_events();
-            if self.link_inputs.is_empty() || budget.is_exhausted() {
+            if self.link_inputs.is_empty()
+                || budget.is_exhausted()
+                || !self.session_inputs.is_empty() && self.can_run_storer()
+            {
                 break;
             }
         }
-        if !self.session_inputs.is_empty() && self.can_commit_early() {
+        if self.can_run_storer()
+            && (!self.session_inputs.is_empty() || self.split().1.has_due_writes())
+        {
+            self.write_schedule.started_at = self.app.now;
             return Some(self.split());
         }
         let mut budget = self.steps.create_budget();
@@ -71,20 +86,74 @@ impl Engine {
         None
     }
 
-    /// The rest of [`run_step`](Self::run_step).
+    /// The rest of [`run_step`](Self::run_step). After [`start_step`](Self::start_step), a relay leaves
+    /// the writes of its timers and events to the storer of the next step, which is then due at once.
     pub fn finish_step(&mut self) -> Result<(), StoreError> {
-        self.handle_storer_outcome();
+        let is_write_likely =
+            self.write_schedule.is_commit_deferred || self.router.peek_event().is_some();
+        // Timers rely on the commit of what the last step has prepared, also if no storer has run.
+        let storer_result = (self.handle_storer_outcome())
+            .or_else(|| (self.write_schedule.is_commit_deferred).then(|| self.commit_inline()));
         self.handle_forwarder_events();
+        // Timers and events may write, and sessions could then send nothing before the next commit.
+        if is_write_likely
+            && self.can_defer_commit()
+            && !self.needs_commit()
+            && !self.app.has_actions()
+        {
+            self.read_pending_fingerprints();
+            self.transmit_messages();
+        }
         log_failure("reload the application state", self.reload_if_stale());
         self.run_timers();
         self.dispatch_events();
-        self.commit_and_transmit()?;
+        let result = self.commit_and_transmit();
         // The operations are durable now, so later failures are not theirs.
-        while (self.dispatch_events() || self.app.has_actions() || self.needs_commit())
+        while result.is_ok()
+            && !self.write_schedule.is_commit_deferred
+            && (self.dispatch_events() || self.app.has_actions() || self.needs_commit())
             && self.commit_and_transmit().is_ok()
         {}
         self.update_value_backup();
+        self.write_schedule.can_defer_commit = false;
+        storer_result.unwrap_or(result)
+    }
+
+    fn commit_inline(&mut self) -> Result<(), StoreError> {
+        let result = self.split().1.commit_writes();
+        self.write_schedule.record_commit();
+        self.handle_commit_result(result)
+    }
+
+    fn commit_and_transmit(&mut self) -> Result<(), StoreError> {
+        if !self.can_defer_commit() {
+            self.commit_inline()?;
+        } else if !self.needs_commit() {
+            log_failure("prepare a commit", self.app.prepare_commit());
+            if !self.needs_commit() {
+                self.handle_commit_result(Ok(Vec::new()))?;
+            }
+        }
+        // An action may have caused a write; then sessions wait for the next commit.
+        if !self.needs_commit() {
+            self.transmit_messages();
+        } else if self.can_defer_commit() {
+            self.write_schedule.is_commit_deferred = true;
+            self.transmit_forwarded_messages();
+        }
+        if self.app.store.has_unsaved_peer_states() && self.can_defer_commit() {
+            (self.write_schedule).schedule_flush(self.app.now, self.router.is_metered());
+        }
         Ok(())
+    }
+
+    fn update_value_backup(&mut self) {
+        if !self.can_defer_commit() {
+            self.split().1.save_due_value_backup();
+        }
+        if self.app.store.is_value_backup_stale() {
+            (self.save_value_backup_at).get_or_insert(self.app.now + VALUE_BACKUP_DELAY);
+        }
     }
 
     /// Borrows the two halves of the engine, which share no mutable state.
@@ -107,7 +176,9 @@ impl Engine {
             app: &mut self.app,
             replicator: &mut self.replicator,
             steps: &self.steps,
+            schedule: &mut self.write_schedule,
             inputs: &mut self.session_inputs,
+            save_value_backup_at: &mut self.save_value_backup_at,
             max_input_bytes: self.check_interval_bytes,
             outcome: &mut self.storer_outcome,
         };
@@ -123,7 +194,7 @@ impl Engine {
                     // Storing the queued messages can take seconds, in which repairs would wait for the link.
                     self.remove_router_link(link);
                     let input = SessionInput::Disconnected(failure);
-                    self.session_inputs.push_item(link, is_backhaul, 0, input);
+                    self.session_inputs.push_input(link, is_backhaul, input);
                 }
                 ForwarderEvent::Disconnected(failure) | ForwarderEvent::Failed(failure) => {
                     self.fail_link(link, failure)
@@ -139,14 +210,12 @@ impl Engine {
                 // its permit too, so that the driver's limits bound the queue.
                 ForwarderEvent::SessionMessages(messages, permit) => {
                     if !messages.is_empty() || self.session_inputs.contains(link) {
-                        let byte_count = messages.count_bytes();
                         let input = SessionInput::Messages {
                             messages,
                             _permit: permit,
                             _guard: self.links.get_link(link).map(Link::create_backlog_guard),
                         };
-                        self.session_inputs
-                            .push_item(link, is_backhaul, byte_count, input);
+                        self.session_inputs.push_input(link, is_backhaul, input);
                     }
                 }
                 ForwarderEvent::RouterMessage(message) => {
@@ -170,41 +239,68 @@ impl Engine {
         self.enforce_memory_limits(0);
     }
 
-    /// The calls since the last step need the result of that step's commit, and a stale application
-    /// must not handle imported changes.
-    fn can_commit_early(&self) -> bool {
-        self.app.config.is_relay && !self.needs_commit() && self.reload_at.is_none()
+    /// Whether a storer may run beside the forwarder. A stale application must not handle imported changes.
+    fn can_run_storer(&self) -> bool {
+        self.write_schedule.can_defer_commit
+            && self.reload_at.is_none()
+            && (!self.needs_commit() || self.can_defer_commit())
     }
 
-    /// Whether a write or the failure of one is pending. Until a commit consumes a failure, it
-    /// fails every call, also a read.
+    /// Whether the forwarder may send before the current writes are committed. On a full disk, each
+    /// input is committed by itself.
+    pub(super) fn can_defer_commit(&self) -> bool {
+        self.write_schedule.can_defer_commit
+            && self.reload_at.is_none()
+            && !self.has_uncommitted_export
+            && !self.disk_probe.is_disk_full()
+            && !self.app.store.is_disk_full()
+    }
+
+    /// Called after entries may have been exported to the router. If the store has uncommitted ones,
+    /// their commit precedes all further transmission.
+    pub(super) fn record_export(&mut self) {
+        self.has_uncommitted_export |= self.app.store.has_uncommitted_arrivals();
+    }
+
+    /// Whether the router's events that bring data wait, so that the next storer can answer requests
+    /// without a commit.
+    pub(super) fn are_writes_postponed(&self) -> bool {
+        self.can_defer_commit()
+            && !self.needs_commit()
+            && self.session_inputs.has_arrivals()
+            && self.write_schedule.are_reads_preferred(self.app.now)
+    }
+
     pub(crate) fn needs_commit(&self) -> bool {
-        self.app.store.has_uncommitted_writes() || self.app.store.has_failed_statement()
+        self.app.store.needs_commit()
     }
 
-    fn handle_storer_outcome(&mut self) {
+    /// Returns the result of the storer's commit, if it has made one. A failure has reset the engine.
+    fn handle_storer_outcome(&mut self) -> Option<Result<(), StoreError>> {
         let outcome = std::mem::take(&mut self.storer_outcome);
         for (link, error) in outcome.failures {
             self.handle_session_failure(SessionId::Link(link), &error);
         }
-        if let Some(result) = outcome.commit_result {
-            // No caller waits for these writes, and a failure has reset the engine.
-            drop(self.handle_commit_result(result));
-        }
+        let result = outcome.commit_result.map(|result| {
+            self.write_schedule.record_commit();
+            self.write_schedule.record_writing_run(self.app.now);
+            self.handle_commit_result(result)
+        });
         for (link, failure) in outcome.disconnections {
             self.fail_link(link, failure);
         }
         self.enforce_memory_limits(outcome.input_bytes);
+        result
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::super::failure::LinkFailure;
     use super::*;
     use shardfeed_store::{Durability, Table, TableOwner};
+    use shardfeed_sync::Priority;
+    use shardfeed_sync::link::Protocol;
 
     use crate::app::feed::{Audience, NewEntry};
     use crate::app::groups::NewGroup;
@@ -251,12 +347,34 @@ mod tests {
     }
 
     #[test]
+    fn the_forwarder_sends_no_message_that_may_confirm_an_uncommitted_write() {
+        let mut network = Network::new(1);
+        let (relay, device) = (network.add_relay(), network.add_device());
+        network.connect(device, relay);
+        network.run_for(Duration::from_secs(5));
+        let result = network.call_engine(relay, |engine| {
+            let link = engine.connections.list_links()[0];
+            engine.call(|app| Ok(app.store.put_row(TEST_TABLE, "row", &Vec::new())?))?;
+            (engine.send_after_commit(link, Priority::Interactive, Protocol::File, vec![0; 900]))
+                .unwrap();
+            let (mut forwarder, storer) = engine.start_step().expect("the storer commits");
+            assert_eq!(forwarder.poll_transmit(), None);
+            storer.run();
+            engine.finish_step()?;
+            let is_sent =
+                |output| matches!(output, Output::Transmit(_, bytes) if bytes.len() > 900);
+            Ok(std::iter::from_fn(|| engine.poll_output()).any(is_sent))
+        });
+        assert!(result.unwrap());
+    }
+
+    #[test]
     fn a_relay_does_not_acknowledge_a_write_that_a_full_disk_rolled_back() {
         let mut network = Network::new(1);
         let relay = network.add_relay();
         let result = network.call_engine(relay, |engine| {
             let input = SessionInput::Disconnected(LinkFailure::new(&"closed"));
-            engine.session_inputs.push_item(LinkId(1), false, 0, input);
+            engine.session_inputs.push_input(LinkId(1), false, input);
             engine.call(|app| Ok(app.store.put_row(TEST_TABLE, "small", &Vec::new())?))?;
             let result = engine.call(|app| {
                 app.store.set_size_limit(Some(0))?;

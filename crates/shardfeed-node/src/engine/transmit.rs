@@ -1,7 +1,7 @@
 //! Moves messages from sessions and the router into links. Bulk messages are produced only when
 //! their link has a turn, so a backlog waits in the store instead of in memory.
 
-use shardfeed_sync::link::{EgressEvent, Link, Producer, Protocol};
+use shardfeed_sync::link::{EgressEvent, Link, LinkError, Producer, Protocol};
 use shardfeed_sync::session::SessionId;
 use shardfeed_sync::{CircuitId, LinkId, Priority};
 
@@ -55,6 +55,48 @@ impl Engine {
                 self.queue_session_messages(session);
             } else {
                 return;
+            }
+        }
+    }
+
+    /// Sends what does not depend on the store's uncommitted writes.
+    pub(super) fn transmit_forwarded_messages(&mut self) {
+        while let Some((link, bytes)) = self.get_forwarder().poll_transmit() {
+            self.outputs.push_back(Output::Transmit(link, bytes));
+        }
+    }
+
+    /// Queues a message that may confirm a write. It leaves after that write's commit.
+    pub(super) fn send_after_commit(
+        &mut self,
+        link: LinkId,
+        priority: Priority,
+        protocol: Protocol,
+        message: Vec<u8>,
+    ) -> Result<(), LinkError> {
+        let is_held = self.app.config.is_relay
+            && (self.needs_commit() || self.held_messages.count_link_bytes(link) > 0);
+        match self.links.get_link_mut(link) {
+            Some(_) if is_held => {
+                (self.held_messages).push_message(link, priority, protocol, message)
+            }
+            Some(state) => state.send_message(priority, protocol, message)?,
+            None => {}
+        }
+        Ok(())
+    }
+
+    /// Called after a commit.
+    pub(super) fn release_held_messages(&mut self) {
+        let held = std::mem::take(&mut self.held_messages);
+        for (link, priority, protocol, message) in held.into_messages() {
+            let Some(state) = self.links.get_link_mut(link) else {
+                continue;
+            };
+            match state.send_message(priority, protocol, message) {
+                Ok(()) if protocol == Protocol::File => self.update_queued_file_bytes(link),
+                Ok(()) => {}
+                Err(error) => self.reject_link(link, &error),
             }
         }
     }

@@ -260,7 +260,7 @@ fn store_while_forwarding(
         scope.spawn(move || {
             let _guards = (running, span.enter());
             observe_step(StepEvent::Started(StepPart::Storer));
-            storer.store_and_commit();
+            storer.run();
             observe_step(StepEvent::Finished(StepPart::Storer));
         });
         loop {

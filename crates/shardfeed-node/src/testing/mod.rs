@@ -320,10 +320,11 @@ impl Network {
         let (store_delay, mut busy_until) = (*store_delay, *busy_until);
         let engine = self.prepare_engine(node);
         if busy_until.is_none()
-            && let Some((_, storer)) = engine.start_step()
+            && let Some((_, mut storer)) = engine.start_step()
+            && storer.handle_requests()
         {
             if store_delay.is_zero() {
-                storer.store_and_commit();
+                storer.import_and_commit();
             } else {
                 busy_until = Some(now + store_delay);
             }
@@ -347,7 +348,7 @@ impl Network {
         if is_busy {
             let _span = self.enter_span(node);
             let engine = self.prepare_engine(node);
-            engine.split().1.store_and_commit();
+            engine.split().1.import_and_commit();
             drop(engine.finish_step());
             self.drain_outputs(node);
         }

@@ -26,6 +26,11 @@ const WAL_BYTES_MIN: u64 = 4 << 20;
 const WAL_BYTES_MAX: u64 = 32 << 20;
 
 impl Store {
+    /// Whether the next commit may run a checkpoint even without writes.
+    pub fn needs_checkpoint(&self) -> bool {
+        self.needs_checkpoint
+    }
+
     /// Runs the checkpoint that a deletion or a dropped snapshot left pending. The commit before
     /// it is durable even if this fails.
     pub(crate) fn run_pending_checkpoint(&mut self) {

@@ -349,6 +349,11 @@ impl Router {
         self.outbox.is_backlogged(link)
     }
 
+    /// Returns the next event without removing it.
+    pub fn peek_event(&self) -> Option<&RouterEvent> {
+        self.events.front()
+    }
+
     /// Returns the next event.
     pub fn poll_event(&mut self) -> Option<RouterEvent> {
         self.events.pop_front()

@@ -146,6 +146,13 @@ pub(super) enum TopicFrame<'a> {
     Times(Vec<u64>),
 }
 
+/// Whether handling the session `message` may import entries. Any other message only reads the replica.
+pub fn contains_batch(message: &[u8]) -> bool {
+    let mut reader = Reader::new(message);
+    let mut frames = std::iter::from_fn(|| Frame::decode(&mut reader).ok());
+    frames.any(|frame| frame.get_cause() != ByteCause::SessionControl)
+}
+
 impl<'a> Frame<'a> {
     pub(super) fn get_cause(&self) -> ByteCause {
         use TopicFrame::{Batch, Done, Fragment, Push};

@@ -39,6 +39,7 @@ mod target_map;
 mod tests;
 mod types;
 
+pub use self::frame::contains_batch;
 pub use self::locks::UpdateProgress;
 pub use self::part::PullPart;
 pub use self::table::count_purposes;

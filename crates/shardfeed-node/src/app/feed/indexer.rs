@@ -212,7 +212,10 @@ impl App {
     /// Runs one slice of indexing.
     pub(crate) fn handle_feed_timeout(&mut self) -> Result<()> {
         self.feed.indexing_pending_since = None;
-        self.store.save_value_backup();
+        // A relay's copy is large, and its storer writes it beside the forwarder.
+        if !self.config.is_relay {
+            self.store.save_value_backup();
+        }
         if !self.keeps_indexes() || self.store.is_disk_full() {
             return Ok(());
         }

@@ -403,11 +403,12 @@ impl Engine {
 
     /// Drops the unsent responses of the closed `route`.
     pub(super) fn discard_responses(&mut self, route: RouteId, link: LinkId) {
+        let is_response =
+            |protocol, message: &[u8]| protocol == Protocol::File && route.is_own_response(message);
+        self.held_messages.discard_messages(link, is_response);
         if let Some(state) = self.links.get_link_mut(link) {
             for priority in RESPONSE_PRIORITIES {
-                state.discard_messages(priority, |protocol, message| {
-                    protocol == Protocol::File && route.is_own_response(message)
-                });
+                state.discard_messages(priority, is_response);
             }
         }
     }
@@ -431,14 +432,16 @@ impl Engine {
     }
 
     fn queue_file_message(&mut self, link: LinkId, priority: Priority, message: Vec<u8>) -> bool {
-        if !self.has_file_queue_capacity(link, priority) {
+        if !self.has_file_queue_capacity(link, priority) || self.links.get_link(link).is_none() {
             return false;
         }
-        let Some(state) = self.links.get_link_mut(link) else {
-            return false;
-        };
-        let result = state.send_message(priority, Protocol::File, message);
-        let queued_bytes = count_response_bytes(state);
+        let result = self.send_after_commit(link, priority, Protocol::File, message);
+        self.update_queued_file_bytes(link);
+        result.is_ok()
+    }
+
+    pub(in crate::engine) fn update_queued_file_bytes(&mut self, link: LinkId) {
+        let queued_bytes = self.links.get_link(link).map_or(0, count_response_bytes);
         self.files.routes.total_queued_bytes += queued_bytes;
         self.files.routes.total_queued_bytes -= self
             .files
@@ -446,7 +449,6 @@ impl Engine {
             .queued_bytes
             .insert(link, queued_bytes)
             .unwrap_or(0);
-        result.is_ok()
     }
 
     fn has_file_queue_capacity(&mut self, link: LinkId, priority: Priority) -> bool {
@@ -454,7 +456,7 @@ impl Engine {
             self.links.get_link(link).map_or(0, |state| match priority {
                 Priority::Interactive => state.get_queued_bytes(priority),
                 _ => count_response_bytes(state),
-            })
+            }) + self.held_messages.count_link_bytes(link)
         };
         if self.connections.get_peer(link).is_none() {
             return false;
@@ -470,7 +472,8 @@ impl Engine {
             self.files.routes.total_queued_bytes = self.files.routes.queued_bytes.values().sum();
         }
         // An empty queue always takes one block, so peers that stop reading cannot block the others.
-        let limit = if self.files.routes.total_queued_bytes < MAX_TOTAL_QUEUE_BYTES {
+        let total_bytes = self.files.routes.total_queued_bytes + self.held_messages.count_bytes();
+        let limit = if total_bytes < MAX_TOTAL_QUEUE_BYTES {
             MAX_LINK_QUEUE_BYTES
         } else {
             1

@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::SeedableRng;
 use serde_json::json;
 use shardfeed_core::SeededRng;
-use shardfeed_node::app::feed::{Audience, NewEntry};
+use shardfeed_node::app::feed::{Audience, NewEntry, PageRequest, TimelineQuery};
 use shardfeed_node::app::identity::IdentitySource;
 
 use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY, RIGHT_RELAY};
@@ -35,6 +35,62 @@ fn a_group_message_passes_a_post_that_waits_for_the_store() {
         fixture.network.get_store(LEFT_RELAY).count_entries(),
         initial_count + 1
     );
+}
+
+#[test]
+fn a_mirror_forwards_during_its_commit_and_confirms_only_after_it() {
+    let store_delay = Duration::from_secs(10);
+    let fixture = &mut Fixture::new(3);
+    create_mirrored_group(fixture, &[RIGHT_RELAY]);
+    let mirrored_group_id = fixture.group_id;
+    create_mirrored_group(fixture, &[]);
+    let member = fixture.add_member(RIGHT_RELAY);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    let unmirrored_group_id = std::mem::replace(&mut fixture.group_id, mirrored_group_id);
+    let is_confirmed = |fixture: &mut Fixture| {
+        let query = TimelineQuery {
+            group_id: Some(mirrored_group_id),
+            ..TimelineQuery::default()
+        };
+        let page = PageRequest::default();
+        let timeline = fixture.call(FOUNDER, |app, _| app.list_timeline(&query, &page));
+        (timeline.entries.iter()).all(|entry| entry.stored_elsewhere)
+    };
+    assert!(is_confirmed(fixture));
+
+    fixture.network.set_store_delay(RIGHT_RELAY, store_delay);
+    fixture.send_message(FOUNDER, "stored");
+    fixture.network.run_for(Duration::from_secs(1));
+    let relay = fixture.network.get_engine(RIGHT_RELAY);
+    assert!(relay.has_uncommitted_writes());
+    fixture.group_id = unmirrored_group_id;
+    fixture.send_message(FOUNDER, "forwarded");
+    fixture.network.run_for(Duration::from_secs(1));
+    assert!(fixture.list_texts(member).contains("forwarded"));
+    fixture
+        .network
+        .run_for(store_delay - Duration::from_secs(3));
+    assert!(!is_confirmed(fixture));
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    assert!(is_confirmed(fixture));
+}
+
+#[test]
+fn a_pull_waits_for_no_commit() {
+    let fixture = &mut Fixture::new(4);
+    let follower = fixture.add_device(LEFT_RELAY, IdentitySource::NewUser);
+    fixture.call_with_user(follower, |app, _, id| app.follow_user(id, None), FOUNDER);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.network.disconnect(follower, LEFT_RELAY);
+    let post = NewEntry::new(Audience::Public("posts".into()), &json!({"text": "stored"}));
+    fixture.call(FOUNDER, |app, _| app.publish_entry(&post));
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    let initial_count = fixture.network.get_store(follower).count_entries();
+
+    (fixture.network).set_store_delay(LEFT_RELAY, Duration::from_secs(10));
+    fixture.network.connect(follower, LEFT_RELAY);
+    fixture.network.run_for(Duration::from_secs(2));
+    assert!(fixture.network.get_store(follower).count_entries() > initial_count);
 }
 
 #[test]
