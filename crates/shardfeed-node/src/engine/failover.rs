@@ -1,6 +1,7 @@
 //! Dials the other addresses of a relay's info while the relay cannot be reached.
 
 pub(crate) mod moves;
+pub(super) mod standby;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -39,6 +40,12 @@ impl Engine {
                 peer.has_key_changed() && peer.moved_address.is_some() && self.is_answering(peer);
             if is_reused {
                 alternatives.retain(|listed| listed.address != *address);
+            }
+            if peer.is_sibling_deferred() {
+                alternatives.retain(|listed| {
+                    Some(listed.key) == peer.record.pinned_key
+                        || self.peers.contains_key(&listed.address)
+                });
             }
             let is_usable = |RelayAddress { address, .. }: &&RelayAddress| {
                 self.peers
@@ -159,15 +166,19 @@ impl Engine {
             .iter()
             .filter(|(address, peer)| *address != sibling_address && is_replaced(peer));
         for address in Vec::from_iter(replaced.map(|(address, _)| address.clone())) {
-            if let Some(link) = self.peers[&address].get_link() {
-                self.close_link(link, &"the relay did not answer, and a sibling did");
-            }
-            let delay = (self.peers[&address].failback)
-                .compute_delay(&self.dial_config)
+            self.postpone_dial(&address);
+        }
+    }
+
+    /// Closes the link to the relay at `address`, and dials it again after the failback delay.
+    fn postpone_dial(&mut self, address: &Address) {
+        if let Some(link) = self.peers[address].get_link() {
+            self.close_link(link, &"the relay did not answer, and another path did");
+        }
+        if let Some(peer) = self.peers.get_mut(address) {
+            let delay = (peer.failback.compute_delay(&self.dial_config))
                 .mul_f64(self.app.rng.random_range(0.5..1.0));
-            self.peers.entry(address).and_modify(|peer| {
-                (peer.state, peer.is_failing) = (DialState::Waiting(self.app.now + delay), true)
-            });
+            (peer.state, peer.is_failing) = (DialState::Waiting(self.app.now + delay), true);
         }
     }
 
@@ -198,14 +209,15 @@ impl Engine {
             })
     }
 
-    /// Whether a sibling of the relay `peer` serves this device.
-    pub(super) fn is_served_by_sibling(&self, peer: &Peer) -> bool {
-        (self.list_alternatives(peer).iter()).any(|RelayAddress { key, address, .. }| {
-            Some(*key) != peer.record.pinned_key
-                && self.peers.get(address).is_some_and(|sibling| {
-                    sibling.source == PeerSource::Failover && self.is_answering(sibling)
-                })
-        })
+    /// Whether a standby, or a sibling of the relay `peer`, serves this device.
+    pub(super) fn is_relay_replaced(&self, peer: &Peer) -> bool {
+        peer.has_standby()
+            || (self.list_alternatives(peer).iter()).any(|RelayAddress { key, address, .. }| {
+                Some(*key) != peer.record.pinned_key
+                    && self.peers.get(address).is_some_and(|sibling| {
+                        sibling.source == PeerSource::Failover && self.is_answering(sibling)
+                    })
+            })
     }
 
     /// Orders siblings differently on each device, so that devices spread over them.

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use shardfeed_core::{Instant, PeerKey, SeededRng};
 use shardfeed_sync::LinkId;
 
+use super::failover::standby::SiblingDeferral;
 use super::relay_info::{RelayAddress, RelayInfo};
 use super::{AddressKind, PeerErrorCode, UpgradeSide};
 
@@ -144,6 +145,8 @@ pub(super) struct Peer {
     /// Bytes sent and received on links that have closed.
     pub(super) closed_link_bytes: (u64, u64),
     pub(super) failback: Failback,
+    /// Set while the peer is a relay that fails, and this device has no other.
+    pub(super) deferral: Option<SiblingDeferral>,
     redial_delay: Duration,
     probe_delay: Duration,
     outage_started_at: Instant,
@@ -164,6 +167,7 @@ impl Peer {
             last_error: None,
             closed_link_bytes: (0, 0),
             failback: Failback::default(),
+            deferral: None,
             redial_delay: Duration::ZERO,
             probe_delay: MIN_PROBE_DELAY,
             outage_started_at: now,
@@ -218,6 +222,13 @@ impl Peer {
     pub(super) fn schedule_probe(&mut self, now: Instant) {
         self.state = DialState::Moved(now + self.probe_delay);
         self.probe_delay = (self.probe_delay * 2).min(MAX_PROBE_DELAY);
+    }
+
+    /// Makes a dial that waits due.
+    pub(super) fn advance_dial(&mut self, now: Instant) {
+        if let DialState::Waiting(deadline) = &mut self.state {
+            *deadline = now;
+        }
     }
 
     /// Dials at once and without backoff.

@@ -191,6 +191,7 @@ impl Engine {
             .values()
             .filter_map(|peer| self.get_dial_deadline(peer));
         deadlines
+            .chain((self.peers.values()).filter_map(|peer| peer.deferral?.deadline))
             .chain(self.are_peers_modified.then_some(self.app.now))
             .chain(self.poll_retention_timeout())
             .min()
@@ -200,6 +201,7 @@ impl Engine {
     pub(super) fn run_dial_timers(&mut self) {
         let now = self.app.now;
         loop {
+            self.update_standbys();
             let is_retention_over = self.poll_retention_timeout().is_some_and(|end| end <= now);
             if std::mem::take(&mut self.are_peers_modified) || is_retention_over {
                 self.update_failover();
@@ -240,7 +242,7 @@ impl Engine {
                     state = DialState::Redundant;
                 }
                 _ => {
-                    let may_wait = !peer.failback.is_granted && self.is_served_by_sibling(peer);
+                    let may_wait = !peer.failback.is_granted && self.is_relay_replaced(peer);
                     let return_policy = match may_wait {
                         true => ReturnPolicy::Wait,
                         false => ReturnPolicy::Immediate,
@@ -304,8 +306,7 @@ impl Engine {
 
     /// Pins `key` on first use.
     pub(super) fn record_dial_success(&mut self, address: &Address, link: LinkId, key: PeerKey) {
-        let is_return =
-            (self.peers.get(address)).is_some_and(|peer| self.is_served_by_sibling(peer));
+        let is_return = (self.peers.get(address)).is_some_and(|peer| self.is_relay_replaced(peer));
         let Some(peer) = self
             .peers
             .get_mut(address)

@@ -198,7 +198,7 @@ impl Engine {
     }
 
     /// Whether this device's user has added relays, and neither they nor their siblings answer.
-    fn are_chosen_relays_unreachable(&self) -> bool {
+    pub(super) fn are_chosen_relays_unreachable(&self) -> bool {
         let is_answering_uplink = |&link| {
             let peer = self.connections.get_peer(link);
             peer.is_some_and(|peer| peer.kind == LinkKind::Uplink) && self.is_link_answering(link)

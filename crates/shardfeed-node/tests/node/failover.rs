@@ -1,5 +1,7 @@
 //! Devices whose relay fails, moves or is replaced, and peers that only claim to be relays.
 
+mod standbys;
+
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 

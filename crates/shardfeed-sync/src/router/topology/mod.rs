@@ -75,6 +75,8 @@ pub(super) struct Topology {
     /// Until when no phone becomes the parent.
     failover_deadline: Instant,
     is_dialling_relay: bool,
+    /// Whether a similar phone replaces the relay, so that no relay is awaited.
+    has_standby: bool,
     is_forwarding: bool,
     /// The links whose neighbours have reached their forwarding limits.
     non_forwarding_links: BTreeSet<LinkId>,
@@ -86,6 +88,21 @@ impl super::Router {
     /// Whether a relay is the root of this node's tree.
     pub fn has_relay_route(&self) -> bool {
         is_relay_root(self.topology.tree.get_root()) && !self.topology.is_route_held()
+    }
+
+    /// Lists the links to similar phones that have had a relay, each with whether it still has one.
+    pub fn list_standby_links(&self) -> Vec<(LinkId, bool)> {
+        self.topology.tree.iter_standby_edges().collect()
+    }
+
+    /// Says whether such a phone replaces this device's relay. It then becomes the parent at once.
+    pub fn set_standby(&mut self, now: Instant, has_standby: bool) {
+        if std::mem::replace(&mut self.topology.has_standby, has_standby) != has_standby {
+            self.topology.attach_at = self.topology.attach_at.map(|deadline| match has_standby {
+                true => now,
+                false => deadline,
+            });
+        }
     }
 }
 
@@ -99,6 +116,7 @@ impl Topology {
             attach_at: None,
             failover_deadline: Instant::ZERO,
             is_dialling_relay: true,
+            has_standby: false,
             is_forwarding: true,
             non_forwarding_links: BTreeSet::new(),
             flaps: FlapDamper::default(),
@@ -340,25 +358,27 @@ impl Topology {
             return;
         }
         let is_relay = kind.is_some_and(|kind| kind <= EdgeKind::Relay);
-        let deadline =
-            if is_relay && (self.parent.is_none() || self.attachment_tokens.has_tokens(now)) {
+        let is_standby = self.has_standby && kind == Some(EdgeKind::SimilarPhone);
+        let deadline = if (is_relay || is_standby)
+            && (self.parent.is_none() || self.attachment_tokens.has_tokens(now))
+        {
+            now
+        } else if self.parent.is_none()
+            && kind == Some(EdgeKind::SimilarPhone)
+            && !self.is_dialling_relay
+            && is_relay_root(self.tree.get_root())
+        {
+            self.failover_deadline
+        } else {
+            // A parent that keeps changing does not extend the deadline.
+            let earliest = if is_relay {
                 now
-            } else if self.parent.is_none()
-                && kind == Some(EdgeKind::SimilarPhone)
-                && !self.is_dialling_relay
-                && is_relay_root(self.tree.get_root())
-            {
-                self.failover_deadline
             } else {
-                // A parent that keeps changing does not extend the deadline.
-                let earliest = if is_relay {
-                    now
-                } else {
-                    self.failover_deadline
-                };
-                self.attach_at
-                    .unwrap_or(earliest.max(now + DEVICE_ATTACH_DELAY))
+                self.failover_deadline
             };
+            self.attach_at
+                .unwrap_or(earliest.max(now + DEVICE_ATTACH_DELAY))
+        };
         self.attach_at = Some(deadline).filter(|deadline| now < *deadline);
         if self.attach_at.is_some() {
             return;
@@ -370,6 +390,7 @@ impl Topology {
         self.parent = parent;
         match kind {
             None | Some(EdgeKind::PinnedRelay) => self.prober.stop_probing(),
+            Some(_) if is_standby => self.prober.stop_probing(),
             Some(_) => self.prober.start_probing(now),
         }
     }

@@ -64,6 +64,8 @@ struct Edge {
     /// Whether it counts as a bridge whatever other parents this node could have.
     is_bridge: bool,
     accepts_vouching: bool,
+    /// Whether the neighbour has ever offered a route without a phone or a stalled link in it.
+    has_had_relay: bool,
 }
 
 /// The edge of a closed link, whose route this node still offers.
@@ -201,6 +203,17 @@ impl Tree {
             .any(|(link, offer)| offer.root == self.route.root && Some(*link) != self.get_parent())
     }
 
+    /// Iterates over the similar phones that answer and have had a relay, each with whether it still has one.
+    pub(super) fn iter_standby_edges(&self) -> impl Iterator<Item = (LinkId, bool)> {
+        let edges = self.edges.iter().filter(|(link, edge)| {
+            edge.kind == EdgeKind::SimilarPhone
+                && edge.has_had_relay
+                && !edge.is_stalled
+                && self.get_avoidance_cost(**link) == 0
+        });
+        edges.map(|(link, _)| (*link, self.offers.get(link).is_some_and(is_relay_route)))
+    }
+
     /// Returns the best route over the links that satisfy `is_allowed`, whether feasible or not.
     pub(super) fn find_best_route(&self, is_allowed: impl Fn(LinkId) -> bool) -> Option<Route> {
         self.offers
@@ -257,6 +270,7 @@ impl Tree {
                 is_stalled: false,
                 is_bridge: false,
                 accepts_vouching: false,
+                has_had_relay: false,
             },
         );
         if kind <= EdgeKind::Relay {
@@ -330,11 +344,12 @@ impl Tree {
     }
 
     pub(super) fn handle_offer(&mut self, now: Instant, link: LinkId, offer: Option<Route>) {
-        if let Some(edge) = self.edges.get_mut(&link)
-            && edge.usage == EdgeUsage::Suppressed
-        {
-            edge.suppressed_offer = offer;
-            return;
+        if let Some(edge) = self.edges.get_mut(&link) {
+            edge.has_had_relay |= offer.as_ref().is_some_and(is_relay_route);
+            if edge.usage == EdgeUsage::Suppressed {
+                edge.suppressed_offer = offer;
+                return;
+            }
         }
         match offer.filter(|offer| offer.root < self.own_route.root && offer.depth < MAX_TREE_DEPTH)
         {
@@ -548,6 +563,11 @@ impl Tree {
             ));
         }
     }
+}
+
+/// Whether `route` has only relays in it, and no stalled link.
+fn is_relay_route(route: &Route) -> bool {
+    is_relay_root(route.root) && route.cost < STALLED_EDGE_COST
 }
 
 /// Records a sequence request in `last_request` and returns whether it must be sent.
