@@ -57,8 +57,16 @@ responses on the page, so 30 messages with 1,000 reactions each would miss the t
 An edit first erased the previous one, which left one edit per log to delete. A stolen device could then erase a valid edit on the members that it reached, and the review of late
 deletions could not restore it. Edits now stay until their message is deleted, and undoing a thief's deletion publishes the edit again with the message.
 
-## Not handled
+Four wrong answers had one shape: a result was decided once, on arrival.
 
-A reaction moves a chat up in the list if that chat has unread messages, because the time of arrival is recorded per log and not per kind of entry.
+| Symptom | Now |
+|---|---|
+| A vote that its author erased stayed counted where it had been indexed | A log that loses an entry drops the rows of erased records, and is indexed again |
+| A reaction moved a chat with unread messages up | Only an arriving message sets the time of arrival |
+| An alert kept the original text of an edited message | The version of the edit is part of what the alert shows, so an edit corrects it |
+| Keeping an excluded member's late message also applied the unlisted edits before it, and that member's own devices showed all of its late records | The cut-off of the exclusion limits records, as that of a revocation does |
 
-The API erases only edits. If a modified client erases its own vote or reaction, the devices that had indexed it keep counting it until a rebuild or its next change.
+## In the simulation
+
+Two steps in five are followed by a poll, an edit, a reaction, a vote or a pin. They have their own random generator, so they replace no other step. After healing, the members that
+were never removed must agree on the announcement, and on the text and the responses of each message.

@@ -107,3 +107,34 @@ fn forwarded_file_is_readable_by_a_member_of_only_the_other_group() {
     body.read_to_string(&mut bytes).unwrap();
     assert_eq!(bytes.trim(), "\"prices\"");
 }
+
+#[test]
+fn export_has_quotes_reactions_votes_and_sign_ups() {
+    let node = TestNode::start(&[]);
+    let group_id = node.create_group("growers");
+    let profile = json!({"purpose": "profile", "content": {"name": "<Mei>"}});
+    node.post("/v1/entries", profile);
+    let poll_id = run_message_command(&node, &["create-poll", &group_id, "When?", "<Mon>", "Tue"]);
+    let list_id = run_message_command(&node, &["create-list", &group_id, "Seeds"]);
+    let message_id = run_message_command(&node, &["send", &group_id, "At 8", "--quote", &poll_id]);
+    run_message_command(&node, &["edit", &message_id, "At 9"]);
+    run_message_command(&node, &["react", &message_id, "👍"]);
+    run_message_command(&node, &["vote", &poll_id, "0"]);
+    run_message_command(&node, &["sign-up", &list_id, "<2 kg"]);
+
+    let path = node.data_directory().join("export.zip");
+    node.run_text_command(&["export", path.to_str().unwrap()]);
+    let mut archive = zip::ZipArchive::new(std::fs::File::open(path).unwrap()).unwrap();
+    let page = archive.by_name(&format!("chat_growers_{}.html", &group_id[..8]));
+    let html = std::io::read_to_string(page.unwrap()).unwrap();
+    let name = "<bdi>&lt;Mei&gt;</bdi>";
+    for expected in [
+        format!("<li><bdi>&lt;Mon&gt;</bdi> (1): {name}<li><bdi>Tue</bdi> (0)</ul>"),
+        format!("<ol><li>{name}: <bdi>&lt;2 kg</bdi></ol>"),
+        format!("<blockquote>{name}: <bdi>When?</bdi></blockquote><p dir=auto>At 9</p>"),
+        format!("<li><bdi>👍</bdi> (1): {name}</ul>"),
+        "(edited)".into(),
+    ] {
+        assert!(html.contains(&expected), "{expected} is not in {html}");
+    }
+}

@@ -1,5 +1,7 @@
 //! An export of the user's posts, chats and files as a ZIP archive of HTML pages.
 
+mod responses;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, Write};
 use std::sync::{Arc, Mutex};
@@ -12,10 +14,12 @@ use unicode_normalization::char::is_combining_mark;
 use zip::write::{SimpleFileOptions, StreamWriter};
 use zip::{CompressionMethod, ZipWriter};
 
+use self::responses::{format_quote, format_responses, has_responses};
 use crate::app::attachments::LocalCopy;
 use crate::app::feed::{
     Content, Entry, EntryOrder, EntryQuery, POSTS_PURPOSE, PageRequest, TimelineQuery,
 };
+use crate::app::messages::MessageDetails;
 use crate::handle::run_blocking;
 use crate::{Error, Node, Result};
 
@@ -160,17 +164,18 @@ impl ReadableExport {
                     .node
                     .list_timeline(query.clone(), PageRequest { limit: None, after })
                     .await?;
-                let html: String = page
-                    .entries
-                    .iter()
-                    .map(|item| {
-                        self.format_entry(
-                            &item.entry,
-                            item.author_name.as_deref(),
-                            item.details.edited_text.as_deref(),
-                        )
-                    })
-                    .collect();
+                let mut html = String::new();
+                for item in &page.entries {
+                    let (entry, details) = (&item.entry, &item.details);
+                    html += &self.format_entry(entry, item.author_name.as_deref(), details);
+                    if has_responses(details) {
+                        match self.node.list_responses(entry.entry_id).await {
+                            // The message was deleted during the export.
+                            Err(Error::NotFound(_)) => {}
+                            responses => html += &format_responses(details, &responses?),
+                        }
+                    }
+                }
                 if page.next.is_some() {
                     self.parts.push_front(Part::Entries(query, page.next));
                 }
@@ -244,7 +249,7 @@ impl ReadableExport {
                 if !std::mem::replace(&mut is_page_open, true) {
                     self.start_page("other files")?;
                 }
-                let html = self.format_entry(entry, None, None);
+                let html = self.format_entry(entry, None, &MessageDetails::default());
                 self.write_bytes(None, html.as_bytes())?;
             }
         }
@@ -262,8 +267,9 @@ impl ReadableExport {
         &mut self,
         entry: &Entry,
         author_name: Option<&str>,
-        edited_text: Option<&str>,
+        details: &MessageDetails,
     ) -> String {
+        let edited_text = details.edited_text.as_deref();
         let content = Content::from_entry(entry);
         let time = i64::try_from(entry.timestamp)
             .ok()
@@ -275,10 +281,12 @@ impl ReadableExport {
                 .to_string()
         });
         let mut html = format!(
-            "<hr><b><bdi>{}</bdi></b> <small>{:.8} {}</small><p dir=auto>{}</p>\n",
+            "<hr><b><bdi>{}</bdi></b> <small>{:.8} {}{}</small>{}<p dir=auto>{}</p>\n",
             html_escape::encode_text(author_name.unwrap_or_default()),
             entry.author.to_string(),
             time.unwrap_or_default(),
+            edited_text.map_or("", |_| " (edited)"),
+            details.quote.as_ref().map(format_quote).unwrap_or_default(),
             html_escape::encode_text(edited_text.or(content.get_text()).unwrap_or_default()),
         );
         for attachment in content.iter_attachments() {

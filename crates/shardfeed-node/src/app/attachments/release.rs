@@ -52,6 +52,7 @@ impl App {
                 self.emit_entries_event(log.topic);
             }
             self.report_lost_notifications(&log);
+            self.unindex_erased_records(&log)?;
             self.release_log_references(&log)?;
             if let Some(group_id) = log.get_group_id() {
                 self.release_group_if_purged(group_id)?;

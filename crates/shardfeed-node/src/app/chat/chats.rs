@@ -1,16 +1,21 @@
 //! The list of conversations.
 
+use std::ops::ControlFlow;
+
 use serde::Serialize;
+use shardfeed_core::log::EntryKind;
+use shardfeed_core::replica::HeadChange;
 use shardfeed_core::{GroupId, Hash};
-use shardfeed_store::{EntryRange, Order};
+use shardfeed_store::{EntryRange, LogRow, Order};
 
 use crate::app::feed::{Content, EntryQuery, TimelineEntry};
 use crate::app::membership::{GroupState, GroupView, MemberRole};
+use crate::app::messages::get_entry_kind;
 use crate::app::settings::ChatSettings;
 use crate::{App, Reason, Result};
 
 shardfeed_store::define_tables! {
-    /// Maps a group to the time at which another member's log last grew on this device.
+    /// Maps a group to the time at which another member's message last arrived on this device.
     const CHAT_ARRIVALS: Table<GroupId, u64> = ("volatile/chat arrivals", Salvaged, User);
 }
 
@@ -123,7 +128,27 @@ impl App {
         Ok(None)
     }
 
-    /// Notes that another member's entry has arrived, unless it is part of the first sync.
+    /// Whether `change` added another user's message to `log`, and not only records, names or deletions.
+    pub(in crate::app) fn has_received_message(
+        &self,
+        log: &LogRow,
+        change: &HeadChange,
+    ) -> Result<bool> {
+        let mut has_message = false;
+        if log.author != self.get_user_id() {
+            let sequences = change.previous_sequence.unwrap_or(0) + 1..=log.head.sequence;
+            self.store.visit_entries(log.key, sequences, |entry| {
+                has_message = get_entry_kind(&entry) == Some(EntryKind::Content);
+                match has_message {
+                    true => ControlFlow::Break(()),
+                    false => ControlFlow::Continue(()),
+                }
+            })?;
+        }
+        Ok(has_message)
+    }
+
+    /// Notes that another member's message has arrived, unless it is part of the first sync.
     pub(in crate::app) fn record_arrival(&mut self, group_id: GroupId) -> Result<()> {
         if self.get_stored_group(group_id)?.has_synced && !self.is_file_mirror(group_id) {
             self.store

@@ -45,7 +45,7 @@ impl App {
             self.advance_handover(group_id)?;
         }
         let (mut needs_review, mut has_arrival, mut has_marker) = (false, false, false);
-        let mut has_late_entries = false;
+        let (mut has_late_entries, mut has_message) = (false, false);
         for change in heads {
             match self
                 .store
@@ -61,6 +61,7 @@ impl App {
                     let author = self.get_log_author(&log)?;
                     has_arrival |= log.author != self.get_user_id()
                         && log.head.sequence > change.previous_sequence.unwrap_or(0);
+                    has_message = has_message || self.has_received_message(&log, change)?;
                     self.acknowledge_offer(group_id, author.membership)?;
                     if change.previous_sequence.is_none() {
                         self.emit_group_event(group_id);
@@ -76,8 +77,10 @@ impl App {
                 _ => needs_review = true,
             }
         }
-        if has_arrival {
+        if has_message {
             self.record_arrival(group_id)?;
+        }
+        if has_arrival {
             self.announce_restore(group_id)?;
         }
         if has_late_entries {

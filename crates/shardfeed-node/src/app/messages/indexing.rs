@@ -16,7 +16,8 @@ use crate::{App, Result};
 
 /// Returns the last sequence of `log` whose record has an effect, or `None` for all. Records follow the
 /// messages, whose accepted prefix is `message_limit`, with two exceptions. A restriction on posting does
-/// not limit them, and no witness extends the cut-off of a revoked device.
+/// not limit them, and no witness or decision extends the cut-off of a revoked device or an excluded
+/// member, because whoever keeps a late message is not shown the records before it.
 fn compute_record_limit(
     history: &MembershipHistory,
     (author, log): (&Author, &LogRow),
@@ -27,15 +28,22 @@ fn compute_record_limit(
         Visibility::Until(cut_off) => (message_limit, Some(cut_off.sequence)),
         Visibility::Hidden => (message_limit, Some(0)),
     };
-    let cut_off = cut_off.filter(|_| is_device_revoked(&history.roster, author));
+    let roster = &history.roster;
+    let cut_off = cut_off
+        .filter(|_| is_device_revoked(roster, author) || roster.is_excluded(&author.membership));
     let common_length = log.fork_sequence.map(|sequence| sequence.saturating_sub(1));
     [limit, cut_off, common_length].into_iter().flatten().min()
 }
 
+/// Returns `None` if `entry` is erased or malformed.
+pub(in crate::app) fn get_entry_kind(entry: &EntryRow) -> Option<EntryKind> {
+    let (header, _) = PayloadHeader::split_payload(&entry.payload).ok()?;
+    (!entry.is_erased).then_some(header.kind)
+}
+
 /// Whether `entry` is a record or a member's name.
 pub(in crate::app) fn is_annotation(entry: &EntryRow) -> bool {
-    let header = PayloadHeader::split_payload(&entry.payload);
-    !entry.is_erased && header.is_ok_and(|(header, _)| header.kind == EntryKind::Annotation)
+    get_entry_kind(entry) == Some(EntryKind::Annotation)
 }
 
 pub(super) fn list_annotations(
@@ -78,6 +86,19 @@ impl App {
             self.index_records(group_id, log, first_sequence, limit)?;
         }
         Ok(limit)
+    }
+
+    /// Called when `log` may have lost entries. An erased record has no effect, as on a device that never
+    /// had its content.
+    pub(in crate::app) fn unindex_erased_records(&mut self, log: &LogRow) -> Result<()> {
+        if let Some(group_id) = log.get_group_id()
+            && let Some(log) = self.store.get_log(&log.topic, &log.head.log_id)?
+            && let Some(limit) =
+                RecordIndex(group_id).delete_erased_records(&mut self.store, &log)?
+        {
+            self.index_records(group_id, &log, 1, limit)?;
+        }
+        Ok(())
     }
 
     fn index_records(

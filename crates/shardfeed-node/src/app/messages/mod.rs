@@ -17,6 +17,6 @@ mod tests;
 
 pub use self::announcements::Announcement;
 pub use self::details::{MessageDetails, Poll, PollOption, Quote, QuoteState, Reaction, SignUp};
-pub(super) use self::indexing::is_annotation;
+pub(super) use self::indexing::{get_entry_kind, is_annotation};
 pub use self::record::{MAX_EMOJI_BYTES, MAX_NOTE_BYTES};
 pub use self::responses::MemberResponse;

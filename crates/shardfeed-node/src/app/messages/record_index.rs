@@ -8,7 +8,7 @@ use std::ops::ControlFlow;
 use serde::{Deserialize, Serialize};
 use shardfeed_core::group::Membership;
 use shardfeed_core::{GroupId, Hash, LogId, UserId};
-use shardfeed_store::Store;
+use shardfeed_store::{LogRow, Store};
 
 use super::record::{Record, RecordKind, RecordValue};
 use crate::Result;
@@ -19,7 +19,7 @@ type Register = (u8, Hash);
 shardfeed_store::define_tables! {
     /// Maps a group, a register and a log to a [`StoredRecord`]. Its keys are bytes, to select by any prefix.
     const RECORDS: Table<Vec<u8>, StoredRecord> = ("volatile/records", Derived, User);
-    /// Has the registers of each log in `RECORDS`, with the highest sequence that was indexed.
+    /// Has the registers of each log in `RECORDS`, with the sequence of its record.
     const LOG_REGISTERS: Table<(GroupId, (LogId, Register)), u64> =
         ("volatile/records/logs", Derived, User);
     /// Maps a log to the last sequence whose record has an effect, if there is such a limit.
@@ -100,21 +100,52 @@ impl RecordIndex {
         if limit > previous {
             return Ok(Some(previous + 1));
         }
-        let mut void_registers = Vec::new();
+        let is_void = |_: &Store, sequence| Ok(sequence > limit);
+        // The records that the deleted ones replaced apply again.
+        Ok(self.delete_records(store, log_id, is_void)?.then_some(1))
+    }
+
+    /// Deletes the records of `log` whose entries are erased or gone. If there were any, it returns the
+    /// limit up to which the log must be indexed again.
+    pub(super) fn delete_erased_records(
+        self,
+        store: &mut Store,
+        log: &LogRow,
+    ) -> Result<Option<u64>> {
+        let is_erased = |store: &Store, sequence| {
+            Ok((store.get_entry(log.key, sequence)?).is_none_or(|entry| entry.is_erased))
+        };
+        if !self.delete_records(store, log.head.log_id, is_erased)? {
+            return Ok(None);
+        }
+        let limit = store.get_row(LOG_LIMITS, &(self.0, log.head.log_id))?;
+        Ok(Some(limit.unwrap_or(u64::MAX)))
+    }
+
+    /// Deletes the records of a log whose sequence satisfies `is_void`, and returns whether there were any.
+    fn delete_records(
+        self,
+        store: &mut Store,
+        log_id: LogId,
+        is_void: impl Fn(&Store, u64) -> Result<bool>,
+    ) -> Result<bool> {
+        let (mut rows, mut has_deleted) = (Vec::new(), false);
         let first_key = (self.0, (log_id, (0, Hash([0; 32]))));
         store.visit_rows_from(LOG_REGISTERS, &first_key, |key, sequence| {
             let (group_id, (row_log_id, register)) = key;
             if (group_id, row_log_id) != (self.0, log_id) {
                 return Ok(ControlFlow::Break(()));
             }
-            void_registers.extend((sequence > limit).then_some(register));
+            rows.push((register, sequence));
             Ok(ControlFlow::Continue(()))
         })?;
-        for &register in &void_registers {
-            self.delete_record(store, log_id, register)?;
+        for (register, sequence) in rows {
+            if is_void(store, sequence)? {
+                self.delete_record(store, log_id, register)?;
+                has_deleted = true;
+            }
         }
-        // The records that these replaced apply again.
-        Ok((!void_registers.is_empty()).then_some(1))
+        Ok(has_deleted)
     }
 
     fn delete_record(self, store: &mut Store, log_id: LogId, register: Register) -> Result<()> {

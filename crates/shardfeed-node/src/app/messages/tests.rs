@@ -3,10 +3,11 @@
 use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
-use shardfeed_core::{GroupId, Hash};
+use shardfeed_core::{GroupId, Hash, Topic};
 
 use super::record::{CHAT_SUBJECT, Record, RecordKind, RecordValue};
 use super::record_index::RecordIndex;
+use crate::app::attachments::EntryAddress;
 use crate::app::feed::{Audience, EntryOrder, NewEntry, PageRequest, TimelineQuery};
 use crate::app::groups::{GroupEventKind, NewGroup};
 use crate::testing::{Network, NodeIndex};
@@ -97,6 +98,40 @@ fn signed_records_without_authority_have_no_effect() {
     };
     for node in [ADMIN, MEMBER] {
         network.call(node, assert_no_effect).unwrap();
+    }
+}
+
+#[test]
+fn erased_vote_has_no_effect_also_where_it_was_counted() {
+    let (mut network, group_id) = create_chat();
+    let content = [create_poll_content()];
+    let poll_id =
+        (network.call(ADMIN, |app| publish_contents(app, group_id, &content))).unwrap()[0];
+    network.run_for(DELIVERY_TIMEOUT);
+    let assert_votes = |network: &mut Network, expected: [usize; 2]| {
+        network.run_for(DELIVERY_TIMEOUT);
+        for node in [ADMIN, MEMBER] {
+            let entry = network.call(node, |app| app.get_entry(poll_id)).unwrap();
+            let options = entry.details.poll.unwrap().options;
+            assert_eq!([0, 1].map(|index| options[index].vote_count), expected);
+        }
+    };
+    let erase_vote = |app: &mut App| {
+        let votes = RecordIndex(group_id).list_records(&app.store, RecordKind::Vote, None)?;
+        let address = EntryAddress {
+            topic: Topic::Group(group_id),
+            log_id: votes[0].log_id,
+            sequence: votes[0].sequence,
+        };
+        app.append_tombstone(&app.get_stored_entry(address)?.unwrap())
+    };
+    for index in [0, 1] {
+        (network.call(MEMBER, |app| app.set_vote(poll_id, &[index]))).unwrap();
+    }
+    assert_votes(&mut network, [0, 1]);
+    for expected in [[1, 0], [0, 0]] {
+        network.call(MEMBER, erase_vote).unwrap();
+        assert_votes(&mut network, expected);
     }
 }
 

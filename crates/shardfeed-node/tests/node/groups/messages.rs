@@ -152,6 +152,21 @@ fn reactions_votes_and_unknown_content_change_no_preview_and_raise_no_alert() {
 }
 
 #[test]
+fn reaction_and_edit_do_not_move_a_chat_with_unread_messages_up() {
+    let mut fixture = Fixture::new(18);
+    let member = fixture.add_member(RIGHT_RELAY);
+    let message_id = publish_content(&mut fixture, member, json!({"text": "original"}));
+    let expected = fixture.call(FOUNDER, App::get_chat).last_activity_ms;
+    run_operation(&mut fixture, member, |app| {
+        app.set_reaction(message_id, Some("👍"))?;
+        app.edit_message(message_id, "edited")
+    });
+    assert_eq!(list_emojis(&mut fixture, FOUNDER, message_id), ["👍"]);
+    let chat = fixture.call(FOUNDER, App::get_chat);
+    assert_eq!((chat.unread_count, chat.last_activity_ms), (1, expected));
+}
+
+#[test]
 fn invalid_operations_are_refused() {
     let mut fixture = Fixture::new(3);
     let member = fixture.add_member(RIGHT_RELAY);
@@ -334,6 +349,35 @@ fn late_vote_of_an_excluded_member_has_no_effect() {
     fixture.wait_for_state(member, GroupState::Excluded);
     fixture.network.run_for(DELIVERY_TIMEOUT);
     assert_eq!(count_votes(&mut fixture, FOUNDER, poll_id), [1, 0, 0]);
+}
+
+#[test]
+fn late_records_of_an_excluded_member_have_no_effect_after_a_keep_and_a_readmission() {
+    let mut fixture = Fixture::new(19);
+    let member = fixture.add_member(RIGHT_RELAY);
+    let price_id = publish_content(&mut fixture, member, json!({"text": "price 5"}));
+    let poll_id = create_poll(&mut fixture);
+    fixture.start_partition();
+    fixture.call_with_user(FOUNDER, App::exclude_member, member);
+    run_operation(&mut fixture, member, |app| {
+        app.edit_message(price_id, "price 50")
+    });
+    let late_id = publish_content(&mut fixture, member, json!({"text": "bye"}));
+    run_operation(&mut fixture, member, |app| app.set_vote(poll_id, &[1]));
+    fixture.end_partition();
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.call(FOUNDER, |app, group_id| {
+        app.keep_late_messages(group_id, &[late_id])
+    });
+    fixture.call_with_user(FOUNDER, App::invite_member, member);
+    fixture.accept_invitation(member);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    for node in [FOUNDER, member] {
+        assert_eq!(get_details(&mut fixture, node, price_id).edited_text, None);
+        assert_eq!(count_votes(&mut fixture, node, poll_id), [0, 0, 0]);
+    }
+    run_operation(&mut fixture, member, |app| app.set_vote(poll_id, &[1]));
+    assert_eq!(count_votes(&mut fixture, FOUNDER, poll_id), [0, 1, 0]);
 }
 
 #[test]
