@@ -165,6 +165,9 @@ impl Simulation<'_> {
                 Feed::Group(group) => self.check_message(index, *group, &members[group])?,
             }
         }
+        for (&group, members) in &members {
+            self.check_records(group, members)?;
+        }
         (nodes.into_iter()).try_for_each(|node| self.check_current_marks(node))
     }
 

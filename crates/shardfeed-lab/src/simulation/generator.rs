@@ -3,6 +3,7 @@
 
 mod crowd;
 mod devices;
+mod records;
 
 use std::collections::VecDeque;
 
@@ -24,6 +25,8 @@ const YEAR_MS: i64 = 365 * 86_400_000;
 
 pub(super) struct Generator {
     rng: SeededRng,
+    /// Draws the records, which are added to the other steps and replace none.
+    record_rng: SeededRng,
     pending: VecDeque<Step>,
     node_count: NodeId,
     /// A subset of the faults, so that rare combinations are not drowned out.
@@ -58,6 +61,7 @@ impl Generator {
             device_probability,
             max_gap_ms: [50, 500, 3000, 6000][rng.random_range(0..4)],
             remaining_count: rng.random_range(20..80),
+            record_rng: SeededRng::seed_from_u64(!seed),
             rng,
         };
         generator
@@ -81,6 +85,7 @@ impl Generator {
                 self.generate_call(simulation)
             };
             self.pending.extend(step);
+            self.push_record(simulation);
             let gap_ms = self.rng.random_range(0..self.max_gap_ms);
             self.pending.push_back(Step::Wait(gap_ms));
         }

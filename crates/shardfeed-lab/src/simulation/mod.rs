@@ -20,6 +20,7 @@ mod model;
 mod nodes;
 mod operations;
 mod prefix;
+mod records;
 mod safety;
 mod script;
 
@@ -37,7 +38,9 @@ use self::faults::ActiveFault;
 pub use self::faults::FaultKind;
 use self::generator::Generator;
 use self::model::Model;
-pub use self::script::{Feed, GroupIndex, Impairment, NodeId, Operation, Script, Step, UserIndex};
+pub use self::script::{
+    Feed, GroupIndex, Impairment, NodeId, Operation, RecordKind, Script, Step, UserIndex,
+};
 
 /// The time within which connected nodes must hold each other's entries.
 pub const DELIVERY_BOUND: Duration = Duration::from_secs(60);

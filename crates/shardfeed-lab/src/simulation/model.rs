@@ -41,6 +41,8 @@ pub(super) struct Model {
     pub(super) repeated_recoveries: Vec<(Actor, BTreeSet<u32>)>,
     /// The largest lead of a wall clock that was too small for a node to correct.
     pub(super) uncorrected_clock_lead: Duration,
+    /// The messages for which a record was written.
+    pub(super) record_subjects: BTreeSet<EntryIndex>,
     pub(super) rollbacks: Vec<Rollback>,
     /// The devices that started again after a crash, and so lost the keys that they held only in memory.
     pub(super) restarted_devices: BTreeSet<DeviceId>,

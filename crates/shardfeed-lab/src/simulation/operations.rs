@@ -14,6 +14,7 @@ use shardfeed_node::{App, ErrorKind};
 use super::late_data::Decision;
 use super::membership::{ChangeKind, GroupModel, find_removed_admission};
 use super::model::{EntryIndex, EntryModel};
+use super::records::VALUES;
 use super::script::{GroupIndex, NodeId, UserIndex};
 use super::{Feed, Operation, Simulation};
 
@@ -71,6 +72,16 @@ impl Simulation<'_> {
             }
             Operation::DeleteChat { group } => self.delete_chat(node, group),
             Operation::SetMuted { group, is_muted } => self.set_muted(node, group, is_muted),
+            Operation::CreatePoll { group } => {
+                let content = json!({"text": "poll", "poll": {"options": VALUES}});
+                (self.publish_contents(node, Feed::Group(group), 1, &content)).map(drop)
+            }
+            Operation::WriteRecord {
+                group,
+                kind,
+                age,
+                value_index,
+            } => self.write_record(node, group, (kind, age, value_index)),
             Operation::LeaveAndDelete { group } => {
                 self.change_roster(node, group, ChangeKind::Departure, own_user)?;
                 self.check_safety(node)?;
@@ -351,6 +362,17 @@ impl Simulation<'_> {
         count: usize,
         length: usize,
     ) -> Result<std::ops::Range<EntryIndex>> {
+        self.publish_contents(node, feed, count, &json!({"text": "x".repeat(length)}))
+    }
+
+    /// Like [`Self::publish_entries`]. Each entry is `template` with its own index.
+    fn publish_contents(
+        &mut self,
+        node: NodeId,
+        feed: Feed,
+        count: usize,
+        template: &serde_json::Value,
+    ) -> Result<std::ops::Range<EntryIndex>> {
         let (first_index, state) = (self.model.entries.len(), &self.model.nodes[&node]);
         let author = self.model.get_actor(node);
         let (mut hidden_from_users, mut void_message) = (BTreeSet::new(), None);
@@ -377,7 +399,11 @@ impl Simulation<'_> {
             || state.is_impaired
             || self.model.may_be_revoked(author.device_id));
         let contents: Vec<_> = (first_index..first_index + count)
-            .map(|index| json!({"text": "x".repeat(length), "index": index}))
+            .map(|index| {
+                let mut content = template.clone();
+                content["index"] = index.into();
+                content
+            })
             .collect();
         let entries: Vec<_> = (contents.iter())
             .map(|content| NewEntry::new(audience.clone(), content))

@@ -132,6 +132,15 @@ pub enum Operation {
     DeleteChat { group: GroupIndex },
     /// Mutes or unmutes `group`, and reads the alerts.
     SetMuted { group: GroupIndex, is_muted: bool },
+    /// Publishes a poll in `group`.
+    CreatePoll { group: GroupIndex },
+    /// Writes a record for a message of `group`; `age` 0 is the newest that allows `kind`.
+    WriteRecord {
+        group: GroupIndex,
+        kind: RecordKind,
+        age: usize,
+        value_index: usize,
+    },
     /// `Leave`, then `DeleteChat`.
     LeaveAndDelete { group: GroupIndex },
     /// Revokes the device that `target` was after `wipe_count` wipes.
@@ -148,6 +157,19 @@ pub enum Operation {
     DismissLateMessages { group: GroupIndex },
     /// Becomes the primary device with the recovery phrase.
     ClaimPrimary,
+}
+
+/// What a record does to its message.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RecordKind {
+    /// Replaces its text.
+    Edit,
+    /// Reacts to it.
+    Reaction,
+    /// Votes in it.
+    Vote,
+    /// Pins it.
+    Announcement,
 }
 
 /// The destination of an entry.
