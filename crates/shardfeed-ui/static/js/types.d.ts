@@ -172,6 +172,32 @@ interface Profile {
   about: string | null;
 }
 
+interface UserLabel {
+  user_id: string;
+  remark: string | null;
+  nickname: string | null;
+  name: string | null;
+  photo: string | null;
+  is_ambiguous: boolean;
+}
+
+interface MessageReport {
+  report_id: string;
+  reporter: string;
+  reporter_name: string | null;
+  reason: string;
+  timestamp: number;
+  message: Quote;
+}
+
+interface ChatFileUsage {
+  group_id: string;
+  file_count: number;
+  file_bytes: number;
+  last_copy_count: number;
+  last_copy_bytes: number;
+}
+
 interface Person extends Profile {
   is_followed?: boolean;
   shares_group?: boolean;
@@ -200,6 +226,7 @@ interface Group {
   can_invite: boolean;
   can_post: boolean;
   is_hidden: boolean;
+  mute_reason: string | null;
   is_partner_blocked: boolean;
   only_admins_post: boolean;
   awaits_confirmation: boolean;
@@ -222,6 +249,7 @@ interface Chat extends Group {
   unread_count: number;
   last_activity_ms: number;
   request_count: number;
+  report_count: number;
   first_unread_entry_id: string | null;
   is_from_stranger: boolean;
   is_muted: boolean;
@@ -325,6 +353,9 @@ interface Member {
   role: "admin" | "member" | "mirror";
   is_invited: boolean;
   is_poster: boolean;
+  nickname: string | null;
+  remark: string | null;
+  mute_reason: string | null;
   mirror_state: "pending" | "active" | "full" | "refused" | "unreachable" | null;
 }
 
