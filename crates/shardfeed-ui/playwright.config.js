@@ -57,7 +57,7 @@ export default defineConfig({
   projects: [
     { name: "native-host" },
     // The same screens, with each member that dials a peer running inside the browser.
-    { name: "browser-host", testMatch: /(groups|media|messages|timeline)\.spec/ },
+    { name: "browser-host", testMatch: /(groups|media|messages(-\w+)?|timeline)\.spec/ },
   ],
   // These tests need download events or an audio device, or abort a stream, which Firefox logs as an error.
   grepInvert: browserName === "firefox" ? /@chromium/ : undefined,

@@ -81,7 +81,7 @@ test("a voice note is recorded and played", { tag: "@chromium" }, async ({ clust
   const groupId = await meiNode.createGroup("Market", lanNode);
   const [mei, lan] = [await cluster.openApp(meiNode), await cluster.openApp(lanNode)];
   await mei.goto(`/#/groups/${groupId}`);
-  await clickButton(mei, "Record a voice note");
+  await clickButton(mei, "Hold to talk");
   await expect(mei.getByRole("timer")).toContainText(/0:0[2-9]/);
   await clickButton(mei, "Done");
   await clickButton(mei, "Send");
@@ -90,9 +90,7 @@ test("a voice note is recorded and played", { tag: "@chromium" }, async ({ clust
   expect(content.attachments[0].media_type).toMatch(/^audio\/(mp4|mpeg)$/);
   await lan.getByRole("button", { name: /Voice note 0:/ }).click();
   await expect
-    .poll(() =>
-      lan.locator("audio").evaluate((/** @type {HTMLAudioElement} */ audio) => audio.currentTime),
-    )
+    .poll(async () => Number(await lan.getByRole("slider").inputValue()), { intervals: [50] })
     .toBeGreaterThan(0.5);
 });
 

@@ -2,6 +2,13 @@
 
 import { readFile } from "node:fs/promises";
 import {
+  assertNoOverflow,
+  createChat,
+  findMessage,
+  openScreen,
+  selectCommand,
+} from "./chat-fixtures.js";
+import {
   clickButton,
   completeDialog,
   createPicture,
@@ -11,67 +18,6 @@ import {
   submitDialog,
   test,
 } from "./fixtures.js";
-
-/** @typedef {import("@playwright/test").Page} Page */
-/** @typedef {import("./fixtures.js").TestNode} TestNode */
-
-/**
- * @param {any} cluster
- * @param {TestNode} node
- * @param {string} hash
- * @returns {Promise<Page>}
- */
-async function openScreen(cluster, node, hash) {
-  const page = await cluster.openApp(node);
-  await page.setViewportSize({ width: 360, height: 740 });
-  await page.evaluate((/** @type {string} */ hash) => {
-    localStorage.setItem("shardfeed.language", "zh-CN");
-    location.hash = hash;
-  }, hash);
-  await page.reload();
-  await expect(page.locator("html")).toHaveAttribute("lang", "zh-CN");
-  return page;
-}
-
-/**
- * With the project `browser-host`, `member` runs in the browser.
- * @param {any} cluster
- */
-async function createChat(cluster) {
-  /** @type {TestNode} */
-  const admin = await cluster.startMember("阿梅");
-  /** @type {TestNode} */
-  const member = await cluster.startMember("小兰", admin);
-  const group_id = await admin.createGroup("茶农", member);
-  const openChat = (/** @type {TestNode} */ node) =>
-    openScreen(cluster, node, `#/groups/${group_id}`);
-  return { admin, member, group_id, openChat };
-}
-
-/**
- * @param {Page} page
- * @param {string} text
- */
-function findMessage(page, text) {
-  return page.getByRole("article").filter({ has: page.locator(".text", { hasText: text }) });
-}
-
-/**
- * @param {Page} page
- * @param {string} text The text of the message.
- * @param {string} command
- */
-async function selectCommand(page, text, command) {
-  await clickButton(findMessage(page, text), "更多");
-  await clickButton(page.getByRole("dialog"), command);
-}
-
-/** @param {Page} page */
-async function assertNoOverflow(page) {
-  const countOverflow = (/** @type {Element} */ main) => main.scrollWidth - main.clientWidth;
-  expect(await page.locator("main").evaluate(countOverflow)).toBe(0);
-  expect(await page.locator("html").evaluate(countOverflow)).toBe(0);
-}
 
 test("a quote leads to its original, and follows an edit and a recall", async ({ cluster }) => {
   const { admin, member, group_id, openChat } = await createChat(cluster);

@@ -1,5 +1,5 @@
 /**
- * Selects the language, and loads the module in its tag's `data-module` if the browser can run it.
+ * Selects the language and the text size, and loads the module in its tag's `data-module` if the browser can run it.
  * It is written in ECMAScript 5, so that an older browser shows a message instead of a syntax error.
  */
 (function startPage() {
@@ -12,6 +12,7 @@
   var isSupported = Boolean(window.CSS) && CSS.supports("height", "1lh");
   try {
     language = localStorage.getItem("shardfeed.language") || language;
+    document.documentElement.style.fontSize = localStorage.getItem("shardfeed.textSize") || "";
   } catch (_error) {
     isSupported = false;
   }

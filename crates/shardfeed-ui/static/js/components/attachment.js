@@ -1,7 +1,4 @@
-/**
- * Pictures, voice notes and files. An object URL has the app's origin, so it only ever gets a raster
- * image type, an audio type or `application/octet-stream`, whatever type the author declared.
- */
+/** The attachments of an entry, and pictures. */
 
 import { downloadFile } from "../api.js";
 import {
@@ -13,90 +10,21 @@ import {
   readAttachments,
 } from "../content.js";
 import { reportError } from "../errors.js";
-import { formatBytes, formatDuration, translate } from "../i18n.js";
+import { formatBytes, translate } from "../i18n.js";
 import { isAbortError } from "../locks.js";
 import { isElongated, paintPreview } from "../media.js";
 import { isSavingData } from "../prefetch.js";
 import { nodeEvents } from "../session.js";
 import { html, useEffect, useRef, useState } from "../ui.js";
-import { renderButton, renderHint, renderIconButton } from "./controls.js";
+import { renderButton } from "./controls.js";
 import { openDialog } from "./dialog.js";
-import { renderIcon } from "./icons.js";
+import { cachedUrls, cacheUrl, FileDownload, useDownload } from "./download.js";
+import { AudioAttachment } from "./voice-note.js";
 
 /** A picture is also tried again whenever a peer connects. */
 const RETRY_INTERVAL_MS = 10_000;
-const SAVED_URL_LIFETIME_MS = 60_000;
-const MAX_CACHED_URL_COUNT = 200;
 const MAX_PREVIEW_BYTES = 64_000;
 const MAX_PICTURE_HEIGHT = 360;
-
-/** The object URLs of pictures and voice notes by blob id, oldest first. @type {Map<string, string>} */
-const cachedUrls = new Map();
-
-/**
- * @param {string} blobId
- * @param {Blob} blob
- */
-function cacheUrl(blobId, blob) {
-  cachedUrls.set(blobId, URL.createObjectURL(blob));
-  if (cachedUrls.size > MAX_CACHED_URL_COUNT) {
-    const [[oldestId, oldestUrl]] = cachedUrls;
-    cachedUrls.delete(oldestId);
-    URL.revokeObjectURL(oldestUrl);
-  }
-}
-
-/**
- * @param {Blob} blob
- * @param {string} fileName
- */
-export function saveBlob(blob, fileName) {
-  const url = URL.createObjectURL(blob.slice(0, blob.size, "application/octet-stream"));
-  Object.assign(document.createElement("a"), { href: url, download: fileName }).click();
-  setTimeout(() => URL.revokeObjectURL(url), SAVED_URL_LIFETIME_MS);
-}
-
-/**
- * One download at a time, with its progress. It is cancelled when its component is removed; the
- * node keeps the blocks that it has fetched.
- * @param {string} path
- */
-function useDownload(path) {
-  const [share, setShare] = useState(/** @type {number | null} */ (null));
-  const controller = useRef(new AbortController());
-  const cancel = () => controller.current.abort();
-  useEffect(() => cancel, []);
-  /**
-   * @param {string} mediaType
-   * @param {number} [maxBytes]
-   */
-  async function start(mediaType, maxBytes) {
-    cancel();
-    controller.current = new AbortController();
-    const { signal } = controller.current;
-    setShare(0);
-    try {
-      const priority = maxBytes ? "visible" : "requested";
-      return await downloadFile(path, {
-        mediaType,
-        priority,
-        maxBytes,
-        signal,
-        handleProgress: setShare,
-      });
-    } finally {
-      if (controller.current.signal === signal) setShare(null);
-    }
-  }
-  const progress =
-    share !== null &&
-    html`
-      <div class="row transfer">
-        <progress class="grow" aria-label=${translate("downloading")} value=${share || undefined} />
-        ${renderIconButton("close", translate("cancel"), cancel)}
-      </div>`;
-  return { start, progress };
-}
 
 /** @param {Entry} entry */
 export function renderAttachments(entry) {
@@ -106,7 +34,7 @@ export function renderAttachments(entry) {
     if (previews.includes(attachment)) return null;
     const props = { attachment, path: getFilePath(entry, attachment) };
     if (attachment.is_original && isPicture(attachments[index - 1])) return null;
-    if (isAudio(attachment)) return html`<${VoiceNote} ...${props} />`;
+    if (isAudio(attachment)) return html`<${AudioAttachment} ...${props} entry=${entry} />`;
     if (!isPicture(attachment)) return html`<${FileDownload} ...${props} />`;
     const next = attachments[index + 1];
     const original =
@@ -116,44 +44,6 @@ export function renderAttachments(entry) {
     const smallVersion = preview && { attachment: preview, path: getFilePath(entry, preview) };
     return html`<${Picture} ...${props} original=${original} smallVersion=${smallVersion} />`;
   });
-}
-
-/** @param {{attachment: Attachment, path: string, label?: string}} props */
-function FileDownload({ attachment, path, label }) {
-  const download = useDownload(path);
-  const saveFile = async () => {
-    const blob = await download.start("application/octet-stream");
-    if (blob) saveBlob(blob, attachment.name);
-  };
-  const content = html`
-    ${renderIcon("download")}
-    <bdi class="truncate">${label ?? attachment.name}</bdi>
-    <span class="tag">${formatBytes(attachment.size)}</span>`;
-  return html`<div>${renderButton(content, saveFile, "attachment")}${download.progress}</div>`;
-}
-
-/** @param {{attachment: Attachment, path: string}} props */
-function VoiceNote({ attachment, path }) {
-  const download = useDownload(path);
-  const [isStarted, setStarted] = useState(false);
-  const url = cachedUrls.get(attachment.blob_id);
-  const [isPlayable, setPlayable] = useState(
-    () => new Audio().canPlayType(attachment.media_type) !== "",
-  );
-  if (!isPlayable)
-    return html`<${FileDownload} attachment=${attachment} path=${path} />${renderHint(translate("unplayableAudio"))}`;
-  if (isStarted && url)
-    return html`<audio controls autoplay src=${url} onError=${() => setPlayable(false)} />`;
-  const playNote = async () => {
-    const blob = !url && (await download.start(attachment.media_type));
-    if (blob) cacheUrl(attachment.blob_id, blob);
-    setStarted(true);
-  };
-  const label = attachment.duration_s
-    ? translate("voiceNote", { duration: formatDuration(attachment.duration_s) })
-    : attachment.name;
-  const content = html`${renderIcon("play")}<bdi class="truncate">${label}</bdi>`;
-  return html`<div>${renderButton(content, playNote, "attachment")}${download.progress}</div>`;
 }
 
 /**

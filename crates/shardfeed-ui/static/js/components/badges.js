@@ -48,7 +48,7 @@ export function UserBadges({ userId, name, groupId }) {
   if (badge?.user_id !== userId) return null;
   const { attested_name, village, officer_title, is_office, is_admin, is_imitation } = badge;
   const attested = [attested_name, village].filter(Boolean).join(" · ");
-  // The marks have their own line and style, so that no name can contain a copy of one.
+  // The marks have their own style, so that no name can contain a copy of one.
   const marks = [
     is_imitation && html`<span class="tag refused">${translate("badgeImitation")}</span>`,
     is_office && html`<span class="tag synced">${translate("badgeOffice")}</span>`,

@@ -2,11 +2,10 @@
 
 import { useDraft } from "../drafts.js";
 import { reportError } from "../errors.js";
-import { formatBytes, formatDuration, translate } from "../i18n.js";
+import { formatBytes, translate } from "../i18n.js";
 import { isResizable } from "../media.js";
 import { status } from "../session.js";
 import { html, useEffect, useLayoutEffect, useMemo, useRef, useState } from "../ui.js";
-import { startRecording } from "../voice.js";
 import {
   FileButton,
   renderButton,
@@ -14,8 +13,7 @@ import {
   renderIconButton,
   renderNotice,
 } from "./controls.js";
-
-const MAX_VOICE_SECONDS = 300;
+import { HoldToTalkButton, renderLockedRecording, useRecorder } from "./recorder.js";
 
 /**
  * @param {object} props
@@ -40,22 +38,13 @@ export function Composer({
 }) {
   const draft = useDraft(scope);
   const [, setRevision] = useState(0);
-  const [recording, setRecording] = useState(
-    /** @type {{stop: () => Promise<OutgoingFile>} | null} */ (null),
-  );
-  const isMounted = useRef(true);
-  useLayoutEffect(
-    () => () => {
-      isMounted.current = false;
-    },
-    [],
-  );
+  const recorder = useRecorder(draft, sendDraft);
   const textArea = useRef(/** @type {HTMLTextAreaElement | null} */ (null));
-  useLayoutEffect(() => fitHeight(textArea.current), [draft.text, recording]);
+  useLayoutEffect(() => fitHeight(textArea.current), [draft.text, recorder.recording]);
 
-  /** @param {Event} event */
+  /** @param {Event} [event] */
   function sendDraft(event) {
-    event.preventDefault();
+    event?.preventDefault();
     const fields = typeof extraContent === "function" ? extraContent(draft.text) : extraContent;
     draft.send(groupId, fields).then(handleSent, reportError);
   }
@@ -84,22 +73,9 @@ export function Composer({
       addFiles(files).catch(reportError);
   }
 
-  async function openRecorder() {
-    draft.checkFileCount(1);
-    const stop = await startRecording();
-    // The user may have left the screen while the browser asked for the microphone.
-    if (isMounted.current) setRecording({ stop });
-    else await stop();
-  }
-
-  if (recording) {
-    /** @param {OutgoingFile | null} note */
-    const finishRecording = async (note) => {
-      if (note) await draft.appendFiles([note]);
-      setRecording(null);
-    };
-    return html`<${Recorder} stop=${recording.stop} handleResult=${finishRecording} />`;
-  }
+  const lockedRecording = renderLockedRecording(recorder);
+  if (lockedRecording) return lockedRecording;
+  const isEmpty = !draft.text && draft.files.length === 0 && !draft.sending;
   const hasPicture = draft.files.some(({ file }) => file.type.startsWith("image/"));
   const isUploading = draft.sending && draft.files.length > 0;
   const toggleOriginals = () => {
@@ -126,14 +102,18 @@ export function Composer({
           ${renderButton(translate("cancel"), () => draft.sending?.abort())}
         </div>`
       }
-      <div class="row align-end tight">
+      <div class="row wrap align-end tight">
         <${FileButton} icon="attach" label=${translate("attachFile")} multiple handleFiles=${addFiles} />
-        ${renderIconButton("microphone", translate("recordVoice"), openRecorder)}
+        ${!groupId && renderIconButton("microphone", translate("recordVoice"), () => recorder.openRecording("locked"))}
         ${tools}
         <textarea ref=${textArea} rows="1" dir="auto" autocomplete="off" placeholder=${placeholder} aria-label=${placeholder} value=${draft.text}
           onInput=${handleInput}
           onKeyDown=${handleKey} onPaste=${handlePaste} />
-        <button class="primary" disabled=${Boolean(draft.sending)}>${submitLabel}</button>
+        ${
+          groupId && (isEmpty || recorder.recording)
+            ? html`<${HoldToTalkButton} recorder=${recorder} />`
+            : html`<button class="primary" disabled=${Boolean(draft.sending)}>${submitLabel}</button>`
+        }
       </div>
     </form>`;
 }
@@ -174,37 +154,5 @@ function ChosenFile({ file: { file, details }, remove }) {
           : html`<bdi class="truncate">${file.name}</bdi><span class="fixed">${formatBytes(file.size)}</span>`
       }
       ${renderIconButton("close", translate("remove"), remove)}
-    </div>`;
-}
-
-/**
- * Leaving the screen ends the recording and keeps it in the draft.
- * @param {{stop: () => Promise<OutgoingFile>, handleResult: (note: OutgoingFile | null) => Promise<void>}} props
- */
-function Recorder({ stop, handleResult }) {
-  const [seconds, setSeconds] = useState(0);
-  const finishRecording = useMemo(() => {
-    /** @type {Promise<void> | undefined} */
-    let result;
-    return (/** @type {boolean} */ isKept) => {
-      result ??= stop()
-        .then((note) => handleResult(isKept ? note : null))
-        .catch(reportError);
-      return result;
-    };
-  }, []);
-  useEffect(() => {
-    const timer = setInterval(() => setSeconds((value) => value + 1), 1000);
-    return () => {
-      clearInterval(timer);
-      finishRecording(true);
-    };
-  }, []);
-  if (seconds >= MAX_VOICE_SECONDS) finishRecording(true);
-  return html`
-    <div class="composer row">
-      <span class="grow danger" role="timer">● ${formatDuration(seconds)}</span>
-      ${renderButton(translate("cancel"), () => finishRecording(false))}
-      ${renderButton(translate("done"), () => finishRecording(true), "primary")}
     </div>`;
 }

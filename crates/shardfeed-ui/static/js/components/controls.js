@@ -9,12 +9,11 @@ const DOUBLE_TAP_PIXELS = 24;
 
 /** @type {PointerEvent | undefined} */
 let lastPress;
-let isSecondTap = false;
+let isSecondPress = false;
 document.addEventListener(
   "pointerdown",
   (press) => {
-    isSecondTap =
-      press.pointerType === "touch" &&
+    isSecondPress =
       lastPress !== undefined &&
       press.timeStamp - lastPress.timeStamp < DOUBLE_TAP_MS &&
       Math.hypot(press.clientX - lastPress.clientX, press.clientY - lastPress.clientY) <
@@ -30,7 +29,12 @@ document.addEventListener(
  * @param {MouseEvent} event
  */
 export function isRepeatedClick({ detail }) {
-  return detail > 1 || (detail === 1 && isSecondTap);
+  return detail > 1 || (detail === 1 && isSecondPress && lastPress?.pointerType === "touch");
+}
+
+/** Whether the last press of a pointer repeats the one before it. */
+export function isRepeatedPress() {
+  return isSecondPress;
 }
 
 /**

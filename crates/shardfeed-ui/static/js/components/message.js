@@ -36,7 +36,7 @@ export function renderMessage(entry, group, showOriginal) {
     <div class="row message-row ${isOwn ? "own" : ""}">
       ${hasSender && html`<a href=${profileHash} tabindex="-1" aria-hidden="true">${renderAvatar(author, author_name)}</a>`}
       <article class="card message stack ${isPlain ? "plain" : ""} ${isMentioned ? "mentioned" : ""}">
-        ${hasSender && html`<a href=${profileHash}>${renderUserName(author, author_name, group.group_id)}</a>`}
+        ${hasSender && html`<a class="row wrap sender" href=${profileHash}>${renderUserName(author, author_name, group.group_id)}</a>`}
         ${content.is_forwarded === true && renderHint(translate("forwarded"))}
         ${quote && renderQuote(quote, showOriginal)}
         ${renderBody(entry)}

@@ -4,9 +4,9 @@ import { fetchList, sendRequest } from "../api.js";
 import { translate } from "../i18n.js";
 import { sendChange, useQuery } from "../session.js";
 import { html } from "../ui.js";
-import { saveBlob } from "./attachment.js";
 import { Button, renderButton, renderField, renderHint } from "./controls.js";
 import { showDialog, showFormDialog } from "./dialog.js";
+import { saveBlob } from "./download.js";
 import { renderUserName } from "./user.js";
 
 /** A character takes up to 3 bytes per UTF-16 unit, and a note at most 600 bytes. */

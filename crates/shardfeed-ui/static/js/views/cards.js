@@ -1,7 +1,6 @@
 /** The office's register: importing it, printing cards, and deciding on their uses. */
 
 import { ApiError, appendQuery, downloadFile, fetchList, sendRequest } from "../api.js";
-import { saveBlob } from "../components/attachment.js";
 import {
   Form,
   renderButton,
@@ -10,6 +9,7 @@ import {
   renderIconButton,
 } from "../components/controls.js";
 import { renderCommand, showDialog, showFormDialog, showMenu } from "../components/dialog.js";
+import { saveBlob } from "../components/download.js";
 import { Screen } from "../components/screen.js";
 import { renderUserId } from "../components/user.js";
 import { InputError, showToast } from "../errors.js";
