@@ -44,6 +44,7 @@ struct AlertPreview {
     user_id: Option<UserId>,
     user_name: Option<String>,
     entry: Option<Entry>,
+    edited_text: Option<String>,
     notice: Option<OfficialPost>,
 }
 

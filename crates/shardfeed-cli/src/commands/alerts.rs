@@ -154,7 +154,9 @@ fn describe_alert(alert: &Value) -> (String, String) {
         preview["user_name"].as_str(),
         preview["group_name"].as_str(),
     );
-    let text = parse_text(&preview["entry"]["content"]).filter(|text| !text.is_empty());
+    let text = (preview["edited_text"].as_str().map(Into::into))
+        .or_else(|| parse_text(&preview["entry"]["content"]))
+        .filter(|text| !text.is_empty());
     let mut body = match (alert["kind"].as_str(), text) {
         (Some("invitation"), _) => "New invitation".to_owned(),
         (_, Some(text)) => text.chars().take(MAX_PREVIEW_CHARACTERS).collect(),

@@ -10,6 +10,7 @@ mod update;
 
 use serde::{Deserialize, Serialize};
 use shardfeed_core::{GroupId, Hash, UserId};
+use shardfeed_store::ContentEntry;
 
 pub(in crate::app) use self::push_registration::PushRegistration;
 pub use self::push_registration::{PushStatus, PushSubscription};
@@ -47,7 +48,7 @@ pub enum AlertKind {
     Message,
     /// An unread message mentions this user.
     Mention,
-    /// An invitation is unanswered.
+    /// An invitation from a user who is no stranger is unanswered.
     Invitation,
     /// An urgent notice of the user's community is unread. No setting mutes it.
     UrgentNotice,
@@ -65,6 +66,8 @@ pub struct AlertPreview {
     pub user_name: Option<String>,
     /// The newest message or mention; null for an invitation.
     pub entry: Option<Entry>,
+    /// The text to show instead of that in the content of `entry`, if its author has edited it.
+    pub edited_text: Option<String>,
     /// The urgent notice. Show its `kind` and times with its text.
     pub notice: Option<OfficialPost>,
 }
@@ -120,6 +123,7 @@ fn describe_notice(notice: OfficialPost, is_new: bool, settings: AlertSettings) 
             user_id: Some(notice.author),
             user_name: Some(notice.author_name.clone()),
             entry: None,
+            edited_text: None,
             notice: Some(notice),
         }),
     }
@@ -202,13 +206,13 @@ impl App {
     fn find_shown_message(
         &mut self,
         references: &[MessageReference],
-    ) -> Result<Option<(u64, Entry)>> {
+    ) -> Result<Option<(u64, ContentEntry)>> {
         for reference in references.iter().rev() {
             if let Some(sequence) = reference.raised_sequence
                 && let Some(item) = self.find_unread_message(reference)?
-                && let Some(entry) = self.decode_entry(&item)?
+                && self.decode_entry(&item)?.is_some()
             {
-                return Ok(Some((sequence, entry)));
+                return Ok(Some((sequence, item)));
             }
         }
         Ok(None)
@@ -230,17 +234,21 @@ impl App {
         let message = self.find_shown_message(&alert.messages)?;
         let mut causes = Vec::from_iter(
             [
-                mention.map(|(sequence, entry)| (sequence, AlertKind::Mention, Some(entry))),
+                mention.map(|(sequence, item)| (sequence, AlertKind::Mention, Some(item))),
                 (alert.invitation).map(|(_, sequence)| (sequence, AlertKind::Invitation, None)),
-                message.map(|(sequence, entry)| (sequence, AlertKind::Message, Some(entry))),
+                message.map(|(sequence, item)| (sequence, AlertKind::Message, Some(item))),
             ]
             .into_iter()
             .flatten(),
         );
         // The sort is stable: the first cause that is new to the client, or else the first.
         causes.sort_by_key(|(sequence, ..)| *sequence <= after_sequence);
-        let Some((sequence, kind, entry)) = causes.into_iter().next() else {
+        let Some((sequence, kind, item)) = causes.into_iter().next() else {
             return Ok(None);
+        };
+        let (entry, edit) = match &item {
+            Some(item) => (self.decode_entry(item)?, self.find_entry_edit(item)?),
+            None => (None, None),
         };
         let (user_id, invitation_name) = match &entry {
             Some(entry) => (Some(entry.author), None),
@@ -254,6 +262,7 @@ impl App {
             user_id,
             user_name: profile.and_then(|profile| profile.name).or(invitation_name),
             entry,
+            edited_text: edit.map(|edit| edit.text),
             notice: None,
         };
         let is_new = sequence > after_sequence;

@@ -48,6 +48,7 @@ struct Shown {
     message_id: Option<Hash>,
     mention_id: Option<Hash>,
     admission: Option<u32>,
+    edit_versions: [Option<u64>; 2],
 }
 
 /// It holds no text, so a deletion has nothing to erase here.
@@ -83,13 +84,20 @@ impl ChatAlert {
     }
 
     /// Gives the alert the next sequence of `head` if a client must show something else.
-    /// `admission` is that of the chat's unanswered invitation.
-    pub(super) fn publish(&mut self, head: &mut FeedHead, admission: Option<u32>) {
+    /// `admission` is that of the chat's unanswered invitation, and `edit_versions` are those of the
+    /// last message and the last mention.
+    pub(super) fn publish(
+        &mut self,
+        head: &mut FeedHead,
+        admission: Option<u32>,
+        edit_versions: [Option<u64>; 2],
+    ) {
         let get_last_id = |references: &[MessageReference]| Some(references.last()?.entry_id);
         let shown = Some(Shown {
             message_id: get_last_id(&self.messages),
             mention_id: get_last_id(&self.mentions),
             admission,
+            edit_versions,
         })
         .filter(|shown| shown.message_id.or(shown.mention_id).is_some() || admission.is_some());
         if shown == self.shown {

@@ -165,17 +165,26 @@ impl App {
                 admission = None;
             }
             self.drop_read_messages(alert)?;
-            alert.publish(&mut table.head, admission);
+            let mut edit_versions = [None; 2];
+            for (index, references) in [&alert.messages, &alert.mentions].iter().enumerate() {
+                if let Some(reference) = references.last()
+                    && let Some(item) = self.find_unread_message(reference)?
+                {
+                    edit_versions[index] = self.find_entry_edit(&item)?.map(|edit| edit.version);
+                }
+            }
+            alert.publish(&mut table.head, admission, edit_versions);
         }
         Ok(())
     }
 
-    /// Returns the admission of the chat's invitation, if the user can answer it.
+    /// Returns the admission of the chat's invitation, if the user can answer it and knows the inviter.
     fn find_open_invitation(&self, group_id: GroupId) -> Result<Option<u32>> {
         let group_id = self.list_merged_groups(group_id)[0];
         Ok(match self.get_stored_group(group_id) {
             Ok(record) if record.state == GroupState::Invited && self.is_listed(group_id)? => {
-                Some(record.membership.admission)
+                let stranger = self.find_inviting_stranger(&self.get_group(group_id)?)?;
+                stranger.is_none().then_some(record.membership.admission)
             }
             _ => None,
         })

@@ -9,7 +9,10 @@ use crate::{App, Result};
 
 impl App {
     /// Returns the inviter, if `group` is an invitation from a stranger.
-    pub(super) fn find_inviting_stranger(&self, group: &GroupView) -> Result<Option<UserId>> {
+    pub(in crate::app) fn find_inviting_stranger(
+        &self,
+        group: &GroupView,
+    ) -> Result<Option<UserId>> {
         let is_invitation =
             group.state == GroupState::Invited && group.role != Some(MemberRole::Mirror);
         let is_unknown =

@@ -20,9 +20,9 @@ shardfeed_store::define_tables! {
 }
 
 /// The edit of a message that applies.
-pub(super) struct Edit {
-    pub(super) version: u64,
-    pub(super) text: String,
+pub(in crate::app) struct Edit {
+    pub(in crate::app) version: u64,
+    pub(in crate::app) text: String,
 }
 
 /// Called for each edit of this user that is indexed.
@@ -99,6 +99,16 @@ impl App {
             {
                 return Ok(Some(edit));
             }
+        }
+        Ok(None)
+    }
+
+    /// Like [`Self::find_edit`]. It decrypts `item` only if that has an edit.
+    pub(in crate::app) fn find_entry_edit(&mut self, item: &ContentEntry) -> Result<Option<Edit>> {
+        if !self.list_authors_edits(item)?.is_empty()
+            && let Some(plaintext) = self.read_plaintext(item)?
+        {
+            return self.find_edit(item, &Content::parse(&plaintext.content));
         }
         Ok(None)
     }

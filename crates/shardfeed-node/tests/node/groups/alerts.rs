@@ -6,6 +6,7 @@ use serde_json::{Value, json};
 use shardfeed_core::Hash;
 use shardfeed_node::app::alerts::{AlertKind, AlertList, AlertSettings};
 use shardfeed_node::app::feed::{Audience, NewEntry, PageRequest};
+use shardfeed_node::app::groups::GroupState;
 use shardfeed_node::app::identity::IdentitySource;
 use shardfeed_node::testing::{NodeIndex, PathConditions};
 use shardfeed_node::{App, Event};
@@ -37,11 +38,10 @@ impl Client {
     fn read_changes(&mut self, fixture: &mut Fixture) -> Vec<String> {
         let list = self.read_list(fixture);
         let alerts = list.alerts.iter().map(|alert| {
-            let entry = alert
-                .preview
-                .as_ref()
-                .and_then(|preview| preview.entry.as_ref());
-            let text = entry.map(read_text).unwrap_or_default();
+            let text = alert.preview.as_ref().and_then(|preview| {
+                (preview.edited_text.clone()).or_else(|| preview.entry.as_ref().map(read_text))
+            });
+            let text = text.unwrap_or_default();
             let suffix = if alert.is_new { "" } else { " (corrected)" };
             format!("{:?} {} {text:.20}{suffix}", alert.kind, alert.unread_count)
         });
@@ -255,13 +255,26 @@ fn slow_catch_up_raises_one_summary() {
 }
 
 #[test]
-fn invitation_alerts_once_until_it_is_answered() {
+fn edit_corrects_the_alert_of_its_message() {
+    let (mut fixture, member, mut client) = create_fixture(12);
+    let entry_id = publish_content(&mut fixture, member, json!({"text": "at 8"}));
+    client.assert_changes(&mut fixture, &["Message 1 at 8"]);
+    fixture.call(member, |app, _| app.edit_message(entry_id, "at 9"));
+    client.assert_changes(&mut fixture, &["Message 1 at 9 (corrected)"]);
+}
+
+#[test]
+fn invitation_alerts_once_its_inviter_is_no_stranger_and_until_it_is_answered() {
     let mut fixture = Fixture::new(10);
     let invitee = fixture.add_device(RIGHT_RELAY, IdentitySource::NewUser);
     let mut client = Client::start(&mut fixture, invitee);
     fixture.send_message(FOUNDER, "history");
     fixture.network.run_for(DELIVERY_TIMEOUT);
     fixture.call_with_user(FOUNDER, App::invite_member, invitee);
+    fixture.wait_for_state(invitee, GroupState::Invited);
+    client.assert_changes(&mut fixture, &[]);
+    let inviter_id = fixture.get_user_id(FOUNDER);
+    fixture.call(invitee, |app, _| app.follow_user(inviter_id, None));
     client.assert_changes(&mut fixture, &["Invitation 0 "]);
     fixture.call(invitee, App::join_group);
     client.assert_changes(&mut fixture, &["withdrawn"]);
