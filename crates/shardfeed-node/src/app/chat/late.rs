@@ -307,6 +307,7 @@ impl App {
             let history = self.load_membership_history(group_id)?;
             let prefixes = self.list_unwitnessed_prefixes(group_id, &history)?;
             if !prefixes.is_empty() && self.may_witness(group_id, &history.roster)? {
+                self.request_late_data(group_id, prefixes.iter().map(|prefix| prefix.log_id))?;
                 self.append_operation(group_id, OperationBody::Witness(prefixes))?;
             }
         }

@@ -4,7 +4,7 @@
 //! void, and a member that accepts the device may just be behind. Only the signer can tell the two
 //! apart. To any other member, an excluded device passes on a record of its removal proof.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -185,16 +185,31 @@ impl App {
         Ok(())
     }
 
+    /// Asks the devices of `authors` to check their removal, and so to repeat their handover.
+    pub(in crate::app) fn send_check_requests(
+        &mut self,
+        group_id: GroupId,
+        authors: impl IntoIterator<Item = Author>,
+    ) -> Result<()> {
+        let mut keys_by_user = BTreeMap::<_, BTreeSet<_>>::new();
+        for author in authors {
+            let user_id = author.membership.user_id;
+            let certificate = (self.store).read_member_certificate(&user_id, &author.device_id)?;
+            if let Some(device) = certificate.as_ref().and_then(|held| held.proof.record()) {
+                (keys_by_user.entry(user_id).or_default()).insert(device.encryption_key);
+            }
+        }
+        (keys_by_user.into_iter())
+            .try_for_each(|(user_id, keys)| self.send_check_request(group_id, user_id, keys))
+    }
+
     /// Asks the devices with `keys` of the former member `user_id` to check their removal.
-    pub(in crate::app) fn send_check_request(
+    fn send_check_request(
         &mut self,
         group_id: GroupId,
         user_id: UserId,
         keys: BTreeSet<EncryptionKey>,
     ) -> Result<()> {
-        if keys.is_empty() {
-            return Ok(());
-        }
         let keys = keys.into_iter().take(MAX_ENVELOPE_RECIPIENTS);
         let envelope = seal_envelope(
             CHECK_REQUEST_TAG,
@@ -219,11 +234,14 @@ impl App {
             && self.get_stored_group(group_id).is_ok_and(|record| {
                 record.state == GroupState::Excluded
                     || record.state == GroupState::Left && !record.keys.is_empty()
+                    || record.state == GroupState::Member && self.is_local_device_removed()
             })
             // Each of these cases opens the channel when its wait ends.
             && !self.is_departure_deferred(group_id)?
             && !self.is_chat_deletion_pending(group_id)?
         {
+            // The peer that answers may lack what caused the request, so the next check follows soon.
+            self.update_stored_group(group_id, |record| record.removal_check_count = 0)?;
             self.start_removal_check(group_id)?;
         }
         Ok(())

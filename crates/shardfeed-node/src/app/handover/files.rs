@@ -75,7 +75,13 @@ impl SealedFile {
             && file.sequence > app.find_accepted_branch_sequence(group_id, &log)?
             && file.sequence > app.find_agreed_sequence(group_id, &log)?
         {
-            return Ok(Err(Receipt::WithoutLateEntries));
+            let entry = app.store.get_entry(log.key, file.sequence)?;
+            let is_pending = entry.is_some_and(|entry| !entry.is_erased)
+                && app.is_open_to_decision(group_id, &log)?;
+            return Ok(Err(match is_pending {
+                true => Receipt::AwaitingDecision,
+                false => Receipt::WithoutLateEntries,
+            }));
         }
         for chain in [&log].into_iter().chain(&app.store.list_branches(&log)?) {
             let entry = app.store.get_entry(chain.key, file.sequence)?;

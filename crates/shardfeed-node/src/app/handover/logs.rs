@@ -35,8 +35,10 @@ pub(super) enum Import {
     Stored,
     /// Some of its records were dropped.
     Partial,
-    /// It is late, and either has no cut-off yet or exceeds [`MAX_UNACCEPTED_BYTES`].
+    /// It is late, and no decision would make this device store it.
     Declined,
+    /// It is late, and exceeds [`MAX_UNACCEPTED_BYTES`] until earlier entries are kept.
+    AwaitingDecision,
     /// The revoked sender wrote it. It is stored once the revocation's cut-offs have arrived, so the
     /// sender must offer it again.
     AwaitingCutOff,
@@ -210,9 +212,14 @@ impl LogImporter {
             Import::UnknownAuthor
         } else if visibility != Visibility::Visible
             && roster.get_role(&author.membership) != Some(Role::Mirror)
-            && app.count_unaccepted_bytes(group_id, author.membership)? <= MAX_UNACCEPTED_BYTES
         {
-            Import::Stored
+            if app.count_unaccepted_bytes(group_id, author.membership)? <= MAX_UNACCEPTED_BYTES {
+                Import::Stored
+            } else if app.is_open_to_decision(group_id, &log)? {
+                Import::AwaitingDecision
+            } else {
+                Import::Declined
+            }
         } else if visibility == Visibility::Visible && session.peer == Some(author) {
             Import::AwaitingCutOff
         } else {
@@ -238,7 +245,8 @@ impl LogImporter {
         let is_stored = may_lack_head && import == Some(Import::Stored)
             || find_gap(app, session, logs, &offered.head)?.is_none();
         let is_required = self.is_sender_trusted && offered.accepted_sequence == 0;
-        if !is_stored && (is_required || import != Some(Import::Declined)) {
+        let is_declined = matches!(import, Some(Import::Declined | Import::AwaitingDecision));
+        if !is_stored && (is_required || !is_declined) {
             return Ok(Receipt::Incomplete);
         }
         if let Some(log) = log.filter(|log| !is_stored && log.fork_sequence.is_none())
@@ -287,6 +295,7 @@ impl LogImporter {
         };
         Ok(match is_stored && !is_undecided {
             true => Receipt::Complete,
+            false if import == Some(Import::AwaitingDecision) => Receipt::AwaitingDecision,
             false => Receipt::WithoutLateEntries,
         })
     }

@@ -31,7 +31,7 @@ pub(in crate::app) enum HandoverMessage {
     Finish(Vec<BlindedId>),
     /// The sender does not hand over to this receiver now.
     Cancel,
-    /// `Incomplete` may come at any time. With `WithoutLateEntries`, the heads end the prefixes that the
+    /// `Incomplete` may come at any time. Without late entries, the heads end the prefixes that the
     /// receiver has accepted, with their files, of the logs of the sender's user.
     Receipt(Receipt, Vec<BlindedHead>),
     /// A mirror's answer to `Finish` if no remaining member can open its key packages. It names the
@@ -47,6 +47,8 @@ pub(in crate::app) enum Receipt {
     Complete,
     /// Everything except late entries that no member has accepted, and their files.
     WithoutLateEntries,
+    /// The same, and the receiver would take more after a decision to keep such an entry.
+    AwaitingDecision,
     Incomplete,
 }
 

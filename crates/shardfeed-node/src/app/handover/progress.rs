@@ -23,8 +23,10 @@ shardfeed_store::define_tables! {
     const HANDOVERS: Table<GroupId, Progress> = ("handovers/v1", Copied, User);
 }
 
-/// A topic's record of whether the last receipt was [`Receipt::WithoutLateEntries`].
+/// A topic's record of whether the last receipt omitted late entries or their files.
 const DECLINED_RECORD: GroupValue<bool> = GroupValue::new(b"handover declined");
+/// A topic's record of whether the last receipt was [`Receipt::AwaitingDecision`].
+const UNDECIDED_RECORD: GroupValue<bool> = GroupValue::new(b"handover undecided");
 /// A topic's record of whether its kept files are a mirror's sealed copies.
 const SEALED_FILES_RECORD: GroupValue<bool> = GroupValue::new(b"handover sealed files");
 /// A topic's record of the membership whose departure started the present handover.
@@ -82,6 +84,8 @@ impl App {
         }
         group_ids.into_iter().try_for_each(|group_id| {
             self.emit_entries_event(Topic::Group(group_id));
+            self.emit_group_event(group_id);
+            self.write_group_value(group_id, &UNDECIDED_RECORD, &false)?;
             self.update_progress(group_id, |progress| {
                 (progress.is_purge_requested, progress.is_complete) = (true, true)
             })?;
@@ -99,7 +103,7 @@ impl App {
         // A member may have witnessed the declined entries since, and lack their files. The receiver
         // of a removed device or of a departed member may have been rolled back or revoked.
         let is_offered_again = record.is_checking_removal
-            && !progress.is_purge_requested
+            && (!progress.is_purge_requested || self.awaits_decision(group_id)?)
             && (self.is_local_device_removed()
                 || record.state == GroupState::Left && record.role != Role::Mirror
                 || self.read_group_value(group_id, &DECLINED_RECORD)?);
@@ -155,7 +159,14 @@ impl App {
     /// Whether this device keeps the group's messages only to hand them over.
     pub(in crate::app) fn awaits_purge(&self, group_id: GroupId) -> bool {
         self.is_purge_requested(group_id).unwrap_or(false)
-            && self.is_handing_over(group_id).unwrap_or(false)
+            && (self.is_handing_over(group_id).unwrap_or(false)
+                || self.awaits_decision(group_id).unwrap_or(false))
+    }
+
+    /// Whether this device may hold the only copy of late messages or files, which the members take once
+    /// they are kept. Nobody could erase a mirror's copy if no decision followed, so a mirror does not wait.
+    fn awaits_decision(&self, group_id: GroupId) -> Result<bool> {
+        Ok(!self.is_file_mirror(group_id) && self.read_group_value(group_id, &UNDECIDED_RECORD)?)
     }
 
     /// Whether the user has left or deleted the chat, and the handover lacks receipts.
@@ -270,6 +281,9 @@ impl App {
             // Only the partner could take the messages of a direct conversation.
             _ => is_purge_requested && is_direct && is_last_member,
         };
+        if needs_no_receipt {
+            self.write_group_value(group_id, &UNDECIDED_RECORD, &false)?;
+        }
         self.update_progress(group_id, |progress| {
             // The receipts from the time in which this device kept its copy may be outdated.
             if is_new_request || is_new_departure {
@@ -287,7 +301,7 @@ impl App {
         if !is_purge_requested || (state, role) == (GroupState::Excluded, Role::Mirror) {
             return Ok(());
         }
-        if !self.is_handing_over(group_id)? {
+        if !self.is_handing_over(group_id)? && !self.awaits_decision(group_id)? {
             return self.purge_unselected(topic, Some(&Selection::Membership));
         }
         for mut log in self.store.list_logs_of_kind(&topic, LogKind::Group)? {
@@ -353,6 +367,10 @@ impl App {
             }
             // A member postpones handovers during its first sync.
             Handover::None => self.is_handing_over(group_id)?,
+            // A party that was added after the removal may be unknown here, and then gets no offer.
+            Handover::Ended if self.find_current_peer(session)?.is_none() => {
+                self.is_handing_over(group_id)?
+            }
             _ => false,
         };
         let previous_count = self.read_group_value(group_id, &OFFER_SESSIONS_RECORD)?;
@@ -394,7 +412,7 @@ impl App {
                 && (other_devices.iter())
                     .all(|other_device| session.has_removal_proof(other_device))
         };
-        let is_declined = confirmation.receipt == Receipt::WithoutLateEntries;
+        let is_declined = confirmation.receipt != Receipt::Complete;
         if !is_declined {
             self.write_group_value(group_id, &UNDELIVERED_RECORD, &None)?;
         }
@@ -402,11 +420,16 @@ impl App {
             self.mark_writes_stored(group_id, (peer, role), confirmation)?;
         }
         self.write_group_value(group_id, &DECLINED_RECORD, &is_declined)?;
+        let is_undecided = confirmation.receipt == Receipt::AwaitingDecision;
+        let is_decided = self.awaits_decision(group_id)? && !is_undecided;
+        self.write_group_value(group_id, &UNDECIDED_RECORD, &is_undecided)?;
         let has_changed = self.update_progress(group_id, |progress| {
+            // The earlier holder lacks what has been kept since.
+            progress.first_holder.take_if(|_| is_decided);
             progress.is_complete |= is_sufficient
                 || *progress.first_holder.get_or_insert(peer.device_id) != peer.device_id;
         })?;
-        if has_changed {
+        if has_changed || is_decided {
             self.push_action(Action::Emit(Event::Stored));
             self.recompute_group_state(group_id)?;
         }
@@ -441,6 +464,7 @@ impl App {
     pub(in crate::app) fn delete_handover_progress(&mut self, group_id: GroupId) -> Result<()> {
         self.delete_empty_report(group_id)?;
         self.write_group_value(group_id, &DEPARTURE_RECORD, &None)?;
+        self.write_group_value(group_id, &UNDECIDED_RECORD, &false)?;
         self.write_group_value(group_id, &UNDELIVERED_RECORD, &None)?;
         self.write_group_value(group_id, &FAILED_UPLOADS_RECORD, &FailedUploads::new())?;
         self.update_progress(group_id, |progress| *progress = Progress::default())

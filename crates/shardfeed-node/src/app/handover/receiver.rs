@@ -281,7 +281,9 @@ impl Receiver {
         }
         tracing::debug!(group_id = ?session.group_id, device_id = ?app.get_device_id(), ?peer, receipt = ?self.receipt, "answering a handover");
         let accepted_heads = match self.receipt {
-            Receipt::WithoutLateEntries => std::mem::take(&mut self.importer.accepted_heads),
+            Receipt::WithoutLateEntries | Receipt::AwaitingDecision => {
+                std::mem::take(&mut self.importer.accepted_heads)
+            }
             _ => Vec::new(),
         };
         Ok(HandoverMessage::Receipt(self.receipt, accepted_heads))

@@ -239,14 +239,8 @@ impl App {
             }
             notified_count += 1;
             self.store.put_attribute(owner, &name, &digest.0)?;
-            let mut keys = BTreeSet::new();
-            for author in (authors.iter()).filter(|author| author.membership.user_id == user_id) {
-                let certificate =
-                    (self.store).read_member_certificate(&user_id, &author.device_id)?;
-                let device = certificate.as_ref().and_then(|held| held.proof.record());
-                keys.extend(device.map(|device| device.encryption_key));
-            }
-            self.send_check_request(group_id, user_id, keys)?;
+            let holders = (authors.iter()).filter(|author| author.membership.user_id == user_id);
+            self.send_check_requests(group_id, holders.copied())?;
         }
         Ok(())
     }

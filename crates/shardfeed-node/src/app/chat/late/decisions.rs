@@ -9,11 +9,11 @@ use std::ops::ControlFlow;
 
 use shardfeed_core::group::{AdminAction, Author, CutOff, Membership, OperationBody, Role};
 use shardfeed_core::log::{EntryKind, PayloadHeader};
-use shardfeed_core::{GroupId, Hash, Topic, UserId};
+use shardfeed_core::{GroupId, Hash, LogId, Topic, UserId};
 use shardfeed_store::{LogKey, LogKind, LogRow};
 
 use super::is_barred_witness;
-use crate::app::membership::MAX_CUT_OFFS;
+use crate::app::membership::{MAX_CUT_OFFS, is_device_revoked};
 use crate::app::settings::LateSource;
 use crate::{App, Error, Reason, Result};
 
@@ -237,6 +237,38 @@ impl App {
         Ok(byte_count)
     }
 
+    /// Whether a user can still keep the messages of `log` that no member has accepted.
+    pub(in crate::app) fn is_open_to_decision(
+        &mut self,
+        group_id: GroupId,
+        log: &LogRow,
+    ) -> Result<bool> {
+        let author = self.get_log_author(log)?;
+        let roster = &self.load_membership_history(group_id)?.roster;
+        Ok(
+            (roster.is_removed(&author.membership) || is_device_revoked(roster, &author))
+                && !roster.get_moderation().is_dismissed(&author.membership)
+                && !self.is_author_hidden(log)?,
+        )
+    }
+
+    /// Asks the removed devices that wrote `log_ids` to repeat their handover, whose result has changed.
+    /// They hold the files of late messages, and would otherwise offer them up to 34 hours later.
+    pub(super) fn request_late_data(
+        &mut self,
+        group_id: GroupId,
+        log_ids: impl IntoIterator<Item = LogId>,
+    ) -> Result<()> {
+        let (history, mut authors) = (self.load_membership_history(group_id)?, Vec::new());
+        for log_id in log_ids {
+            if let Some(log) = self.store.get_log(&Topic::Group(group_id), &log_id)? {
+                authors.push(self.get_log_author(&log)?);
+            }
+        }
+        authors.retain(|author| !history.roster.may_hold_keys(author));
+        self.send_check_requests(group_id, authors)
+    }
+
     /// Makes every member show the user's `messages`, and those before them in their logs.
     pub(crate) fn keep_own_messages(
         &mut self,
@@ -246,6 +278,7 @@ impl App {
         let entry_ids = BTreeSet::from_iter(messages.iter().map(|(entry_id, _)| *entry_id));
         for prefixes in collect_prefixes(messages).chunks(MAX_CUT_OFFS) {
             self.append_operation(group_id, OperationBody::KeepOwnMessages(prefixes.to_vec()))?;
+            self.request_late_data(group_id, prefixes.iter().map(|prefix| prefix.log_id))?;
         }
         self.recompute_group_state(group_id)?;
         let mut undecided = self.list_own_late_messages(group_id)?.into_iter();
@@ -275,6 +308,7 @@ impl App {
                 .map(|message| (message.entry_id, message.source));
             for prefixes in collect_prefixes(messages).chunks(MAX_CUT_OFFS) {
                 self.administer_group(group_id, AdminAction::KeepMessages(prefixes.to_vec()))?;
+                self.request_late_data(group_id, prefixes.iter().map(|prefix| prefix.log_id))?;
             }
         }
         Ok(())
@@ -283,14 +317,17 @@ impl App {
     /// Leaves the late messages of the removed `user_id` hidden, and lists neither them nor further ones.
     pub fn dismiss_late_messages(&mut self, group_id: GroupId, user_id: UserId) -> Result<()> {
         self.require_conversation_admin(group_id)?;
-        let messages = self.list_removed_members_messages(group_id, 1)?;
-        let memberships = messages
-            .iter()
-            .map(|message| (message.group_id, message.membership));
-        BTreeSet::from_iter(memberships.filter(|(_, membership)| membership.user_id == user_id))
-            .into_iter()
-            .try_for_each(|(group_id, membership)| {
-                self.administer_group(group_id, AdminAction::DismissMessages(membership))
-            })
+        let mut log_ids_by_membership = BTreeMap::<_, Vec<_>>::new();
+        for message in self.list_removed_members_messages(group_id, 1)? {
+            if message.membership.user_id == user_id {
+                let key = (message.group_id, message.membership);
+                (log_ids_by_membership.entry(key).or_default()).push(message.source.log_id);
+            }
+        }
+        for ((group_id, membership), log_ids) in log_ids_by_membership {
+            self.administer_group(group_id, AdminAction::DismissMessages(membership))?;
+            self.request_late_data(group_id, log_ids)?;
+        }
+        Ok(())
     }
 }
