@@ -332,6 +332,22 @@ impl VerifiedOperation {
             && matches!(self.change, Change::Remove { membership, .. } if membership == self.source.author.membership)
     }
 
+    /// Whether the operation takes rights from another user. It then stays in force beyond a cut-off.
+    pub fn is_restriction(&self) -> bool {
+        match self.change {
+            Change::Remove { .. } => !self.is_departure(),
+            Change::Administer(
+                AdminAction::Demote(_)
+                | AdminAction::SetHidden(_, true)
+                | AdminAction::AllowPosting(_, false),
+            ) => true,
+            Change::Administer(AdminAction::ResetInviteUrls | AdminAction::CloseRequests(_)) => {
+                !self.is_legacy()
+            }
+            _ => false,
+        }
+    }
+
     /// Whether the operation uses a right that an admin can lose by demotion.
     pub fn needs_rights(&self) -> bool {
         match self.change {

@@ -228,6 +228,11 @@ impl App {
                         || count_members(history) < count_members(&previous)
                             && (is_handover || !is_device_revoked(&history.roster, peer)))
                         && (*is_member || !is_suspended(history))
+                        // A revoked device must not act through a party that it has added since.
+                        && (*is_member
+                            || is_restarted
+                            || is_handover && history.has_new_uncut_operation(&previous)
+                            || !history.has_new_revoked_restriction(&previous))
                         && !history.has_backdated_departure(&previous)
                         && !history.has_new_addition_by(&previous, &removed_devices)
                         && (is_restarted || !history.has_new_barred_addition(&previous))

@@ -253,6 +253,15 @@ impl MembershipHistory {
             })
     }
 
+    /// Whether `previous` lacks a restriction by a device that it shows as revoked. It would stay in force.
+    pub(in crate::app) fn has_new_revoked_restriction(&self, previous: &Self) -> bool {
+        self.graph.iter().any(|operation| {
+            operation.is_restriction()
+                && previous.graph.get(&operation.source.id).is_none()
+                && super::is_device_revoked(&previous.roster, operation.get_signer())
+        })
+    }
+
     /// Whether a member that had left in `previous` leaves again, and an operation becomes void.
     pub(in crate::app) fn has_backdated_departure(&self, previous: &Self) -> bool {
         let valid_operations = self.roster.iter_valid_operations(&self.graph);

@@ -8,7 +8,7 @@ use shardfeed_node::testing::NodeIndex;
 
 use super::devices::revoke_device;
 use super::files::Visibility;
-use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY};
+use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY, RIGHT_RELAY};
 use super::mirrors::create_mirrored_group;
 use super::settings::{rename_group, restrict_posting};
 
@@ -309,5 +309,42 @@ fn mirror_neither_restores_nor_erases_a_message_after_the_exclusion_of_its_autho
         assert!(fixture.list_texts(member).is_empty());
         assert_eq!(fixture.list_texts(FOUNDER), ["photo".to_owned()].into());
         fixture.assert_readable(FOUNDER, &file);
+    }
+}
+
+#[test]
+fn party_that_a_revoked_device_added_delivers_none_of_its_restrictions() {
+    for (is_mirror, is_exclusion) in [(false, true), (false, false), (true, true), (true, false)] {
+        let mut fixture = Fixture::new(40);
+        let member = fixture.add_member(LEFT_RELAY);
+        fixture.send_message(member, "hello");
+        let stolen = fixture.link_device(FOUNDER, RIGHT_RELAY);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        fixture.start_partition();
+        revoke_device(&mut fixture, FOUNDER, stolen);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+
+        let member_id = fixture.get_user_id(member);
+        fixture.call(stolen, |app, id| match is_exclusion {
+            true => app.exclude_member(id, member_id),
+            false => app.set_author_hidden(id, member_id, true),
+        });
+        if is_mirror {
+            let mirror_id = fixture.get_user_id(RIGHT_RELAY);
+            fixture.call(stolen, |app, id| app.set_mirrors(id, &[mirror_id]));
+            fixture.wait_for_state(RIGHT_RELAY, GroupState::Member);
+        } else {
+            fixture.add_invitee(stolen, RIGHT_RELAY);
+        }
+        fixture.end_partition();
+        fixture.network.run_for(2 * DELIVERY_TIMEOUT);
+        let view = fixture.get_view(member).unwrap();
+        assert_eq!(
+            (view.state, view.can_post),
+            (GroupState::Member, true),
+            "is_mirror {is_mirror}, is_exclusion {is_exclusion}"
+        );
+        assert_eq!(fixture.list_user_ids(FOUNDER).len(), 2);
+        fixture.wait_for_texts(FOUNDER, &["hello"]);
     }
 }
