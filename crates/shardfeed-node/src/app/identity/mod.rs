@@ -12,6 +12,7 @@ pub(crate) mod keyring;
 pub(crate) mod keyring_arrivals;
 pub(crate) mod keyring_cutoffs;
 mod link_code;
+mod lost_entries;
 pub(crate) mod pairing;
 pub(crate) mod recovered_keys;
 mod recovery;

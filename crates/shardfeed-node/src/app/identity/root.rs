@@ -8,6 +8,7 @@ use shardfeed_core::tree::{
 use shardfeed_core::{DeviceId, Topic};
 
 use super::DeviceState;
+use super::lost_entries::find_lost_entries;
 use crate::app::{Action, App};
 use crate::{Error, Event, Reason, Result};
 
@@ -186,7 +187,7 @@ impl App {
     }
 
     /// Appends the entries that continue the stored chain and arrived only inside certificates. After
-    /// a rollback of the primary, followers may hold their only copies.
+    /// a rollback of the primary, followers may hold their only copies, or only their results.
     fn extend_root_from_certificates(&mut self) -> Result<()> {
         if self.identity.root.head().is_none() || self.has_whole_root()? {
             return Ok(());
@@ -196,14 +197,14 @@ impl App {
         let mut entries = Vec::from_iter(certificates.iter().map(|held| held.root_entry().clone()));
         entries.extend(self.store.get_root_head(&user_id)?);
         entries.sort_by_key(|entry| entry.sequence);
+        entries.dedup_by_key(|entry| entry.hash());
         for entry in entries {
-            let root = &self.identity.root;
-            if root
-                .head()
-                .is_some_and(|head| head.sequence + 1 == entry.sequence)
-                && root.clone().apply_entry(&entry).is_ok()
-            {
-                self.insert_own_root_entry(&entry)?;
+            let (root, primary) = (&self.identity.root, &self.identity.device);
+            let records = certificates.iter().filter_map(|held| held.record());
+            if let Some(lost_entries) = find_lost_entries(root, primary, records, &entry) {
+                for entry in lost_entries.iter().chain([&entry]) {
+                    self.insert_own_root_entry(entry)?;
+                }
             }
         }
         Ok(())

@@ -94,3 +94,37 @@ fn restored_primary_with_a_current_backup_links_without_delay() {
     fixture.network.run_for(std::time::Duration::from_secs(30));
     assert!(fixture.is_linked(device));
 }
+
+#[test]
+fn restored_primary_signs_again_the_root_entries_that_no_peer_holds() {
+    for laptop_count in [1, 3] {
+        let mut fixture = Fixture::new(5);
+        let laptops = Vec::from_iter((0..laptop_count).map(|_| fixture.pair_device()));
+        for &node in laptops.iter().chain(&[PRIMARY]) {
+            fixture.publish_post(node, "post");
+        }
+        let phone = fixture.start_recovery();
+        fixture.connect_and_sync(phone, RELAY);
+        fixture.sync_and_disconnect(&[&laptops[..], &[PRIMARY, phone, FOLLOWER]].concat());
+        let backup = fixture.create_backup(phone);
+        // It appends a revocation and the suspensions, of which a follower stores only the last.
+        fixture.revoke_device(phone, PRIMARY);
+        fixture.connect_and_sync(phone, FOLLOWER);
+        fixture.replace_store(phone, backup);
+        (0..3).for_each(|_| fixture.run_sync());
+
+        for laptop in laptops {
+            let laptop_id = fixture.get_device_id(laptop);
+            assert_eq!(
+                fixture.get_device_state(phone, laptop_id),
+                Some(DeviceState::Suspended)
+            );
+            fixture.call(phone, |app| app.confirm_device(laptop_id));
+        }
+        fixture.connect_and_sync(phone, RELAY);
+        for node in [phone, FOLLOWER, RELAY] {
+            let page = fixture.call(node, |app| app.list_forks(&Default::default()));
+            assert_eq!(page.forks.len(), 0);
+        }
+    }
+}
