@@ -23,6 +23,8 @@ use crate::{AttributeOwner, EntryRow, LogKind, LogRow, Store, StoreError};
 const RUN_OVERHEAD_BYTES_MAX: usize = 192;
 /// Covers a digest, or the length of a payload.
 const ENTRY_OVERHEAD_BYTES_MAX: usize = 40;
+/// The most by which the last step of a batch may exceed its target.
+const MAX_EXCESS_BYTES: usize = 4096;
 
 /// How far one step got with a request.
 pub(super) enum Progress {
@@ -60,7 +62,7 @@ pub(super) fn export_chunk(
     target_bytes: usize,
 ) -> Result<Option<ExportedChunk>, StoreError> {
     let (mut exporter, mut heads) = (Exporter::new(store, export, target_bytes), Vec::new());
-    while exporter.get_remaining_bytes() > 0 && !exporter.export.is_complete() {
+    while exporter.writer.len() < exporter.target_bytes && !exporter.export.is_complete() {
         let (initial_length, is_first_step) =
             (exporter.writer.get_length(), exporter.writer.is_empty());
         exporter.new_keys.clear();
@@ -161,8 +163,11 @@ impl<'a> Exporter<'a> {
 }
 
 impl Exporter<'_> {
+    /// Returns what the current step may write. It may exceed the target, because each further run of a log
+    /// costs a signature, and takes the explicit form within one batch.
     pub(super) fn get_remaining_bytes(&self) -> usize {
-        self.target_bytes.saturating_sub(self.writer.len())
+        let max_bytes = self.target_bytes + self.target_bytes.min(MAX_EXCESS_BYTES);
+        (max_bytes.min(SIGNATURE_INTERVAL_BYTES)).saturating_sub(self.writer.len())
     }
 
     /// Whether the batch stays within its limit with `runs`, in any encoding. One run always fits

@@ -1,5 +1,6 @@
 //! Chunks with their heads.
 
+use shardfeed_core::batch::{BatchRecord, decode_batch};
 use shardfeed_core::replica::{ExportedChunk, Gap};
 
 use super::author::{Author, GROUP, create_member_store};
@@ -16,7 +17,7 @@ fn each_chunk_names_the_heads_that_its_receiver_then_has() {
     let (mut holder, mut receiver) = (create_member_store(), create_member_store());
     for seed in 1..=3 {
         let mut author = Author::create_user(seed);
-        for _ in 0..seed * 5 {
+        for _ in 0..seed * 10 {
             author.write_messages(&["text".repeat(50).as_str()]);
             // A chunk ends only at a signature, and a pull keeps only the last one of a run.
             pull_compact(&mut holder, &mut author.store, &GROUP.into());
@@ -36,6 +37,23 @@ fn each_chunk_names_the_heads_that_its_receiver_then_has() {
         }
     }
     assert_eq!(list_requests(&mut receiver, &mut holder, &GROUP.into()), []);
+}
+
+#[test]
+fn a_chunk_has_one_compact_run_of_a_log_that_ends_near_its_target() {
+    let (mut author, mut receiver) = (Author::create_user(1), create_member_store());
+    author.write_messages(&["first"]);
+    pull_compact(&mut receiver, &mut author.store, &GROUP.into());
+    for _ in 0..4 {
+        author.write_messages(&["text".repeat(70).as_str()]);
+    }
+    let chunks = export_chunks(&mut receiver, &mut author.store);
+    let decode_chunk = |chunk: &ExportedChunk| decode_batch(&chunk.batch).unwrap();
+    let records = Vec::from_iter(chunks.iter().flat_map(decode_chunk));
+    assert!(
+        matches!(records[..], [BatchRecord::CompactRun(_)]),
+        "{records:?}"
+    );
 }
 
 #[test]
