@@ -12,6 +12,8 @@ use super::frame::Timestamp;
 /// [`REDUCTION_DURATION`]. On a slow path they would delay control frames by a second per hop.
 const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(400);
 const REDUCTION_DURATION: Duration = Duration::from_secs(30);
+/// The limit on the window that a slow peer gets between phones.
+const MAX_BURST_WINDOW_BYTES: u64 = 128 * 1024;
 
 /// The bytes delivered within the last target delay, as an exponentially decaying sum.
 ///
@@ -46,6 +48,9 @@ pub(super) struct SendWindow {
     /// Until when the window and the records are small, because the path has had a long queue.
     /// It is `None` on a link with a relay, whose uplink has a window of its own.
     reduced_until: Option<Instant>,
+    /// Between phones, three times what the latest acknowledgement covered beyond one record. A slow phone
+    /// acknowledges once per step, so a fixed window would limit the link to one window per step.
+    burst_window_bytes: u64,
     delivered: DeliveryEstimator,
     /// The value of `sent_bytes` after the record being timed, and its send time.
     timed_record: Option<(u64, Instant)>,
@@ -61,6 +66,7 @@ impl SendWindow {
             clock_offset_ms: None,
             reduced_until: None,
             min_window_bytes: config.min_link_window_bytes,
+            burst_window_bytes: 0,
             delivered: DeliveryEstimator::default(),
             timed_record: None,
         }
@@ -87,19 +93,24 @@ impl SendWindow {
         // A smaller part must still reach the peer's threshold for an acknowledgement.
         let is_halved = percent >= 100 && self.is_reduced(now);
         let required_bytes = (self.sent_bytes - self.acknowledged_bytes) * 100 / percent.max(1);
-        (required_bytes << u8::from(is_halved))
-            .checked_sub(self.min_window_bytes)
-            .is_none_or(|excess_bytes| {
-                excess_bytes
-                    < self
-                        .delivered
-                        .get_bytes(now, self.compute_target_delay(config))
-                        .min(config.max_window_bytes)
-            })
+        required_bytes < self.burst_window_bytes
+            || (required_bytes << u8::from(is_halved))
+                .checked_sub(self.min_window_bytes)
+                .is_none_or(|excess_bytes| {
+                    excess_bytes
+                        < self
+                            .delivered
+                            .get_bytes(now, self.compute_target_delay(config))
+                            .min(config.max_window_bytes)
+                })
     }
 
     pub(super) fn is_reduced(&self, now: Instant) -> bool {
         Some(now) < self.reduced_until
+    }
+
+    fn get_record_bytes(&self, now: Instant) -> u64 {
+        super::MAX_RECORD_PLAINTEXT_BYTES as u64 / if self.is_reduced(now) { 4 } else { 1 }
     }
 
     pub(super) fn allow_reduction(&mut self) {
@@ -158,6 +169,12 @@ impl SendWindow {
         }
         self.acknowledged_bytes += byte_count;
         self.acknowledged_at = (now, timestamp);
+        if self.reduced_until.is_some() {
+            let burst_bytes = byte_count.saturating_sub(self.get_record_bytes(now));
+            self.burst_window_bytes = (3 * burst_bytes)
+                .max(self.burst_window_bytes / 2)
+                .min(MAX_BURST_WINDOW_BYTES);
+        }
         if let Some((_, sent_at)) = self
             .timed_record
             .take_if(|(end, _)| *end <= self.acknowledged_bytes)
@@ -174,6 +191,37 @@ impl SendWindow {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Returns the bytes that a window between phones passes in 10 s, if the peer acknowledges at most
+    /// `acknowledged_bytes` after each `interval`, and the most bytes in flight after the first half.
+    fn measure_transfer(interval: Duration, acknowledged_bytes: u64) -> (u64, u64) {
+        let config = TransportConfig::default();
+        let mut window = SendWindow::new(Duration::from_millis(10), &config);
+        window.allow_reduction();
+        let (mut now, mut max_in_flight_bytes) = (Instant::ZERO, 0);
+        while now < Instant::ZERO + Duration::from_secs(10) {
+            while window.is_open(now, &config) {
+                window.record_sent(now, window.get_record_bytes(now));
+            }
+            let in_flight_bytes = window.sent_bytes - window.acknowledged_bytes;
+            if now > Instant::ZERO + Duration::from_secs(5) {
+                max_in_flight_bytes = in_flight_bytes.max(max_in_flight_bytes);
+            }
+            now = now + interval;
+            let timestamp = (now - Instant::ZERO).as_millis() as Timestamp;
+            let byte_count = in_flight_bytes.min(acknowledged_bytes);
+            (window.record_acknowledged(now, byte_count, timestamp, &config)).unwrap();
+        }
+        (window.acknowledged_bytes, max_in_flight_bytes)
+    }
+
+    #[test]
+    fn a_slow_phone_gets_a_large_window_and_a_slow_path_a_small_one() {
+        let (byte_count, _) = measure_transfer(Duration::from_millis(500), u64::MAX);
+        assert!(byte_count > 2_000_000, "{byte_count} bytes");
+        let (_, in_flight_bytes) = measure_transfer(Duration::from_millis(250), 4096);
+        assert!(in_flight_bytes <= 32 * 1024, "{in_flight_bytes} bytes");
+    }
 
     #[test]
     fn the_measured_delay_ignores_the_way_back_and_clock_drift() {

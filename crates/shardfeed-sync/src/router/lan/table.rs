@@ -75,6 +75,8 @@ struct Entry {
     waiters: Vec<Port>,
     /// The ports that become waiters once there is a holder.
     watchers: Vec<Port>,
+    /// The ports that have been sent the last reply. Their probes have crossed it.
+    served: Vec<Port>,
     /// Whether the present parent has got `Watch`.
     is_watched: bool,
     /// Whether a `Reply` is due from the holder's direction.
@@ -196,6 +198,7 @@ impl ClaimTable {
                 self.renew_entry(token, expiry).waiters.push(source);
                 self.forward_claim(token);
             }
+            (ClaimSignal::Probe(_), Some(_)) if self.entries[&token].served.contains(&source) => {}
             // The sender waits for a request that this phone has lost.
             (ClaimSignal::Probe(_), _) => {
                 self.handle_signal(source, token, ClaimSignal::Request, expiry)
@@ -407,6 +410,8 @@ impl ClaimTable {
             entry.holder = Some(Some(link));
             return self.request_reply(token);
         }
+        entry.served.retain(|port| !entry.waiters.contains(port));
+        entry.served.extend(&entry.waiters);
         let waiters = entry.waiters.drain(..);
         self.output
             .extend(waiters.map(|waiter| (waiter, token, ClaimSignal::Reply(sealed.clone()))));
@@ -419,6 +424,21 @@ impl ClaimTable {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_probe_that_crosses_the_reply_requests_no_second_one() {
+        let (mut table, token) = (ClaimTable::default(), Token::default());
+        let [holder, waiter] = [1, 2].map(|id| Some(LinkId(id)));
+        table.handle_signal(holder, token, ClaimSignal::Claim, Instant::ZERO);
+        table.handle_signal(waiter, token, ClaimSignal::Claim, Instant::ZERO);
+        let reply = ClaimSignal::Reply(Some(vec![7]));
+        table.handle_signal(holder, token, reply, Instant::ZERO);
+        table.output.clear();
+        table.handle_signal(waiter, token, ClaimSignal::Probe(1), Instant::ZERO);
+        assert_eq!(table.output, []);
+        table.handle_signal(waiter, token, ClaimSignal::Request, Instant::ZERO);
+        assert_eq!(table.output, [(holder, token, ClaimSignal::Request)]);
+    }
 
     #[test]
     fn a_request_follows_a_holder_that_has_moved_to_another_link() {
