@@ -24,7 +24,7 @@ impl Router {
     /// Asks which phone of the LAN fetches the file `tag`. Without a LAN, this phone does at once.
     pub fn claim_file(&mut self, now: Instant, tag: FileTag) {
         self.now = now;
-        self.lan.table.remove_expired(now);
+        self.lan.remove_expired(now);
         if !self.lan.tree.is_empty() && !self.is_file_claim_answered(tag) {
             (self.lan).handle_signal(now, None, compute_token(tag), ClaimSignal::Claim);
             self.flush_claims();

@@ -6,6 +6,7 @@
 //!
 //! Nothing here is trusted: a phone that has waited too long fetches for itself.
 
+mod clock;
 mod files;
 mod own;
 mod replies;
@@ -23,6 +24,7 @@ use rand::RngExt;
 use shardfeed_core::Instant;
 use shardfeed_core::codec::{decode_value, encode_value};
 
+use self::clock::ExpiryClock;
 use self::own::{BacklogOrder, ClaimState, OwnClaim, OwnClaims};
 use self::replies::ReplyProgress;
 pub(super) use self::table::{ClaimSignal, Token};
@@ -69,11 +71,15 @@ pub(super) struct LanSharing {
     table: ClaimTable,
     own: OwnClaims,
     replies: ReplyProgress,
+    /// The expiries of `table`, `rounds` and `generations` are in its time.
+    clock: ExpiryClock,
     /// In order of expiry.
     rounds: LinkedHashMap<Token, Round>,
     /// The first generation of each channel whose holder this phone has not heard from, and when that
-    /// returns to 0. `None` means that the next claim is granted at once.
-    generations: BTreeMap<ChannelId, (Option<u32>, Instant)>,
+    /// returns to 0.
+    generations: BTreeMap<ChannelId, (u32, Instant)>,
+    /// Until when the next claim of each channel is granted at once, because a deferred one has been.
+    pregrant_deadlines: BTreeMap<ChannelId, Instant>,
     /// Until when each channel's claims are granted at once. See [`Router::suspend_claims`].
     suspension_deadlines: BTreeMap<ChannelId, Instant>,
     /// The circuits that this phone opened to a holder.
@@ -97,8 +103,10 @@ impl LanSharing {
             table: ClaimTable::default(),
             own: OwnClaims::default(),
             replies: ReplyProgress::default(),
+            clock: ExpiryClock::default(),
             rounds: LinkedHashMap::new(),
             generations: BTreeMap::new(),
+            pregrant_deadlines: BTreeMap::new(),
             suspension_deadlines: BTreeMap::new(),
             circuits: BTreeMap::new(),
             rate_limits: BTreeMap::new(),
@@ -117,27 +125,32 @@ impl LanSharing {
             .min()
     }
 
-    fn get_generation(&self, now: Instant, channel: ChannelId) -> Option<u32> {
-        let current = self
-            .generations
-            .get(&channel)
-            .filter(|(_, expiry)| now < *expiry);
-        current.map_or(Some(0), |(generation, _)| *generation)
+    fn get_generation(&self, now: Instant, channel: ChannelId) -> u32 {
+        let current = (self.generations.get(&channel))
+            .filter(|(_, expiry)| self.clock.read_time(now) < *expiry);
+        current.map_or(0, |(generation, _)| *generation)
     }
 
-    /// A reply that arrives after its claim timed out must not make the next claim wait again.
+    fn is_pregranted(&self, now: Instant, channel: ChannelId) -> bool {
+        (self.pregrant_deadlines.get(&channel)).is_some_and(|deadline| now < *deadline)
+    }
+
+    fn compute_expiry(&self, now: Instant) -> Instant {
+        self.clock.read_time(now) + self.config.lifetime
+    }
+
     fn advance_generation(&mut self, now: Instant, channel: ChannelId, generation: u32) {
-        if let Some(current) = self.get_generation(now, channel) {
-            let expiry = now + self.config.lifetime;
-            self.generations
-                .insert(channel, (Some(current.max(generation)), expiry));
-        }
+        let generation = generation.max(self.get_generation(now, channel));
+        (self.generations).insert(channel, (generation, self.compute_expiry(now)));
+    }
+
+    fn remove_expired(&mut self, now: Instant) {
+        self.table.remove_expired(self.clock.read_time(now));
     }
 
     fn handle_signal(&mut self, now: Instant, source: Port, token: Token, signal: ClaimSignal) {
-        self.table.remove_expired(now);
-        self.table
-            .handle_signal(source, token, signal, now + self.config.lifetime);
+        self.remove_expired(now);
+        (self.table).handle_signal(source, token, signal, self.compute_expiry(now));
     }
 }
 
@@ -164,7 +177,7 @@ impl Router {
             // After a deferral, the circuit has been paid for.
             let needs_credit = self.is_metered()
                 && request.byte_count > self.lan.config.max_unpaced_bytes
-                && self.lan.get_generation(now, channel).is_some();
+                && !self.lan.is_pregranted(now, channel);
             claim.is_paced = !is_joining && (needs_credit || !claimant.is_circuit());
             self.lan.own.insert_claim(channel, claim);
         }
@@ -245,6 +258,7 @@ impl Router {
     /// Ends the claim of an unsubscribed `channel`, which would otherwise keep its part of the window.
     pub(super) fn cancel_claim(&mut self, channel: ChannelId) {
         self.lan.suspension_deadlines.remove(&channel);
+        self.lan.pregrant_deadlines.remove(&channel);
         self.end_claim(channel);
         self.flush_claims();
     }
@@ -260,9 +274,7 @@ impl Router {
         let held_generation = (self.lan.own.get_claim_mut(channel))
             .filter(|claim| claim.get_state() == ClaimState::Granted)
             .and_then(|claim| Some(self.lan.rounds.get(&claim.token)?.generation));
-        let generation = held_generation
-            .or(self.lan.get_generation(self.now, channel))
-            .unwrap_or(0);
+        let generation = held_generation.unwrap_or(self.lan.get_generation(self.now, channel));
         let key = self.channels.get_key(channel);
         let sealed = (key.zip(changes)).map(|(key, changes)| {
             key.seal_claim_reply(&token, &encode_value(&(generation, changes)))
@@ -453,7 +465,7 @@ impl Router {
             self.outbox.send_control(link, &Frame::LanRoute(route));
         }
         // Announcing an expired claim would renew it elsewhere, and those entries can form a cycle.
-        self.lan.table.remove_expired(self.now);
+        self.lan.remove_expired(self.now);
         if self.lan.table.set_parent(self.lan.tree.get_parent()) {
             self.lan.settled_at = Some(self.now + SETTLING_DURATION);
         }
@@ -473,6 +485,7 @@ impl Router {
     }
 
     fn send_claims(&mut self, forming_order: BacklogOrder) {
+        self.lan.clock.set_paused(self.now, self.is_metered());
         let order = match self.is_lan_forming() && !self.lan.tree.is_empty() {
             true => forming_order,
             false => BacklogOrder::Requested,
@@ -517,23 +530,37 @@ impl Router {
     }
 
     fn start_round(&mut self, channel: ChannelId) {
-        if self.send_own_signal(channel, ClaimSignal::Claim).is_some() {
+        // A phone that waits no more still claims, so that the others get what it fetches.
+        if self.send_own_signal(channel, ClaimSignal::Claim).is_some() && self.may_wait(channel) {
             self.begin_wait(channel, ClaimState::Sent);
         } else {
-            self.lan.generations.remove(&channel);
+            self.lan.pregrant_deadlines.remove(&channel);
             self.grant_claim(channel);
         }
     }
 
-    /// Sends `signal` for the current generation. Returns `None` if this phone waits for no holder.
+    /// Whether the claim has a round left. Holders have not delayed one that has had no credit for long.
+    fn may_wait(&mut self, channel: ChannelId) -> bool {
+        let config = self.lan.config;
+        self.lan.own.get_claim_mut(channel).is_some_and(|claim| {
+            if self.now >= claim.started_at + 2 * config.compute_longest_timeout() {
+                claim.remaining_round_count = config.max_round_count;
+            }
+            claim.remaining_round_count > 0
+        })
+    }
+
+    /// Sends `signal` for the current generation. Returns `None` if the claim bypasses the LAN.
     fn send_own_signal(&mut self, channel: ChannelId, signal: ClaimSignal) -> Option<()> {
         let (now, is_metered) = (self.now, self.is_metered());
         let lan = &mut self.lan;
         let is_suspended = !is_metered
             && (lan.suspension_deadlines.get(&channel)).is_some_and(|deadline| now < *deadline);
-        let generation = lan.get_generation(now, channel).filter(|_| !is_suspended)?;
-        let claim =
-            (lan.own.get_claim_mut(channel)).filter(|claim| claim.remaining_round_count > 0)?;
+        if is_suspended || lan.is_pregranted(now, channel) {
+            return None;
+        }
+        let (generation, expiry) = (lan.get_generation(now, channel), lan.compute_expiry(now));
+        let claim = lan.own.get_claim_mut(channel)?;
         let key = self.channels.get_key(channel)?;
         let token = key.compute_claim_token(&encode_value(&(generation, claim.scope)));
         claim.token = token;
@@ -541,13 +568,14 @@ impl Router {
             channel,
             position: claim.position,
             generation,
-            expiry: now + lan.config.lifetime,
+            expiry,
         };
         lan.rounds.insert(token, round);
+        let time = lan.clock.read_time(now);
         while lan
             .rounds
             .front()
-            .is_some_and(|(_, round)| round.expiry <= now || lan.rounds.len() > MAX_CLAIM_COUNT)
+            .is_some_and(|(_, round)| round.expiry <= time || lan.rounds.len() > MAX_CLAIM_COUNT)
         {
             lan.rounds.pop_front();
         }
@@ -599,9 +627,16 @@ impl Router {
             }
             if claim.token == token
                 && state == ClaimState::Queued
-                && (is_served || signal == ClaimSignal::Busy)
+                && matches!(signal, ClaimSignal::Reply(_) | ClaimSignal::Busy)
             {
-                self.begin_wait(channel, ClaimState::Waiting);
+                if signal != ClaimSignal::Reply(None) && self.may_wait(channel) {
+                    self.begin_wait(channel, ClaimState::Waiting);
+                } else if let ClaimSignal::Reply(sealed) = signal {
+                    // The claim stays in the queue for credit, so replies cannot delay it.
+                    self.lan.own.renew_watch(channel);
+                    self.deliver_reply(channel, token, sealed);
+                    return;
+                }
             }
         }
         let claim = (self.lan.own.get_claim_mut(channel)).filter(|claim| claim.token == token);
@@ -627,19 +662,26 @@ impl Router {
         let deadline = self.now + self.lan.config.timeout;
         (self.lan.own).set_state(channel, ClaimState::Waiting, Some(deadline));
         self.push_claim_event(channel, ClaimEvent::Awaited(false));
+        if !self.deliver_reply(channel, token, sealed) {
+            self.end_round(channel, false);
+        } else if let Some(claim) = self.lan.own.get_claim_mut(channel) {
+            let max_age = self.lan.config.compute_longest_timeout();
+            (self.lan.replies).record_reply(self.now, claim.started_at, max_age);
+        }
+    }
+
+    /// Passes the holder's changes to the router's owner. Returns whether `sealed` is valid.
+    fn deliver_reply(&mut self, channel: ChannelId, token: Token, sealed: Option<Vec<u8>>) -> bool {
         let key = self.channels.get_key(channel);
         let reply = key
             .zip(sealed)
             .and_then(|(key, sealed)| key.open_claim_reply(&token, &sealed));
         let Some((generation, changes)) = reply.and_then(|reply| decode_value(&reply).ok()) else {
-            return self.end_round(channel, false);
+            return false;
         };
         self.lan.advance_generation(self.now, channel, generation);
-        if let Some(claim) = self.lan.own.get_claim_mut(channel) {
-            let max_age = self.lan.config.compute_longest_timeout();
-            (self.lan.replies).record_reply(self.now, claim.started_at, max_age);
-        }
         self.push_claim_event(channel, ClaimEvent::Delivered(changes));
+        true
     }
 
     /// Continues or ends the wait for another holder.
@@ -708,9 +750,7 @@ impl Router {
         self.consume_claim_credit(byte_count);
         if claimants.is_empty() {
             // The circuit that follows the deferral must not wait again.
-            self.lan
-                .generations
-                .insert(channel, (None, now + lifetime / 6));
+            (self.lan.pregrant_deadlines).insert(channel, now + lifetime / 6);
             return self.end_claim(channel);
         }
         self.lan

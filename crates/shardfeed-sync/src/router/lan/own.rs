@@ -258,6 +258,11 @@ impl OwnClaims {
         })
     }
 
+    /// Makes the queued claim of `channel` watch the next generation.
+    pub(super) fn renew_watch(&mut self, channel: ChannelId) {
+        self.unwatched.insert(channel);
+    }
+
     pub(super) fn pop_unwatched(&mut self) -> Option<ChannelId> {
         self.unwatched.pop_first()
     }

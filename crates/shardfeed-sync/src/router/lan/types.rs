@@ -26,9 +26,9 @@ pub struct ClaimConfig {
     pub min_bytes_per_second: u64,
     /// A larger transfer gets no more time.
     pub max_timed_bytes: usize,
-    /// After this many holders, a phone that still lacks data fetches for itself.
+    /// After this many holders, a phone that still lacks data fetches as soon as it has credit.
     pub max_round_count: u8,
-    /// How long a holder can be found. A fetch may take half of it.
+    /// How long a holder can be found, apart from the time on credit. A fetch may take half of it.
     pub lifetime: Duration,
 }
 

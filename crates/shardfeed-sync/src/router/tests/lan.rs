@@ -313,6 +313,54 @@ fn a_phone_without_credit_gets_what_a_later_holder_fetches() {
 }
 
 #[test]
+fn a_phone_without_credit_is_served_after_many_lifetimes() {
+    let (mut network, phones) = create_relayed_chain(1);
+    let run_all_without_credit = |network: &mut Network, duration| {
+        for &phone in &phones {
+            set_pending_bytes(network, phone - 1, 1 << 20);
+        }
+        network.run_for(duration);
+    };
+    run_all_without_credit(&mut network, STEP);
+    request_claim(&mut network, phones[4], 0, Claimant::Offer);
+    run_all_without_credit(&mut network, ClaimConfig::default().lifetime * 3);
+    request_claim(&mut network, phones[0], 0, Claimant::Offer);
+    run_metered(&mut network, phones[0] - 1, seconds(4));
+    assert_eq!(list_answers(&network, phones[0]), [true]);
+    network.add_entries(phones[0], 0, &[1]);
+    network.run_for(STEP);
+    assert_eq!(network.count_entries(phones[4]), 1);
+
+    run_all_without_credit(&mut network, ClaimConfig::default().lifetime * 3);
+    request_claim(&mut network, phones[2], 0, Claimant::Offer);
+    network.run_for(STEP);
+    assert_eq!(network.count_entries(phones[2]), 1);
+}
+
+#[test]
+fn a_phone_without_rounds_still_gets_and_shares_parts() {
+    let (mut network, phones) = create_relayed_chain(1);
+    let relay_link = network.nodes[phones[4]].router.get_status().parent.unwrap();
+    run_without_credit(&mut network, phones[4], STEP);
+    request_claim(&mut network, phones[4], 0, Claimant::Link(relay_link));
+    for entry in 1..=8 {
+        request_claim(&mut network, phones[0], 0, Claimant::Offer);
+        run_without_credit(&mut network, phones[4], STEP);
+        network.add_entries(phones[0], 0, &[entry]);
+        run_without_credit(&mut network, phones[4], STEP);
+        assert_eq!(network.count_entries(phones[4]), entry as usize);
+    }
+    run_metered(&mut network, phones[4] - 1, seconds(3));
+    assert_eq!(list_answers(&network, phones[4]), [true]);
+    network.add_entries(phones[4], 0, &[9]);
+    let holder = &mut network.nodes[phones[4]];
+    (holder.router).release_claim(network.now, holder.channels[&0], Claimant::Link(relay_link));
+    request_claim(&mut network, phones[0], 0, Claimant::Offer);
+    network.run_for(STEP);
+    assert_eq!(network.count_entries(phones[0]), 9);
+}
+
+#[test]
 fn a_phone_without_credit_finds_the_holder_of_a_tree_that_joins_later() {
     for seed in 0..10 {
         let (mut network, phones) = create_relayed_chain(seed);
