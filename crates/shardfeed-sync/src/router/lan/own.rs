@@ -125,6 +125,8 @@ struct Totals {
     reserved_bytes: usize,
     /// The unanswered and granted claims in the window.
     open_bytes: usize,
+    /// Those of [`DemandClass::Urgent`].
+    open_urgent_bytes: usize,
 }
 
 impl Totals {
@@ -140,6 +142,17 @@ impl Totals {
         }
         if claim.is_paced && matches!(claim.state, ClaimState::Sent | ClaimState::Granted) {
             apply(&mut self.open_bytes, claim.byte_count);
+            if claim.class == DemandClass::Urgent {
+                apply(&mut self.open_urgent_bytes, claim.byte_count);
+            }
+        }
+    }
+
+    /// An urgent claim does not wait for the end of a backlog's part, which can take long on credit.
+    fn has_capacity(&self, class: DemandClass, window_bytes: usize) -> bool {
+        match class {
+            DemandClass::Urgent => self.open_urgent_bytes < window_bytes,
+            _ => self.open_bytes < window_bytes,
         }
     }
 }
@@ -225,12 +238,12 @@ impl OwnClaims {
         get_balance: impl Fn(DemandClass) -> usize,
     ) -> Option<ChannelId> {
         let ((admission, _), channel) = self.queue.first_key_value()?;
-        let has_capacity = self.totals.open_bytes < window_bytes;
+        let has_capacity = |class| self.totals.has_capacity(class, window_bytes);
         let is_admitted = match *admission {
             Admission::Immediate => true,
-            Admission::Window => has_capacity,
+            Admission::Window => has_capacity(DemandClass::Backlog),
             Admission::WindowAndCredit(class) => {
-                has_capacity && get_balance(class) > self.totals.reserved_bytes
+                has_capacity(class) && get_balance(class) > self.totals.reserved_bytes
             }
         };
         match order {
@@ -250,7 +263,7 @@ impl OwnClaims {
         else {
             return None;
         };
-        (self.totals.open_bytes < window_bytes).then(|| Demand {
+        (self.totals.has_capacity(class, window_bytes)).then(|| Demand {
             class,
             next_bytes: self.claims[channel].byte_count,
             class_bytes: self.totals.queued_bytes[class as usize],
