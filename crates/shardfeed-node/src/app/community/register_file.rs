@@ -37,8 +37,22 @@ const NUMBER_HEADERS: &[&str] = &[
     "membernumber",
     "memberid",
 ];
-/// A row that starts with one of these sums up the others.
-const TOTAL_LABELS: &[&str] = &["合计", "总计", "小计", "total"];
+/// A row whose first cell has one of these before a colon or its end sums up the others or signs the sheet.
+const FOOTER_LABELS: &[&str] = &[
+    "合计",
+    "总计",
+    "小计",
+    "total",
+    "制表",
+    "制表人",
+    "填表人",
+    "填报人",
+    "审核",
+    "审核人",
+    "负责人",
+    "注",
+    "备注",
+];
 /// The header may follow a title.
 const MAX_TITLE_ROWS: usize = 20;
 
@@ -58,6 +72,8 @@ struct Columns {
     name: usize,
     village: usize,
     member_number: Option<usize>,
+    /// Whether the header of the names occurs again, as in a sheet with two members in each row.
+    is_repeated: bool,
 }
 
 impl Columns {
@@ -66,11 +82,30 @@ impl Columns {
             let normalize = |cell| normalize_name(cell).replace(['_', '-', '\u{feff}'], "");
             (header.iter()).position(|cell| names.contains(&&*normalize(cell)))
         };
+        let name = find_column(NAME_HEADERS)?;
+        let mut later_cells = header.iter().skip(name + 1);
         Some(Self {
-            name: find_column(NAME_HEADERS)?,
+            name,
+            is_repeated: later_cells
+                .any(|cell| normalize_name(cell) == normalize_name(&header[name])),
             village: find_column(VILLAGE_HEADERS)?,
             member_number: find_column(NUMBER_HEADERS),
         })
+    }
+
+    /// Whether `record` has no member: it is a footer, a repeated header, or empty except for a row number.
+    fn is_skipped(&self, record: &csv::StringRecord) -> bool {
+        let mut cells = (record.iter().enumerate()).filter(|(_, cell)| !cell.is_empty());
+        let is_footer = cells.clone().next().is_some_and(|(_, cell)| {
+            FOOTER_LABELS.contains(&normalize_name(cell).split(':').next().unwrap_or_default())
+        });
+        let is_number = |(index, cell): (usize, &str)| {
+            Some(index) == self.member_number
+                || index == 0
+                    && ![self.name, self.village].contains(&0)
+                    && cell.parse::<u32>().is_ok()
+        };
+        is_footer || cells.all(is_number) || Self::find(record).is_some()
     }
 
     fn parse_row(&self, record: &csv::StringRecord) -> Result<RegisterRow> {
@@ -88,6 +123,18 @@ impl Columns {
         if let Some(text) = [&row.name, &row.village].into_iter().find(is_damaged) {
             return Err(Error::InvalidArgument(format!(
                 "{text:?} has lost a character; save the file as \"CSV UTF-8\""
+            )));
+        }
+        let is_no_name = |text: &&String| text.starts_with('#') || text.contains([':', '：']);
+        if let Some(text) = [&row.name, &row.village].into_iter().find(is_no_name) {
+            return Err(Error::InvalidArgument(format!(
+                "{text:?} is a formula's error or a label, not a name"
+            )));
+        }
+        let is_rounded = |text: &&String| text.contains("E+") && text.parse::<f64>().is_ok();
+        if let Some(text) = row.member_number.as_ref().filter(is_rounded) {
+            return Err(Error::InvalidArgument(format!(
+                "the member number {text:?} was rounded; format its column as text"
             )));
         }
         Ok(row)
@@ -124,18 +171,27 @@ pub fn parse_register(bytes: &[u8]) -> Result<Vec<RegisterRow>> {
         let Some(columns) = first_records.find_map(|record| Columns::find(&record.ok()?)) else {
             continue;
         };
+        if columns.is_repeated {
+            return Err(refuse(
+                "the header has two columns of names; give each member a row".into(),
+            ));
+        }
         let mut rows = Vec::new();
-        for record in records {
+        while let Some(record) = records.next() {
             let record = record.map_err(|error| refuse(error.to_string()))?;
-            let first_cell = record.iter().find(|cell| !cell.is_empty());
-            let is_total =
-                |cell| TOTAL_LABELS.contains(&normalize_name(cell).trim_end_matches(':'));
-            if first_cell.is_none_or(is_total) || Columns::find(&record).is_some() {
+            // The reader's position precedes the line break that ends the previous record.
+            let offset = record.position().map_or(0, |start| start.byte() as usize);
+            let source = text[offset..records.reader().position().byte() as usize].trim();
+            let row = if source.contains(['\r', '\n']) && source.matches('"').count() % 2 == 1 {
+                Err(Error::InvalidArgument(
+                    "a quotation mark is not closed".into(),
+                ))
+            } else if columns.is_skipped(&record) {
                 continue;
-            }
-            rows.push(columns.parse_row(&record).map_err(|error| {
-                // The reader's position precedes the line break that ends the previous record.
-                let offset = record.position().map_or(0, |start| start.byte() as usize);
+            } else {
+                columns.parse_row(&record)
+            };
+            rows.push(row.map_err(|error| {
                 let start = text.len() - text[offset..].trim_start_matches(['\r', '\n']).len();
                 let line_number = text[..start]
                     .replace("\r\n", "\n")
@@ -183,11 +239,31 @@ mod tests {
     }
 
     #[test]
+    fn padding_numbered_empty_rows_and_signatures_are_omitted() {
+        let text =
+            "序号,姓名,村,注\n1,张\u{3000}三,乙  村,\"两\n行\"\n2,,,\n制表人：王五,,日期：1月1日\n";
+        let rows = parse_register(text.as_bytes()).unwrap();
+        let names = rows.iter().map(|row| (&*row.name, &*row.village));
+        assert_eq!(Vec::from_iter(names), [("张三", "乙村")]);
+    }
+
+    #[test]
     fn refusal_names_the_line_and_the_cause() {
         for (text, expected) in [
             ("姓名,村\r\n甲,东村\r\n\r\n乙,\r\n", "line 4: the village"),
             ("姓名,村\n王?,东村\n", "line 2: \"王?\" has lost"),
             ("甲,东村\n", "no header row"),
+            ("姓名,村,姓名,村\n甲,东村,乙,东村\n", "two columns of names"),
+            (
+                "姓名,村,注\n甲,东村,\"老户\n乙,东村,\n",
+                "line 2: a quotation mark",
+            ),
+            (
+                "姓名,村\n#N/A,东村\n",
+                "line 2: \"#N/A\" is a formula's error",
+            ),
+            ("姓名,村\n经办：王五,日期\n", "line 2: \"经办"),
+            ("姓名,村,编号\n甲,东村,4.20101E+17\n", "was rounded"),
         ] {
             let message = parse_register(text.as_bytes()).unwrap_err().to_string();
             assert!(message.contains(expected), "{message}");
