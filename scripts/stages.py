@@ -104,6 +104,11 @@ STAGES = {
     "binding-tests": Stage("scripts/test-bindings", ("bindings", "test-tools")),
     "android-tests": Stage("android/test-java", ("binaries", "system-tools", "test-tools")),
     "full-disk-tests": Stage("scripts/test-full-disk", ("binaries",)),
+    "mass-enrolment": Stage(
+        "nice cargo test --workspace --locked --test node five_hundred_members_who_scan"
+        " -- --ignored",
+        ("binaries",),
+    ),
     "50-seeds": Stage(f"nice {LAB} simulate --count 50", ("binaries",)),
     "500-seeds": Stage(f"nice {LAB} simulate --count 500", ("binaries",)),
 }
@@ -113,7 +118,7 @@ SUITES = {
     "lint": (*QUICK_LINTS, "rustdoc", "lint-packages", "mypy"),
     "test": (
         *("rust-tests", "full-disk-tests", "binding-tests", "web-tests", "lan-tests", "500-seeds"),
-        "android-tests",
+        *("android-tests", "mass-enrolment"),
         *("reproductions", "slow-backup", "slow-upgrade", "village-faults", "village-rejoin"),
     ),
 }

@@ -13,10 +13,11 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use futures_util::StreamExt;
+use shardfeed_node::{Node, app::api_tokens::LIMITED_TOKEN_PREFIX};
 use subtle::ConstantTimeEq;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use super::{ApiError, MAX_JSON_BODY_BYTES};
+use super::{ApiError, MAX_JSON_BODY_BYTES, tokens::LimitedAccess};
 
 /// The number of requests that may be in progress. Further ones get status 429.
 const MAX_CONCURRENT_REQUESTS: usize = 512;
@@ -39,26 +40,57 @@ const SECURITY_HEADERS: [(&str, &str); 5] = [
 
 pub(super) struct AccessControl {
     token: String,
+    node: Node,
     request_permits: Arc<Semaphore>,
 }
 
 impl AccessControl {
-    pub(super) fn new(token: &str) -> Self {
+    pub(super) fn new(token: &str, node: Node) -> Self {
         Self {
             token: token.to_owned(),
+            node,
             request_permits: Semaphore::new(MAX_CONCURRENT_REQUESTS).into(),
         }
     }
 
-    fn is_authorized(&self, headers: &HeaderMap) -> bool {
-        let credentials = headers
-            .get(header::AUTHORIZATION)
-            .and_then(|value| value.to_str().ok()?.split_once(' '));
-        credentials.is_some_and(|(scheme, token)| {
-            scheme.eq_ignore_ascii_case("bearer")
-                && bool::from(token.trim().as_bytes().ct_eq(self.token.as_bytes()))
-        })
+    /// Runs `request` if its token is the master token, or a limited one that opens it.
+    async fn run_request(
+        &self,
+        limited_secret: Option<String>,
+        request: Request,
+        next: Next,
+    ) -> Response {
+        let Some(secret) = limited_secret else {
+            return next.run(request).await;
+        };
+        match self.node.find_api_token(secret.clone()).await {
+            Ok(Some(token)) => match (LimitedAccess { token, secret })
+                .check_request(request)
+                .await
+            {
+                Ok(request) => next.run(request).await,
+                Err(error) => error.into_response(),
+            },
+            Ok(None) => refuse_token(),
+            Err(error) => ApiError::from(error).into_response(),
+        }
     }
+}
+
+fn parse_bearer_token(headers: &HeaderMap) -> Option<&str> {
+    let (scheme, token) = (headers.get(header::AUTHORIZATION)?.to_str().ok()?).split_once(' ')?;
+    scheme
+        .eq_ignore_ascii_case("bearer")
+        .then_some(token.trim())
+}
+
+fn refuse_token() -> Response {
+    let message = "expected the header `Authorization: Bearer TOKEN` with the token from api.json";
+    (
+        [(header::WWW_AUTHENTICATE, "Bearer")],
+        ApiError::new(StatusCode::UNAUTHORIZED, message),
+    )
+        .into_response()
 }
 
 /// The share of one request in [`MAX_CONCURRENT_REQUESTS`].
@@ -104,15 +136,11 @@ pub(super) async fn admit_request(
     request: Request,
     next: Next,
 ) -> Response {
-    if !access.is_authorized(request.headers()) {
-        let message =
-            "expected the header `Authorization: Bearer TOKEN` with the token from api.json";
-        return (
-            [(header::WWW_AUTHENTICATE, "Bearer")],
-            ApiError::new(StatusCode::UNAUTHORIZED, message),
-        )
-            .into_response();
-    }
+    let limited_secret = match parse_bearer_token(request.headers()) {
+        Some(token) if token.as_bytes().ct_eq(access.token.as_bytes()).into() => None,
+        Some(token) if token.starts_with(LIMITED_TOKEN_PREFIX) => Some(token.to_owned()),
+        _ => return refuse_token(),
+    };
     let (mut permits, body_bytes) = (
         RequestPermits::default(),
         request.body().size_hint().upper(),
@@ -121,23 +149,24 @@ pub(super) async fn admit_request(
         return permits.create_refusal();
     }
     if body_bytes.is_some() {
-        return next.run(request).await;
+        return access.run_request(limited_secret, request, next).await;
     }
     // A body of unknown length acquires its permits as it arrives.
     let permits = Arc::new(Mutex::new(permits));
     let (body_permits, mut body_bytes) = (permits.clone(), 0);
+    let body_access = access.clone();
     let request = request.map(|body| {
         Body::from_stream(body.into_data_stream().map(move |chunk| {
             let chunk = chunk?;
             body_bytes += chunk.len() as u64;
             let mut permits = body_permits.lock().expect("no holder panics");
-            match permits.acquire_permits(&access, body_bytes) {
+            match permits.acquire_permits(&body_access, body_bytes) {
                 true => Ok(chunk),
                 false => Err(axum::Error::new("too many concurrent requests")),
             }
         }))
     });
-    let response = next.run(request).await;
+    let response = access.run_request(limited_secret, request, next).await;
     let permits = permits.lock().expect("no holder panics");
     match permits.count_missing() {
         0 => response,

@@ -17,7 +17,6 @@ pub(super) fn create_router() -> ApiRouter {
         .routes(routes!(get_community, create_community))
         .routes(routes!(set_officer, remove_officer))
         .routes(routes!(set_community_relay, remove_community_relay))
-        .routes(routes!(join_community))
         .routes(routes!(add_village))
         .routes(routes!(update_village))
         .routes(routes!(open_group_to_cards))
@@ -70,13 +69,6 @@ struct VillageGroupList {
 #[serde(deny_unknown_fields)]
 struct CardCode {
     /// The text of the QR code on a card or poster.
-    code: String,
-}
-
-#[derive(Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-struct RelayCode {
-    /// The community's user id.
     code: String,
 }
 
@@ -157,17 +149,6 @@ async fn remove_community_relay(
     Path(user_id): Path<UserId>,
 ) -> ApiResult<Empty> {
     node.set_community_relay(user_id, None).await?;
-    Ok(Json(Empty {}))
-}
-
-/// Make this relay serve a community.
-#[utoipa::path(put, path = "/v1/relay/community", tag = "community", request_body = RelayCode,
-    responses((status = OK, body = Empty)))]
-async fn join_community(
-    State(node): State<Node>,
-    Json(request): Json<RelayCode>,
-) -> ApiResult<Empty> {
-    node.join_community(request.code).await?;
     Ok(Json(Empty {}))
 }
 

@@ -4,6 +4,7 @@ use std::convert::Infallible;
 
 use crate::routing::routes;
 use axum::{
+    Extension,
     extract::State,
     response::sse::{self, Sse},
 };
@@ -12,7 +13,7 @@ use serde_json::json;
 use shardfeed_node::Event;
 use tokio::sync::broadcast::error::RecvError;
 
-use super::{ApiRouter, ApiState};
+use super::{ApiRouter, ApiState, tokens::LimitedAccess};
 
 pub(super) fn create_router() -> ApiRouter {
     ApiRouter::new().routes(routes!(stream_events))
@@ -26,16 +27,31 @@ pub(super) fn create_router() -> ApiRouter {
     responses((status = OK, content_type = "text/event-stream", body = Event)))]
 async fn stream_events(
     State(state): State<ApiState>,
+    access: Option<Extension<LimitedAccess>>,
 ) -> Sse<impl Stream<Item = Result<sse::Event, Infallible>>> {
     let ApiState {
         node, mut shutdown, ..
     } = state;
     let create_reset = || json!({"type": "reset"});
-    let changes = stream::unfold(node.subscribe_events(), move |mut receiver| async move {
-        match receiver.recv().await {
-            Ok(event) => Some((json!(event), receiver)),
-            Err(RecvError::Lagged(_)) => Some((create_reset(), receiver)),
-            Err(RecvError::Closed) => None,
+    let changes = stream::unfold(node.subscribe_events(), move |mut receiver| {
+        let (node, access) = (node.clone(), access.clone());
+        async move {
+            let event = loop {
+                match receiver.recv().await {
+                    Ok(event)
+                        if access
+                            .as_ref()
+                            .is_some_and(|access| !access.covers_event(&event)) => {}
+                    Ok(event) => break json!(event),
+                    Err(RecvError::Lagged(_)) => break create_reset(),
+                    Err(RecvError::Closed) => return None,
+                }
+            };
+            // The stream of a deleted token ends.
+            if let Some(Extension(access)) = access {
+                node.find_api_token(access.secret).await.ok()??;
+            }
+            Some((event, receiver))
         }
     });
     let events = stream::iter([create_reset()])

@@ -27,11 +27,13 @@ mod moderation;
 mod network;
 mod peers;
 mod qr_codes;
+mod relays;
 mod routing;
 mod social;
 mod status;
 mod storage;
 mod timeline;
+mod tokens;
 
 use std::sync::Arc;
 
@@ -117,6 +119,8 @@ fn create_api() -> ApiRouter {
         .merge(mirrors::create_router())
         .merge(network::create_router())
         .merge(peers::create_router())
+        .merge(relays::create_router())
+        .merge(tokens::create_router())
         .merge(social::create_router())
         .merge(status::create_router())
         .merge(storage::create_router())
@@ -135,7 +139,7 @@ pub fn create_router(state: ApiState, token: &str, web_app: Router<ApiState>) ->
             axum::routing::get(async move || Json(document)),
         )
     };
-    let access = Arc::new(access::AccessControl::new(token));
+    let access = Arc::new(access::AccessControl::new(token, state.node.clone()));
     api.merge(qr_codes::create_router())
         .fallback(reject_path)
         .method_not_allowed_fallback(reject_method)

@@ -85,10 +85,7 @@ fn register_gauges(registry: &mut Registry, status: &Status, file_cache_bytes: u
     add_gauge(
         "peers_refused_for_space",
         "Connected peers with data that this node refuses because of its size limit or a quota",
-        count_peers(|peer| {
-            let refused = &peer.refused_from_peer;
-            refused.store_full + refused.author_quota + refused.mirror_full > 0
-        }),
+        count_peers(|peer| peer.refused_from_peer.lacks_space()),
     );
     add_gauge(
         "peers_refused_by_policy",

@@ -21,6 +21,7 @@ use crate::{Client, LinkState, NodeProcess, Proxy, daemon::listen_for_terminatio
 const STEP_TIMEOUT: Duration = Duration::from_secs(120);
 const POST_TEXT: &str = "The bridge is open again. 桥通了！";
 const MESSAGE_TEXT: &str = "Picking starts at six tomorrow. 明早六点采茶。";
+const WARNING_TEXT: &str = "The river is rising; go to the school. 河水上涨，请到学校。";
 
 #[derive(Args)]
 pub(crate) struct DemoArguments {
@@ -71,6 +72,7 @@ pub(crate) fn run_demo(arguments: &DemoArguments) -> Result<()> {
     let group_id = cluster.demonstrate_join()?;
     cluster.demonstrate_partition(&group_id)?;
     cluster.demonstrate_privacy()?;
+    cluster.demonstrate_community()?;
     if !arguments.exit {
         cluster.print_instructions()?;
         runtime.block_on(termination)?;
@@ -243,6 +245,41 @@ impl Cluster {
             );
         }
         Ok(())
+    }
+
+    fn demonstrate_community(&self) -> Result<()> {
+        println!("5. Mei opens a cooperative's office and issues a card. Lan scans it.");
+        let (office, lan) = (self.mei.client(), self.lan.client());
+        office.put(
+            "/v1/community",
+            &json!({"name": "Wuyang Commons 五羊合作社"}),
+        )?;
+        for relay in &self.relays {
+            (relay.client()).put("/v1/relay/community", &json!({"code": self.mei.user_id}))?;
+        }
+        let village = office.post("/v1/community/villages", &json!({"name": "Hekou 河口村"}))?;
+        let group = office.post("/v1/groups", &json!({"name": "Hekou 河口村"}))?;
+        let group_id = get_string(&group, "group_id")?;
+        office.post(&format!("/v1/groups/{group_id}/cards"), &village)?;
+        let poster = json!({"village_id": village["village_id"], "use_limit": 1});
+        let card = office.post("/v1/community/posters", &poster)?;
+        lan.put("/v1/enrolment", &json!({"code": card["code"]}))?;
+        self.wait_until(
+            "Lan is in the village's group, and nobody approved it by hand",
+            || {
+                let community = lan.get("/v1/community")?;
+                Ok(community["community"]["enrolment"]["groups"][0]["state"] == "member")
+            },
+        )?;
+
+        println!("6. The office warns the village.");
+        let warning =
+            json!({"text": WARNING_TEXT, "village_id": village["village_id"], "is_urgent": true});
+        office.post("/v1/community/posts", &warning)?;
+        self.wait_until(&format!("Lan's screen shows {WARNING_TEXT:?}"), || {
+            let list = lan.get("/v1/community/posts?is_urgent=true&is_unread=true")?;
+            Ok(list["posts"][0]["text"] == WARNING_TEXT)
+        })
     }
 
     fn print_instructions(&self) -> Result<()> {

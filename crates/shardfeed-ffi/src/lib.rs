@@ -15,6 +15,7 @@ mod messages;
 mod mirrors;
 mod node;
 mod output_file;
+mod relays;
 mod scalars;
 mod social;
 mod storage;

@@ -6,8 +6,8 @@ use shardfeed_node::{
     api::Status,
     app::identity::{IdentitySource, LinkCode},
     engine::{
-        CatchUp, IncompatibleHosts, NetworkMode, PeerAddress, PeerErrorCode, PeerSource,
-        PeerStatus, RefusedTopics, UpgradeSide,
+        AdmissionRefusal, CatchUp, IncompatibleHosts, NetworkMode, PeerAddress, PeerErrorCode,
+        PeerSource, PeerStatus, RefusedTopics, UpgradeSide,
     },
 };
 
@@ -108,6 +108,16 @@ struct PeerStatus {
     must_upgrade: Option<UpgradeSide>,
     refused_by_peer: RefusedTopics,
     refused_from_peer: RefusedTopics,
+    admission_refusal: Option<AdmissionRefusal>,
+}
+
+#[uniffi::remote(Enum)]
+enum AdmissionRefusal {
+    NotMember,
+    WaitingForCommunity,
+    WaitingForApproval,
+    Withdrawn,
+    DeviceRemoved,
 }
 
 #[uniffi::remote(Record)]

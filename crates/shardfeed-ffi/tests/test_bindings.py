@@ -17,8 +17,11 @@ from shardfeed import (
     NetworkMode,
     NewEntry,
     NewGroup,
+    NewOfficialPost,
     Node,
     NodeOptions,
+    OfficialPostKind,
+    OfficialPostQuery,
     PageRequest,
     ShardfeedError,
     StorageLimits,
@@ -225,6 +228,7 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
         [card] = (await office.list_cards(CardQuery(), PageRequest())).cards
         assert card.code is not None
         await member.enrol(card.code)
+        warning = await office.publish_official_post(NewOfficialPost(text="撤离", is_urgent=True))
         await office.export_bundle(BundleOptions(), f"{directory}/records.bundle")
         await member.import_bundle(f"{directory}/records.bundle")
 
@@ -232,6 +236,8 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
         assert community is not None and community.enrolment is not None
         self.assertEqual(community.enrolment.name, "李小梅")
         self.assertEqual(community.enrolment.state, EnrolmentState.ENROLLED)
+        [post] = (await member.list_official_posts(OfficialPostQuery(), PageRequest())).posts
+        self.assertEqual((post.entry_id, post.kind), (warning.entry_id, OfficialPostKind.WARNING))
 
     async def test_errors_are_typed(self) -> None:
         # The generated module attaches the variants at run time, where mypy cannot see them.

@@ -1,8 +1,9 @@
 //! Which data from peers is stored: the block list, the admission list, quotas and the disk cap.
 
 use std::cell::Cell;
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
+use shardfeed_core::replica::Origin;
 use shardfeed_core::{DeviceId, Topic, UserId};
 
 use crate::authors::AuthorRow;
@@ -107,6 +108,8 @@ pub(crate) struct BudgetState {
     refusal: Option<Refusal>,
     /// Never iterated, so its order cannot reach behaviour.
     followed_users: HashSet<UserId>,
+    /// The links and circuits whose envelopes a closed relay stores.
+    envelope_sources: BTreeSet<Origin>,
     /// Whether the admission list has any user, once that was read.
     pub(crate) has_admissions: Cell<Option<bool>>,
 }
@@ -144,6 +147,22 @@ impl Store {
     pub fn set_policy(&mut self, policy: StoragePolicy, owner: Option<UserId>) {
         self.policy = policy;
         self.owner = owner;
+    }
+
+    /// Sets, until the store is reopened, whether a relay with `admitted_only` stores envelopes from `origin`.
+    pub fn set_envelope_source(&mut self, origin: Origin, is_admitted: bool) {
+        match is_admitted {
+            true => self.budget.envelope_sources.insert(origin),
+            false => self.budget.envelope_sources.remove(&origin),
+        };
+    }
+
+    /// An envelope does not name its sender, so a closed relay goes by who delivers it.
+    pub(crate) fn is_envelope_source(&self, origin: Origin) -> bool {
+        let is_closed_relay = self.policy.admitted_only && self.link_id_salt.is_some();
+        !is_closed_relay
+            || origin == Origin::Bundle
+            || self.budget.envelope_sources.contains(&origin)
     }
 
     /// Returns the current policy.

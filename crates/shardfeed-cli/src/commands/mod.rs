@@ -22,6 +22,7 @@ mod relay;
 mod social;
 mod storage;
 mod timeline;
+mod tokens;
 
 use std::{io, path::PathBuf, process::ExitCode};
 
@@ -107,6 +108,9 @@ enum Command {
     /// Set up and operate a relay
     #[command(subcommand)]
     Relay(relay::Command),
+    /// Create tokens that open only a part of the HTTP API
+    #[command(subcommand)]
+    Token(tokens::Command),
     /// Check the node and explain why a peer is not syncing
     Doctor,
     /// Print the OpenAPI document
@@ -169,6 +173,7 @@ fn run_command(arguments: Arguments) -> Result<()> {
         Command::Bundle(command) => bundles::run_command(&context, command),
         Command::Export { output_file } => export::export_archive(&context, &output_file),
         Command::Relay(command) => relay::run_command(&context, command),
+        Command::Token(command) => tokens::run_command(&context, command),
         Command::Openapi => output::print_line(shardfeed_api::create_document().to_pretty_json()?),
         Command::Doctor => doctor::run_command(&context),
     }

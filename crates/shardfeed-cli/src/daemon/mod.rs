@@ -132,6 +132,22 @@ pub(crate) async fn run_node(data_directory: &Path, arguments: RunArguments) -> 
     result
 }
 
+/// Keeps the relay's `address`, and the expiry of a certificate that may be renewed, in its reports.
+async fn report_host_info(node: Node, address: Option<String>, certificate_path: Option<PathBuf>) {
+    let read_info = || shardfeed_node::engine::RelayHostInfo {
+        address: address.clone(),
+        certificate_expires_at: certificate_path
+            .as_deref()
+            .and_then(PublicPort::read_certificate_expiry),
+    };
+    while !matches!(
+        node.set_relay_host_info(read_info()).await,
+        Err(shardfeed_node::Error::Stopped)
+    ) {
+        tokio::time::sleep(Duration::from_secs(600)).await;
+    }
+}
+
 async fn serve_api(
     node: &Node,
     data_directory: &Path,
@@ -182,6 +198,21 @@ async fn serve_api(
         tokio::spawn(port.serve_connections((!config.relay).then(|| node.clone())));
     }
     let peer_address = (state.peer_address_source)();
+    if config.relay {
+        // Without either setting the address is that of the relay's own network, which may be behind NAT.
+        let address = (state
+            .browser_app_url
+            .clone()
+            .filter(|_| config.web_url.is_some()))
+        .or(peer_address
+            .clone()
+            .filter(|_| config.public_address.is_some()));
+        tokio::spawn(report_host_info(
+            node.clone(),
+            address,
+            config.tls_certificate.clone(),
+        ));
+    }
     let router = shardfeed_api::create_router(state, &endpoint.token, web_app::create_router());
     let server = tokio::spawn(server::serve_connections(listener, router, shutdown));
 

@@ -92,6 +92,12 @@ impl PublicPort {
         tls::list_certificate_problems(path, host, jiff::Timestamp::now())
     }
 
+    /// Returns when the certificate in `path` expires, in milliseconds since the Unix epoch.
+    pub(crate) fn read_certificate_expiry(path: &std::path::Path) -> Option<u64> {
+        let (_, _, end) = tls::read_certificate(path).ok()?;
+        end.as_millisecond().try_into().ok()
+    }
+
     fn load_certificates(config: &Config) -> Result<Option<Certificates>> {
         let paths = config.tls_certificate.clone().zip(config.tls_key.clone());
         paths.map(Certificates::load).transpose()

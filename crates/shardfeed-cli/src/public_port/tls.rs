@@ -60,6 +60,20 @@ impl Certificates {
     }
 }
 
+/// Returns the first certificate in `chain_path`, and the start and the end of its validity.
+pub(super) fn read_certificate(
+    chain_path: &Path,
+) -> Result<(CertificateDer<'static>, Timestamp, Timestamp)> {
+    let certificate =
+        read_pem_items::<CertificateDer<'_>>("tls_certificate", chain_path)?.remove(0);
+    let fields = x509_cert::Certificate::from_der(&certificate)
+        .with_context(|| format!("tls_certificate {chain_path:?} is not an X.509 certificate"))?;
+    let validity = fields.tbs_certificate().validity();
+    let start = Timestamp::try_from(validity.not_before.to_system_time())?;
+    let end = Timestamp::try_from(validity.not_after.to_system_time()).unwrap_or(Timestamp::MAX);
+    Ok((certificate, start, end))
+}
+
 /// Returns why a browser would refuse the certificate in `chain_path` for `host` at `now`. It does
 /// not check the issuer, which the members' devices may trust although this machine does not.
 pub(super) fn list_certificate_problems(
@@ -67,14 +81,8 @@ pub(super) fn list_certificate_problems(
     host: Option<&str>,
     now: Timestamp,
 ) -> Result<Vec<String>> {
-    let certificate =
-        read_pem_items::<CertificateDer<'_>>("tls_certificate", chain_path)?.remove(0);
+    let (certificate, start, end) = read_certificate(chain_path)?;
     let describe = |problem| format!("tls_certificate {chain_path:?} {problem}");
-    let fields = x509_cert::Certificate::from_der(&certificate)
-        .with_context(|| describe("is not an X.509 certificate".into()))?;
-    let validity = fields.tbs_certificate().validity();
-    let start = Timestamp::try_from(validity.not_before.to_system_time())?;
-    let end = Timestamp::try_from(validity.not_after.to_system_time()).unwrap_or(Timestamp::MAX);
     let mut problems = Vec::new();
     if !(start..=end).contains(&now) {
         problems.push(describe(format!("is valid only from {start} to {end}")));

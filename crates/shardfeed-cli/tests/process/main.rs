@@ -29,4 +29,5 @@ mod search;
 mod social;
 mod storage;
 mod timeline;
+mod tokens;
 mod upgrades;

@@ -6,6 +6,7 @@ mod channel;
 mod credential;
 mod group_offer;
 mod record;
+mod relay_code;
 #[cfg(test)]
 mod tests;
 
@@ -14,12 +15,17 @@ pub use channel::{CHANNEL_PURPOSE, ChannelContent, MAX_NOTICE_CHARACTERS, URGENT
 pub use credential::{Credential, HolderTag, MemberAttestation};
 pub use group_offer::{GroupOffer, GroupOptIn};
 pub use record::{
-    Batch, CommunityState, CredentialStatus, Officer, Record, Relay, TermHead, VersionedRecord,
-    Village,
+    Batch, CommunityState, CredentialStatus, Officer, Record, Relay, Retirement, TermHead,
+    VersionedRecord, Village,
 };
+
+pub use relay_code::{RelayCode, RelayCodeUse};
 
 /// The purpose of the logs that hold a community's [`Record`]s.
 pub const COMMUNITY_PURPOSE: &str = "community.records";
+
+/// The purpose of the empty entries with which an admin asks card holders to repeat their requests.
+pub const REQUESTS_PURPOSE: &str = "community.requests";
 
 /// Returns the purpose of the logs that hold the sealed [`GroupOffer`]s of one village.
 pub fn format_village_purpose(village_id: u32) -> String {

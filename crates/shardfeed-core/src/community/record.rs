@@ -41,8 +41,17 @@ pub struct TermHead {
 /// A relay of the community.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Relay {
-    /// What a user would enter to add it as a peer.
+    /// What a user would enter to add it as a peer. It is empty if nobody can dial the relay.
     pub address: String,
+}
+
+/// The replacement of a relay. It outlasts the relay's listing, for the devices that were offline.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Retirement {
+    /// The address that the retiring relay was listed with.
+    pub address: String,
+    /// The relay that takes over.
+    pub successor_id: UserId,
 }
 
 /// A village and what its cards configure.
@@ -85,6 +94,13 @@ pub enum Record {
         user_id: UserId,
         relay: Option<Relay>,
     },
+    /// Replaces the relay `user_id`, or cancels that.
+    Retirement {
+        user_id: UserId,
+        retirement: Option<Retirement>,
+    },
+    /// Opens or closes the [`RelayCode`](super::RelayCode) with this public key.
+    RelayCode { key: Hash, is_open: bool },
     /// Adds or changes a village.
     Village { village_id: u32, village: Village },
     /// Makes the cards of a batch valid.
@@ -115,6 +131,7 @@ impl Record {
             Self::Withdrawal { .. }
                 | Self::Officer { officer: None, .. }
                 | Self::Relay { relay: None, .. }
+                | Self::RelayCode { is_open: false, .. }
         )
     }
 }
@@ -166,6 +183,10 @@ pub struct CommunityState {
     pub ended_terms: BTreeMap<(UserId, u64), (Officer, BTreeSet<TermHead>)>,
     /// The present relays.
     pub relays: BTreeMap<UserId, Relay>,
+    /// The relays that are being replaced, or have been.
+    pub retirements: BTreeMap<UserId, Retirement>,
+    /// The public keys of the relay codes that have not been used.
+    pub relay_code_keys: BTreeSet<Hash>,
     /// The villages.
     pub villages: BTreeMap<u32, Village>,
     /// The batches.
@@ -207,6 +228,12 @@ impl CommunityState {
                 Record::Relay { user_id, relay } => {
                     set_or_remove(&mut state.relays, user_id, relay)
                 }
+                Record::Retirement {
+                    user_id,
+                    retirement,
+                } => set_or_remove(&mut state.retirements, user_id, retirement),
+                Record::RelayCode { key, is_open: true } => _ = state.relay_code_keys.insert(key),
+                Record::RelayCode { key, .. } => _ = state.relay_code_keys.remove(&key),
                 Record::Village {
                     village_id,
                     village,
@@ -229,17 +256,38 @@ impl CommunityState {
         state
     }
 
-    /// Lists the relays of the members of `village_id`.
+    /// Returns the listed relay that has replaced `user_id`, after any further retirements.
+    pub fn find_successor(&self, user_id: &UserId) -> Option<UserId> {
+        let get_next = |user_id: &UserId| Some(self.retirements.get(user_id)?.successor_id);
+        // Two office devices can retire two relays into each other.
+        let mut chain =
+            std::iter::successors(get_next(user_id), get_next).take(self.retirements.len());
+        chain.find(|id| !self.retirements.contains_key(id) && self.relays.contains_key(id))
+    }
+
+    /// Lists the relays that have an address and do not retire.
+    pub fn list_dialable_relays(&self) -> Vec<(UserId, &Relay)> {
+        let relays = self.relays.iter().map(|(user_id, relay)| (*user_id, relay));
+        (relays
+            .filter(|(id, relay)| !relay.address.is_empty() && self.find_successor(id).is_none()))
+        .collect()
+    }
+
+    /// Lists the relays of the members of `village_id`, with a successor in place of each retiring one.
     pub fn list_village_relays(&self, village_id: u32) -> Vec<(UserId, &Relay)> {
         let listed_ids = self.villages.get(&village_id).into_iter();
         let listed_ids = listed_ids.flat_map(|village| &village.relay_ids);
-        let mut relays = Vec::from_iter(listed_ids.filter_map(|id| self.relays.get_key_value(id)));
-        if relays.is_empty() && !self.relays.is_empty() {
-            relays.extend(&self.relays);
-            relays.rotate_left(village_id as usize % self.relays.len());
+        let listed_ids = listed_ids.map(|id| self.find_successor(id).unwrap_or(*id));
+        let mut relays =
+            Vec::from_iter(listed_ids.filter_map(|id| Some((id, self.relays.get(&id)?))));
+        relays.dedup();
+        if relays.is_empty() {
+            relays = self.list_dialable_relays();
+            let first_index = village_id as usize % relays.len().max(1);
+            relays.rotate_left(first_index);
         }
-        let relays = relays.into_iter().take(Self::MAX_VILLAGE_RELAYS);
-        relays.map(|(user_id, relay)| (*user_id, relay)).collect()
+        relays.truncate(Self::MAX_VILLAGE_RELAYS);
+        relays
     }
 
     /// Whether the card was withdrawn for all of its users.

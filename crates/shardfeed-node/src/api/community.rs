@@ -38,11 +38,6 @@ impl Node {
             .await
     }
 
-    /// Makes this relay serve the community that `code` names.
-    pub async fn join_community(&self, code: String) -> Result<()> {
-        self.call(move |app| app.join_community(&code)).await
-    }
-
     /// Returns the id of the village `name`, which it adds if it is new.
     pub async fn add_village(&self, name: String) -> Result<u32> {
         self.call(move |app| app.add_village(&name)).await

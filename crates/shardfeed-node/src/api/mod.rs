@@ -15,6 +15,7 @@ mod groups;
 pub(crate) mod media;
 mod messages;
 mod mirrors;
+mod relays;
 mod social;
 mod speech;
 mod storage;

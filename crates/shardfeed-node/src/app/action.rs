@@ -5,6 +5,7 @@ use shardfeed_sync::{CircuitId, Role};
 
 use crate::Event;
 use crate::engine::PeerCode;
+use crate::engine::community::CommunityAction;
 
 /// A private channel that carries an application protocol. Two holders of its key whose digests
 /// differ are connected by a circuit.
@@ -56,6 +57,7 @@ pub(crate) enum Action {
     SendKeyringQueries,
     /// Saves and dials a relay of the user's community, unless the user has chosen its address already.
     AddRelay(PeerCode),
+    Community(CommunityAction),
     /// Gives a subscribed topic interactive priority until its first sync completes.
     PrioritizeTopic(Topic),
     /// Gives a service interactive priority until its first circuit closes.
@@ -106,4 +108,5 @@ pub(crate) enum Timer {
     PushRegistration,
     Enrolment,
     CardChecks,
+    MirrorMoves,
 }

@@ -205,6 +205,7 @@ impl Engine {
                 Action::RemoveService(service) => self.remove_service(service),
                 Action::SendStartHints { is_for_relay } => self.send_start_hints(is_for_relay),
                 Action::AddRelay(code) => self.add_community_relay(&code),
+                Action::Community(action) => self.apply_community_action(action),
                 Action::SendKeyringQueries => self.send_keyring_queries(),
                 Action::ConnectMirror {
                     mirror_id,

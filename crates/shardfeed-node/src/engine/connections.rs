@@ -316,6 +316,7 @@ impl Engine {
         if peer.kind == LinkKind::Uplink {
             self.app.handle_relay_connected(link);
         }
+        self.open_community_link(link, peer.kind);
         self.replicator
             .open_link_session(now, &mut self.app.store, link, &peer);
         self.send_relay_info(link);
@@ -472,6 +473,7 @@ impl Engine {
         if let Some(key) = key {
             self.connections.by_key.remove(&(key, link));
             self.files.handle_link_down(link);
+            self.close_community_link(link);
             self.app.handle_link_down(link);
             self.app.stop_invitation_uploads(link);
             self.outputs.push_back(Output::Event(Event::Peers));

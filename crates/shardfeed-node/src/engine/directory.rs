@@ -38,7 +38,8 @@ impl Engine {
     /// Asks the connected relays that the user chose for the profiles that match `text`, and returns
     /// the id of the search if there is one. [`App::search_people`](crate::App::search_people) lists the answers.
     pub fn query_directory(&mut self, text: &str) -> Result<Option<u64>> {
-        let links = self.list_uplinks();
+        let mut links = self.list_uplinks();
+        links.retain(|link| self.get_admission_refusal(*link).is_none());
         if links.is_empty() {
             return Ok(None);
         }
@@ -93,7 +94,7 @@ impl Engine {
         }
     }
 
-    fn list_uplinks(&self) -> Vec<LinkId> {
+    pub(super) fn list_uplinks(&self) -> Vec<LinkId> {
         let links = self.connections.by_link.keys().copied();
         links.filter(|link| self.is_uplink(*link)).collect()
     }
@@ -120,6 +121,13 @@ impl Engine {
                 | DirectoryMessage::Deletions(_)
                 | DirectoryMessage::KeyringPrefixes(_),
             ) if self.disk_probe.is_disk_full() => {}
+            Ok(DirectoryMessage::Query(_)) if !self.admit_request(link, None) => {}
+            Ok(DirectoryMessage::Envelopes(number, envelopes))
+                if !self.admit_request(link, None) =>
+            {
+                let answer = DirectoryMessage::HeldEnvelopes(number, vec![false; envelopes.len()]);
+                self.send_directory_message(link, &answer)
+            }
             Ok(DirectoryMessage::Query(query)) if self.app.config.is_relay => {
                 match self.app.answer_directory_query(&query) {
                     Ok(answer) => self.send_directory_message(link, &answer),
@@ -138,7 +146,8 @@ impl Engine {
                     self.send_directory_message(link, &DirectoryMessage::Query(query));
                 }
             }
-            Ok(DirectoryMessage::InboxMessages(inbox_messages)) if self.app.config.is_relay => {
+            Ok(DirectoryMessage::InboxMessages(mut inbox_messages)) if self.app.config.is_relay => {
+                inbox_messages.retain(|message| self.admit_request(link, Some(message.recipient)));
                 match self.app.store_inbox_messages(&inbox_messages) {
                     Ok(receipts) => {
                         self.send_directory_message(link, &DirectoryMessage::Receipts(receipts))
@@ -187,6 +196,9 @@ impl Engine {
                     self.app.accept_keyring_prefixes(answer),
                 );
             }
+            Ok(DirectoryMessage::Community(message)) => {
+                self.handle_community_message(link, message)
+            }
             Ok(_) => self.reject_link(link, &"unexpected directory message"),
             Err(error) => self.reject_link(link, &error),
         }
@@ -199,7 +211,7 @@ impl Engine {
         }
     }
 
-    fn send_directory_message(&mut self, link: LinkId, message: &DirectoryMessage) {
+    pub(super) fn send_directory_message(&mut self, link: LinkId, message: &DirectoryMessage) {
         let (priority, bytes) = (Priority::Interactive, encode_value(message));
         if let Err(error) = self.send_after_commit(link, priority, Protocol::Directory, bytes) {
             self.reject_link(link, &error);

@@ -224,6 +224,7 @@ impl Engine {
                 self.traffic.service_circuit_count +=
                     u64::from(matches!(content, Content::Service(_)));
                 self.channels.circuits.insert(circuit, channel);
+                self.admit_circuit(circuit);
                 self.set_service_busy(Some(channel), true);
                 match content {
                     Content::Topic(subscription) => self.replicator.open_circuit_session(
@@ -249,7 +250,10 @@ impl Engine {
                 self.handle_claim_event(channel, event);
                 self.record_export();
             }
-            RouterEvent::TunnelOpened { circuit, peer } => self.open_tunnel_session(circuit, &peer),
+            RouterEvent::TunnelOpened { circuit, peer } => {
+                self.open_tunnel_session(circuit, &peer);
+                self.admit_circuit(circuit);
+            }
             RouterEvent::CircuitMessage { circuit, bytes } => {
                 tracing::trace!(target: "shardfeed_wire", circuit = circuit.0, bytes = %data_encoding::HEXLOWER.encode_display(&bytes), "circuit message received");
                 self.traffic.circuit_bytes_received += bytes.len() as u64;
@@ -355,6 +359,8 @@ impl Engine {
         let service = self.channels.get_circuit_service(circuit);
         let channel = self.channels.circuits.remove(&circuit);
         self.channels.awaiting_writable.remove(&circuit);
+        let origin = self.channels.tunnels.get_session(circuit).into();
+        self.app.store.set_envelope_source(origin, false);
         match service {
             Some(service) => {
                 // The other end may have been a joiner too.

@@ -8,6 +8,7 @@
 mod address;
 mod admission;
 mod channels;
+pub(crate) mod community;
 mod connections;
 mod directory;
 mod dispatch;
@@ -61,6 +62,7 @@ use shardfeed_sync::session::{Replicator, ReplicatorConfig, SessionConfig, Sessi
 
 pub use self::address::Address;
 use self::channels::Channels;
+pub use self::community::{AdmissionRefusal, RelayHostInfo};
 use self::connections::Connections;
 pub use self::connections::{MAX_DEVICE_LINKS, MAX_PENDING_HANDSHAKES, MAX_RELAY_LINKS};
 use self::failure::LinkFailure;
@@ -175,6 +177,8 @@ pub struct Engine {
     relay_info_message: Vec<u8>,
     /// Whether this relay has had a link to another since its start.
     has_linked_relay: bool,
+    community: community::CommunityLinks,
+    relay_host_info: RelayHostInfo,
     replicator: Replicator,
     router: Router,
     channels: Channels,
@@ -241,6 +245,8 @@ impl Engine {
             relay_info_config: config.relay_info,
             relay_info_message: Vec::new(),
             has_linked_relay: false,
+            community: Default::default(),
+            relay_host_info: RelayHostInfo::default(),
             replicator,
             router,
             channels: Channels::default(),
@@ -352,6 +358,7 @@ impl Engine {
             self.lifecycle.poll_timeout(self.app.now),
             self.link_probes.poll_timeout(),
             self.introductions.poll_timeout(),
+            self.community.poll_timeout(),
         ]
         .into_iter()
         .flatten()
@@ -403,6 +410,7 @@ impl Engine {
         self.apply_network_mode();
         self.run_dial_timers();
         self.request_introductions();
+        self.run_community_timers();
         log_failure("resolve pseudonyms", self.resolve_pseudonyms());
         log_failure("save the forwarding usage", self.save_forwarding_usage());
     }
@@ -418,6 +426,10 @@ impl Engine {
         // Actions come first: a new epoch's key must replace the old one before its entries leave.
         self.apply_actions();
         if !changes.is_empty() {
+            log_failure(
+                "update the community's links",
+                self.handle_community_commit(&changes),
+            );
             log_failure("update channels", self.update_channels(&changes));
             self.replicator
                 .handle_commit(self.app.now, &mut self.app.store, &changes);
@@ -460,6 +472,7 @@ impl Engine {
         for link in self.connections.list_links() {
             self.remove_connection(link, LinkFailure::new(reason));
         }
+        self.community = Default::default();
         self.app.take_actions();
     }
 

@@ -22,6 +22,11 @@ pub struct RefusedTopics {
 }
 
 impl RefusedTopics {
+    /// Whether a size limit or a quota refuses any topic.
+    pub fn lacks_space(&self) -> bool {
+        self.store_full + self.author_quota + self.mirror_full > 0
+    }
+
     /// Returns the sum over all reasons.
     pub fn count_topics(&self) -> u64 {
         self.store_full + self.author_quota + self.not_admitted + self.mirror_full

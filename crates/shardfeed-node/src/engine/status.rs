@@ -61,6 +61,8 @@ pub struct PeerStatus {
     pub refused_by_peer: RefusedTopics,
     /// The peer's topics that this node refuses to store.
     pub refused_from_peer: RefusedTopics,
+    /// Why the peer, a closed relay, neither stores this user's data nor takes its searches and invitations.
+    pub admission_refusal: Option<super::AdmissionRefusal>,
 }
 
 /// Totals since the node started.
@@ -251,6 +253,7 @@ impl Engine {
         PeerStatus {
             refused_by_peer,
             refused_from_peer,
+            admission_refusal: established_link.and_then(|link| self.get_admission_refusal(link)),
             address: address.to_string(),
             connected: established_link.is_some(),
             user_id: connection

@@ -593,7 +593,9 @@ impl Importer<'_, '_> {
         let Topic::Inbox(recipient) = self.batch.topic else {
             return Err(ImportError::WrongTopic("envelope").into());
         };
-        if !self.is_device_admitted(recipient, None, true)? {
+        if !self.is_device_admitted(recipient, None, true)?
+            || !self.store.is_envelope_source(self.batch.origin)
+        {
             return Ok(Insertion::Refused);
         }
         Ok(self

@@ -34,6 +34,11 @@ impl Router {
         self.circuits.has_channel_circuit(channel, link)
     }
 
+    /// Returns the link that carries `circuit`, which ends at this node.
+    pub fn find_circuit_link(&self, circuit: CircuitId) -> Option<LinkId> {
+        self.circuits.find_link(circuit)
+    }
+
     /// Whether closing `link` would reset a circuit other than a tunnel, which never finishes.
     pub fn has_link_circuits(&self, link: LinkId) -> bool {
         self.neighbours.contains_key(&link) && {

@@ -2,6 +2,7 @@ package org.shardfeed.core;
 
 import java.io.*;
 import java.net.URLEncoder;
+import java.text.DateFormat;
 import java.util.*;
 import org.json.*;
 
@@ -70,6 +71,10 @@ public final class AlertFeed {
 
   private void showAlert(JSONObject alert, boolean isUpdate) throws JSONException {
     JSONObject preview = alert.optJSONObject("preview");
+    if (preview != null && !preview.isNull("notice")) {
+      showNotice(alert, preview.getJSONObject("notice"), isUpdate);
+      return;
+    }
     JSONObject entry = preview == null ? null : preview.optJSONObject("entry");
     String kind = alert.getString("kind");
     String title = "Shardfeed";
@@ -89,6 +94,16 @@ public final class AlertFeed {
     if (body.codePointCount(0, body.length()) > MAX_BODY_LENGTH) body.setLength(body.offsetByCodePoints(0, MAX_BODY_LENGTH));
     notifier.showAlert(alert.getString("alert_id"), alert.getString("group_id"), title, body.toString(),
         alert.getBoolean("is_silent"), isUpdate);
+  }
+
+  /** The notification can outlast the warning, so it has the times. The app's cover shows the rest. */
+  private void showNotice(JSONObject alert, JSONObject notice, boolean isUpdate) throws JSONException {
+    DateFormat format = DateFormat.getDateTimeInstance(DateFormat.SHORT, DateFormat.SHORT);
+    String times = Text.ISSUED_AT.format(format.format(new Date(notice.getLong("issued_at"))));
+    if (!notice.isNull("expires_at")) times += ", " + Text.VALID_UNTIL.format(format.format(new Date(notice.getLong("expires_at"))));
+    String label = Text.valueOf(notice.getString("kind").toUpperCase(Locale.ROOT)).format();
+    notifier.showAlert(alert.getString("alert_id"), "notice", label + " · " + times,
+        notice.getString("author_name") + ": " + notice.getString("text"), alert.getBoolean("is_silent"), isUpdate);
   }
 
   private static String readString(JSONObject object, String name, Text fallback) {

@@ -180,6 +180,12 @@ public final class CoreTest {
     for (Text text : Text.values()) assertEqual(text.format("").matches("(?s).*\\p{IsHan}.*"), true);
   }
 
+  void testUrgentNoticeSaysWhetherItIsCurrent() throws JSONException {
+    String preview = "{notice: {kind: 'expired_warning', author_name: 'Ann', text: 'Flood', issued_at: 0, expires_at: 1}}";
+    applyAlerts(false, false, List.of(), createAlert("a", "urgent_notice", preview).put("group_id", JSONObject.NULL));
+    assertEqual(host.shown.get("a").matches("Expired warning · Issued .*, valid until .*\\|Ann: Flood"), true);
+  }
+
   void testAlertsAreUpdatedOnlyWhileShownAndWithdrawn() throws JSONException {
     applyAlerts(true, false, List.of(), createAlert("a", "message", "null"));
     applyAlerts(false, false, List.of(), createAlert("a", "message", "null").put("is_new", false));

@@ -9,11 +9,11 @@ use std::{
 
 use anyhow::Result;
 use serde::Deserialize;
-use shardfeed_node::engine::{IncompatibleHosts, RefusedTopics, UpgradeSide};
+use shardfeed_node::engine::{AdmissionRefusal, IncompatibleHosts, RefusedTopics, UpgradeSide};
 
 use super::{
     Finding,
-    refusals::{check_local_refusals, check_refusing_peer},
+    refusals::{check_local_refusals, check_refusing_peer, describe_admission_refusal},
 };
 use crate::Client;
 use crate::commands::node::describe_suggested_relay;
@@ -33,6 +33,7 @@ struct Peer {
     bytes_received: u64,
     key: Option<String>,
     key_changed: bool,
+    admission_refusal: Option<AdmissionRefusal>,
     suggested_relay: Option<String>,
     unreachable_relay_count: u32,
     user_id: Option<String>,
@@ -192,7 +193,9 @@ fn check_identity(peer: &Peer) -> Option<Finding> {
 fn check_connected_peer(peer: &Peer, earlier_byte_count: u64) -> Finding {
     let address = &peer.address;
     let byte_count = peer.get_byte_count().saturating_sub(earlier_byte_count);
-    if let Some(finding) = check_refusing_peer(address, peer.refused_by_peer) {
+    if let Some(refusal) = peer.admission_refusal {
+        describe_admission_refusal(address, refusal)
+    } else if let Some(finding) = check_refusing_peer(address, peer.refused_by_peer) {
         finding
     } else if let Some(relay) = &peer.suggested_relay {
         let (message, advice) = describe_suggested_relay(address, relay);

@@ -1,8 +1,37 @@
 //! Explains what this node and its peers refuse to store.
 
-use shardfeed_node::engine::RefusedTopics;
+use shardfeed_node::engine::{AdmissionRefusal, RefusedTopics};
 
 use super::Finding;
+
+/// Describes why the closed relay at `address` does not serve this node.
+pub(super) fn describe_admission_refusal(address: &str, refusal: AdmissionRefusal) -> Finding {
+    let (reason, advice) = match refusal {
+        AdmissionRefusal::NotMember => (
+            "it does not admit the user",
+            "Enrol with `shardfeed community enrol CODE`, or ask its operator to run `shardfeed storage admit USER_ID`.",
+        ),
+        AdmissionRefusal::WaitingForCommunity => (
+            "it lacks the record of the user's card",
+            "The office has to be online once.",
+        ),
+        AdmissionRefusal::WaitingForApproval => (
+            "the user's card had been used",
+            "Ask the office to approve this use.",
+        ),
+        AdmissionRefusal::Withdrawn => (
+            "the office has withdrawn the user's card",
+            "Ask the office for a new card.",
+        ),
+        AdmissionRefusal::DeviceRemoved => {
+            ("this device was retired or revoked", "Link a new device.")
+        }
+    };
+    let message = format!(
+        "{address} takes no posts, searches or invitations from this node, because {reason}."
+    );
+    Finding::warning("peer_refuses_data", message, advice)
+}
 
 /// Describes what the peer at `address` refuses.
 pub(super) fn check_refusing_peer(address: &str, refused: RefusedTopics) -> Option<Finding> {

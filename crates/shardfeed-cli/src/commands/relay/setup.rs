@@ -24,7 +24,11 @@ use crate::{
 const UNIT_NAME: &str = "shardfeed-relay.service";
 const UNIT_TEMPLATE: &str = include_str!("shardfeed-relay.service");
 
-pub(super) fn set_up_relay(context: &Context, overrides: Config) -> Result<()> {
+pub(super) fn set_up_relay(
+    context: &Context,
+    overrides: Config,
+    code: Option<String>,
+) -> Result<()> {
     let directory = path::absolute(context.get_data_directory()?)?;
     let overrides = Config {
         relay: true,
@@ -40,8 +44,13 @@ pub(super) fn set_up_relay(context: &Context, overrides: Config) -> Result<()> {
 
     create_data_directory(&directory)?;
     let (key, user_id) = match fetch_running_identity(&directory) {
-        Some(identity) => identity,
-        None => initialize_store(node_config)?,
+        Some(identity) => {
+            if let Some(code) = code {
+                (context.create_client()?).put(super::COMMUNITY_PATH, &json!({"code": code}))?;
+            }
+            identity
+        }
+        None => initialize_store(node_config, code)?,
     };
     let (config_path, unit_path) = (
         Config::get_default_path(&directory),
@@ -113,14 +122,20 @@ fn fetch_running_identity(data_directory: &Path) -> Option<(PeerKey, UserId)> {
     Some((address.key?, status["user_id"].as_str()?.parse().ok()?))
 }
 
-/// Opens the store without networking, which creates the keys on first use.
+/// Opens the store without networking, which creates the keys on first use, and joins with `code`.
 #[tokio::main(flavor = "current_thread")]
-async fn initialize_store(mut config: NodeConfig) -> Result<(PeerKey, UserId)> {
+async fn initialize_store(
+    mut config: NodeConfig,
+    code: Option<String>,
+) -> Result<(PeerKey, UserId)> {
     config.listen_address = None;
     config.discovery = false;
     config.engine.peers.clear();
     let node = Node::start(config).await?;
-    let status = node.get_status().await;
+    let status = match code {
+        Some(code) => node.join_community(code).await.and(node.get_status().await),
+        None => node.get_status().await,
+    };
     node.shut_down().await;
     Ok((node.get_peer_key(), status?.user_id))
 }

@@ -8,10 +8,12 @@ use std::time::Duration;
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use shardfeed_core::codec::decode_value;
-use shardfeed_core::community::{CredentialStatus, GroupOffer, GroupOptIn, MemberAttestation};
+use shardfeed_core::community::{
+    CredentialStatus, GroupOffer, GroupOptIn, MemberAttestation, REQUESTS_PURPOSE,
+};
 use shardfeed_core::group::{GroupLink, JoinRequest, Membership, Role, Roster, Standing};
 use shardfeed_core::{DeviceId, GroupId, UserId};
-use shardfeed_store::Store;
+use shardfeed_store::{MAX_INBOX_ENVELOPES, Store};
 
 use super::enrolment::FULL_DISK_RETRY_DELAY;
 use super::office::get_village;
@@ -31,6 +33,8 @@ shardfeed_store::define_tables! {
 /// A check waits for a random time in this range of milliseconds. Requests that arrive together then
 /// share an operation, and one admin's device usually acts before the others.
 const CHECK_DELAY_MS: std::ops::Range<u64> = 500..2000;
+
+const ADMISSIONS_PER_REPETITION: usize = MAX_INBOX_ENVELOPES / 4;
 
 /// The attachment of a card holder's request to join.
 #[derive(Serialize, Deserialize)]
@@ -267,7 +271,7 @@ impl App {
                     .and(self.admit_card_holders(group_id));
             }
         }
-        result
+        result.and(self.request_repetitions())
     }
 
     fn exclude_lapsed_holders(&mut self, group_id: GroupId) -> Result<()> {
@@ -390,6 +394,19 @@ impl App {
         }
         if !admitted_ids.is_empty() {
             self.admit_requesters(group_id, &admitted_ids)?;
+            self.communities.unannounced_admission_count += admitted_ids.len();
+        }
+        Ok(())
+    }
+
+    /// Asks the card holders to repeat their requests, if this user's inbox may have evicted some. An inbox
+    /// evicts a request only for newer ones, whose admission then causes the next call.
+    fn request_repetitions(&mut self) -> Result<()> {
+        if self.communities.unannounced_admission_count >= ADMISSIONS_PER_REPETITION {
+            self.communities.unannounced_admission_count = 0;
+            if self.store.list_envelopes(&self.get_user_id())?.len() >= MAX_INBOX_ENVELOPES {
+                self.publish_json(REQUESTS_PURPOSE.into(), &[serde_json::json!({})])?;
+            }
         }
         Ok(())
     }

@@ -1,13 +1,14 @@
 //! A member's side: what one scan of a card sets up.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use shardfeed_core::codec::encode_value;
 use shardfeed_core::community::{
-    Card, CardTerms, CommunityState, CredentialStatus, GroupOffer, GroupOptIn, MemberAttestation,
-    VillageKey,
+    Card, CardTerms, CommunityState, Credential, CredentialStatus, GroupOffer, GroupOptIn,
+    MemberAttestation, VillageKey,
 };
 use shardfeed_core::crypto::compute_hash;
 use shardfeed_core::{DeviceId, GroupId, Hash, Topic, UserId};
@@ -15,7 +16,7 @@ use shardfeed_core::{DeviceId, GroupId, Hash, Topic, UserId};
 use super::admission::CardRequest;
 use super::records::VillageLog;
 use super::reports::{UseReport, encode_receipt};
-use crate::app::feed::{POSTS_PURPOSE, PROFILE_PURPOSE, ProfileUpdate};
+use crate::app::feed::{FollowMessage, POSTS_PURPOSE, PROFILE_PURPOSE, ProfileUpdate};
 use crate::app::groups::GroupState;
 use crate::app::settings::Setting;
 use crate::app::{Action, Timer};
@@ -155,6 +156,10 @@ impl App {
         })
     }
 
+    pub(crate) fn read_own_credential(&self) -> Result<Option<Credential>> {
+        Ok(self.read_enrolment()?.map(|own| own.attestation.credential))
+    }
+
     pub(super) fn schedule_enrolment(&mut self) -> Result<()> {
         if self.read_enrolment()?.is_some() {
             self.set_timer(Timer::Enrolment, Duration::ZERO);
@@ -249,7 +254,8 @@ impl App {
                 continue;
             }
             let purposes = (user_id == state.community_id).then_some(&community_purposes[..]);
-            match self.follow_user(user_id, purposes) {
+            // The user did not choose these follows, and 60,000 notifications would displace all others.
+            match self.add_follow(user_id, purposes, FollowMessage::Omitted) {
                 // The user is this one or is blocked, or no further follow fits.
                 Err(Error::Refused(..) | Error::LimitExceeded(_)) => {}
                 result => result?,
@@ -283,7 +289,18 @@ impl App {
         }
         (self.store).put_row(REQUESTED_GROUPS, &link.group_id, &opt_in)?;
         self.restart_repetition_timer();
-        self.request_invitation(link).map(drop)
+        self.request_invitation(link)?;
+        self.update_community_interests()
+    }
+
+    /// Lists the admins whose inboxes hold this device's unanswered requests by card.
+    pub(super) fn list_asked_admins(&self) -> Result<BTreeSet<UserId>> {
+        let mut requests = self.store.list_rows(REQUESTED_GROUPS)?;
+        requests.retain(|(group_id, _)| self.groups.sent_requests.contains(*group_id));
+        let proofs = requests.iter().map(|(_, opt_in)| &opt_in.proof);
+        Ok(proofs
+            .map(|proof| proof.certificate.root_entry.user_id)
+            .collect())
     }
 
     /// Encodes what this user's request to join `group_id` carries. It is empty unless a card opens it.

@@ -13,6 +13,9 @@ mod office;
 mod records;
 pub(crate) mod register;
 mod register_file;
+pub(crate) mod relay_members;
+pub(crate) mod relay_reports;
+pub(crate) mod relays;
 mod reports;
 mod views;
 
@@ -20,28 +23,31 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use shardfeed_core::community::{
-    CHANNEL_PURPOSE, COMMUNITY_PURPOSE, CommunityState, URGENT_PURPOSE, format_village_purpose,
+    CHANNEL_PURPOSE, COMMUNITY_PURPOSE, CommunityState, REQUESTS_PURPOSE, URGENT_PURPOSE,
+    format_village_purpose,
 };
 use shardfeed_core::replica::TopicChange;
 use shardfeed_core::{GroupId, Hash, Topic, UserId};
 
 pub use self::badges::Badge;
 pub use self::cards::{CardList, CardQuery, CardState, CardUse, CardView, IssuedCards};
+pub(crate) use self::channel_logs::{ChannelScope, list_channel_logs};
 pub use self::channel_logs::{OfficialPost, OfficialPostKind};
 pub use self::channels::{NewOfficialPost, OfficialChannel, OfficialPostList, OfficialPostQuery};
 pub(super) use self::enrolment::Enrolment;
 pub use self::office::{NewOfficer, VillageUpdate};
 pub use self::register_file::{RegisterRow, parse_register};
+pub(crate) use self::relay_members::{AdmissionChanges, RelayMembers, read_member_log};
+pub use self::relay_reports::{RelayOverview, RelayStatus, RetirementState};
+pub(crate) use self::relay_reports::{RelayReport, SignedReport};
+pub(crate) use self::relays::can_read_reports;
 pub use self::views::{
     CardPreview, CommunityRelay, CommunityView, EnrolmentState, EnrolmentView, OfficerView,
     VillageGroup, VillageView,
 };
-use crate::{App, Error, Reason, Result};
-
-shardfeed_store::define_tables! {
-    /// The community that this relay serves.
-    const RELAY_COMMUNITY: Table<(), UserId> = ("relay community/v1", Copied, User);
-}
+use super::Action;
+use crate::engine::community::CommunityAction;
+use crate::{App, Result};
 
 /// The community module's state in memory.
 #[derive(Default)]
@@ -51,6 +57,10 @@ pub(super) struct Communities {
     watched_ids: BTreeSet<UserId>,
     /// The office and the officers whose channel logs this device reads.
     channel_author_ids: BTreeSet<UserId>,
+    /// The admins who may ask this device to repeat its requests.
+    asked_admin_ids: BTreeSet<UserId>,
+    /// The card holders that this device has admitted since it last asked for that.
+    unannounced_admission_count: usize,
     /// The groups whose card holders have to be checked again.
     outdated_group_ids: BTreeSet<GroupId>,
     /// The steps of the enrolment that were passed to the engine, and that a crash would lose.
@@ -60,6 +70,8 @@ pub(super) struct Communities {
 impl App {
     pub(super) fn start_communities(&mut self) -> Result<()> {
         self.update_community_interests()?;
+        self.push_action(Action::Community(CommunityAction::Update));
+        self.schedule_mirror_moves()?;
         if !self.store.is_disk_nearly_full() {
             self.update_notice_alert()?;
         }
@@ -75,14 +87,9 @@ impl App {
         self.communities.states.load(&self.store, community_id)
     }
 
-    /// Makes this relay serve the community whose user id is `code`.
-    pub fn join_community(&mut self, code: &str) -> Result<()> {
-        if !self.config.is_relay {
-            return Err(Error::Forbidden("this node is no relay".into()));
-        }
-        let community_id = (code.parse()).map_err(|error| Reason::InvalidCode.to_error(error))?;
-        self.store.put_row(RELAY_COMMUNITY, &(), &community_id)?;
-        self.report_community_change()
+    /// Makes the next read see records that were imported in the open transaction.
+    pub(crate) fn invalidate_community_state(&mut self, community_id: UserId) {
+        self.communities.states.invalidate(community_id);
     }
 
     /// Returns the community that this user is the office of, has enrolled in, or serves as a relay.
@@ -94,7 +101,9 @@ impl App {
         (self
             .read_enrolment()?
             .map(|own| own.get_terms().community_id))
-        .or(self.store.get_row(RELAY_COMMUNITY, &())?)
+        .or(self
+            .read_relay_community()?
+            .map(|(community_id, _)| community_id))
         .map(|community_id| self.get_community_state(community_id))
         .transpose()
     }
@@ -105,11 +114,16 @@ impl App {
         let mut needed_ids = admission::list_opted_in_communities(&self.store)?;
         let own_terms = self.read_enrolment()?.map(|own| own.get_terms());
         needed_ids.extend(own_terms.map(|terms| terms.community_id));
-        needed_ids.extend(self.store.get_row(RELAY_COMMUNITY, &())?);
+        needed_ids.extend(
+            self.read_relay_community()?
+                .map(|(community_id, _)| community_id),
+        );
         let author_ids = (self.find_channel_scope()?)
             .filter(|_| !self.config.is_relay)
             .map_or_else(BTreeSet::new, |(state, scope)| scope.list_authors(&state));
-        let previous_ids = &self.communities.watched_ids | &self.communities.channel_author_ids;
+        let admin_ids = self.list_asked_admins()?;
+        let mut previous_ids = &self.communities.watched_ids | &self.communities.channel_author_ids;
+        previous_ids.extend(&self.communities.asked_admin_ids);
         let mut interests =
             BTreeMap::from_iter(previous_ids.iter().map(|id| (*id, BTreeSet::new())));
         let mut add_interest = |user_id, purpose: &str| {
@@ -128,10 +142,14 @@ impl App {
             add_interest(author, CHANNEL_PURPOSE);
             add_interest(author, URGENT_PURPOSE);
         }
+        for &admin_id in &admin_ids {
+            add_interest(admin_id, REQUESTS_PURPOSE);
+        }
         for (user_id, purposes) in interests {
             self.set_purpose_interest(user_id, purposes);
         }
         self.communities.watched_ids = needed_ids;
+        self.communities.asked_admin_ids = admin_ids;
         self.communities.channel_author_ids = author_ids;
         Ok(())
     }
@@ -145,10 +163,15 @@ impl App {
             let previous = self.communities.states.invalidate(user_id);
             let is_own = user_id == self.get_user_id();
             has_channel_change |= self.communities.channel_author_ids.contains(&user_id);
+            if self.communities.asked_admin_ids.contains(&user_id)
+                && self.extends_purpose(change, REQUESTS_PURPOSE)?
+            {
+                self.expedite_repetition();
+            }
             if self.communities.watched_ids.contains(&user_id) && !is_own
                 || is_own
                     && (previous.is_some_and(|state| state.name.is_some())
-                        || self.has_charter(change)?)
+                        || self.extends_purpose(change, COMMUNITY_PURPOSE)?)
             {
                 self.report_community_change()?;
                 self.schedule_all_card_checks()?;
@@ -164,11 +187,10 @@ impl App {
         }
     }
 
-    /// Whether `change` of this user's topic extends a log of records, as when another device creates a community.
-    fn has_charter(&self, change: &TopicChange) -> Result<bool> {
+    fn extends_purpose(&self, change: &TopicChange, purpose: &str) -> Result<bool> {
         for changed in &change.heads {
             let log = self.store.get_log(&change.topic, &changed.head.log_id)?;
-            if log.is_some_and(|log| log.scope.as_purpose() == Some(COMMUNITY_PURPOSE)) {
+            if log.is_some_and(|log| log.scope.as_purpose() == Some(purpose)) {
                 return Ok(true);
             }
         }
@@ -177,7 +199,9 @@ impl App {
 
     fn report_community_change(&mut self) -> Result<()> {
         self.update_community_interests()?;
+        self.push_action(Action::Community(CommunityAction::Update));
         self.schedule_enrolment()?;
+        self.schedule_mirror_moves()?;
         self.report_channel_change()
     }
 }

@@ -75,6 +75,18 @@ pub(super) fn normalize_name(name: &str) -> String {
     normalize_text(name).replace(char::is_whitespace, "")
 }
 
+pub(super) fn parse_relay_address(text: &str) -> Result<String> {
+    let address = shardfeed_core::normalize_code(text);
+    address.parse::<PeerCode>()?;
+    if address.len() > MAX_RELAY_ADDRESS_BYTES {
+        return Err(Error::LimitExceeded(format!(
+            "address has {} bytes, above the limit of {MAX_RELAY_ADDRESS_BYTES}",
+            address.len()
+        )));
+    }
+    Ok(address)
+}
+
 fn find_village(state: &CommunityState, name: &str) -> Option<u32> {
     let name = normalize_name(name);
     let mut villages = state.villages.iter();
@@ -136,25 +148,25 @@ impl App {
         self.publish_records(records.collect())
     }
 
-    /// Lists the relay whose identity is `user_id` at `address`, or removes it if that is `None`.
+    /// Lists the relay whose identity is `user_id` at `address`, or removes it if that is `None`. Listing
+    /// it again cancels its retirement.
     pub fn set_community_relay(&mut self, user_id: UserId, address: Option<&str>) -> Result<()> {
         let state = self.require_office()?;
         self.validate_invitee(user_id)?;
-        let address = address.map(shardfeed_core::normalize_code);
-        if let Some(address) = &address {
-            address.parse::<PeerCode>()?;
-            if address.len() > MAX_RELAY_ADDRESS_BYTES {
-                return Err(Error::LimitExceeded(format!(
-                    "address has {} bytes, above the limit of {MAX_RELAY_ADDRESS_BYTES}",
-                    address.len()
-                )));
-            }
+        let relay =
+            (address.map(parse_relay_address).transpose()?).map(|address| Relay { address });
+        let mut records = Vec::new();
+        if relay.is_some() && state.retirements.contains_key(&user_id) {
+            let retirement = None;
+            records.push(Record::Retirement {
+                user_id,
+                retirement,
+            });
         }
-        let relay = address.map(|address| Relay { address });
-        if state.relays.get(&user_id) == relay.as_ref() {
-            return Ok(());
+        if state.relays.get(&user_id) != relay.as_ref() {
+            records.push(Record::Relay { user_id, relay });
         }
-        self.publish_records(vec![Record::Relay { user_id, relay }])
+        self.publish_records(records)
     }
 
     /// Returns the id of the village `name`, which it adds if it is new.

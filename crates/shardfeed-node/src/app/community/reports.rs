@@ -14,6 +14,7 @@ use shardfeed_core::{Hash, SeededRng, UserId};
 
 use super::register::{self, RegisteredCard};
 use crate::app::Action;
+use crate::engine::community::CommunityAction;
 use crate::{App, Event, Result};
 
 /// The batch id in 4 big-endian bytes and the sealed [`UseReport`] follow.
@@ -149,6 +150,8 @@ impl App {
             uses.len(),
             credential.clone(),
         )?;
+        let member = CommunityAction::ShareMember(report.user_id, credential.clone().into());
+        self.push_action(Action::Community(member));
         self.push_action(Action::Emit(Event::Community));
         Ok(true)
     }

@@ -36,10 +36,26 @@ pub struct FollowList {
     pub next: Option<String>,
 }
 
+/// Whether the followed user is told of a follow.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum FollowMessage {
+    Sent,
+    Omitted,
+}
+
 impl App {
     /// Replicates the logs of `user_id` with `purposes`, or with every public purpose, on all of
     /// this user's devices. It replaces an earlier follow.
     pub fn follow_user(&mut self, user_id: UserId, purposes: Option<&[String]>) -> Result<()> {
+        self.add_follow(user_id, purposes, FollowMessage::Sent)
+    }
+
+    pub(crate) fn add_follow(
+        &mut self,
+        user_id: UserId,
+        purposes: Option<&[String]>,
+        message: FollowMessage,
+    ) -> Result<()> {
         let selection = purposes.map_or(Ok(Selection::AllPurposes), parse_selection)?;
         if user_id == self.get_user_id() {
             return Err(
@@ -65,13 +81,13 @@ impl App {
                 )));
             }
         }
-        self.change_follow(user_id, Some(selection))
+        self.change_follow(user_id, Some(selection), message)
     }
 
     /// Stops following `user_id` and deletes that user's public logs from this device. A user who
     /// replied to or liked a post of this user remains a contact.
     pub fn unfollow_user(&mut self, user_id: UserId) -> Result<()> {
-        self.change_follow(user_id, None)
+        self.change_follow(user_id, None, FollowMessage::Sent)
     }
 
     /// Lists the followed users.
@@ -100,13 +116,18 @@ impl App {
             .try_for_each(|user_id| self.apply_follow(user_id, Some(Selection::AllPurposes)))
     }
 
-    fn change_follow(&mut self, user_id: UserId, selection: Option<Selection>) -> Result<()> {
+    fn change_follow(
+        &mut self,
+        user_id: UserId,
+        selection: Option<Selection>,
+        message: FollowMessage,
+    ) -> Result<()> {
         if self.feed.follows.get(&user_id) == selection.as_ref() {
             return Ok(());
         }
         let was_followed = self.is_followed(&user_id);
         self.apply_follow(user_id, selection.clone())?;
-        if was_followed != selection.is_some() {
+        if was_followed != selection.is_some() && message == FollowMessage::Sent {
             self.set_follow_message(user_id, !was_followed)?;
         }
         self.share_follow(user_id, selection)

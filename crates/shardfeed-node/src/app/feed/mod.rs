@@ -45,6 +45,7 @@ pub use self::branches::{BranchEntry, BranchEntryList};
 pub(crate) use self::content::{Content, PollDefinition};
 pub use self::content::{MAX_CONTENT_BYTES, MAX_CONTENT_DEPTH, Plaintext};
 pub use self::entries::{Entry, EntryList, EntryQuery};
+pub(crate) use self::follows::FollowMessage;
 pub use self::follows::{Follow, FollowList, MAX_FOLLOW_COUNT, MAX_FOLLOW_PURPOSE_COUNT};
 pub use self::late_entries::{LateEntry, LateEntryList};
 pub use self::logs::{

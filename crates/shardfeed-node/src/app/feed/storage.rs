@@ -7,6 +7,7 @@ use shardfeed_store::{StoragePolicy, UserList};
 use super::PageRequest;
 use crate::app::Action;
 use crate::app::messages::record_index::RecordIndex;
+use crate::engine::community::CommunityAction;
 use crate::{App, Error, Event, Result};
 
 shardfeed_store::define_tables! {
@@ -136,6 +137,9 @@ impl App {
         self.feed.budget.invalidate_plan();
         self.update_mirror_capacities()?;
         self.push_action(Action::RetryRefused);
+        self.push_action(Action::Community(CommunityAction::CheckUsers(
+            user_ids.to_vec(),
+        )));
         Ok(())
     }
 
@@ -171,6 +175,7 @@ impl App {
         self.load_storage_policy()?;
         self.update_mirror_capacities()?;
         self.push_action(Action::RetryRefused);
+        self.push_action(Action::Community(CommunityAction::Update));
         self.get_storage_status()
     }
 
@@ -216,6 +221,9 @@ impl App {
         }
         self.store
             .set_listed(UserList::Blocked, &user_id, is_blocked)?;
+        self.push_action(Action::Community(CommunityAction::CheckUsers(vec![
+            user_id,
+        ])));
         // A block hides the user's invitations and requests to join.
         for (group_id, listing) in listings {
             if self.read_listing(group_id, user_id)? != listing {

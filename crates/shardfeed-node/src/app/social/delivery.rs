@@ -1,5 +1,8 @@
 //! Handing inbox messages to a relay: the device's side and the relay's.
 
+use std::time::Duration;
+
+use rand::RngExt;
 use shardfeed_core::batch::MAX_ENVELOPE_BYTES;
 use shardfeed_core::{Hash, Topic, UserId};
 use shardfeed_sync::LinkId;
@@ -46,6 +49,13 @@ impl App {
         for recipient in self.social.outbox.list_recipients() {
             self.update_inbox_subscription(recipient);
         }
+        self.schedule_social_timer();
+    }
+
+    /// A closed relay has admitted this device, and has dropped what that sent before.
+    pub(crate) fn repeat_refused_envelopes(&mut self) {
+        self.check_invitation_uploads();
+        self.social.outbox.handle_relay_connected(self.now);
         self.schedule_social_timer();
     }
 
@@ -123,6 +133,13 @@ impl App {
     /// Shortens the delay before the next repetition, because an envelope now awaits an answer.
     pub(crate) fn restart_repetition_timer(&mut self) {
         self.social.repetition_timer.restart(self.now);
+        self.schedule_social_timer();
+    }
+
+    /// Repeats the unanswered envelopes within 10 s. The delay is random, so that they do not evict each other.
+    pub(crate) fn expedite_repetition(&mut self) {
+        let delay = Duration::from_millis(self.rng.random_range(0..10_000));
+        self.social.repetition_timer.expedite(self.now + delay);
         self.schedule_social_timer();
     }
 

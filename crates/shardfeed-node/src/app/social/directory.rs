@@ -77,6 +77,7 @@ pub(crate) enum DirectoryMessage {
     Envelopes(u32, Vec<super::uploads::OfferedEnvelope>),
     /// That number, and for each of the envelopes whether the relay holds it now.
     HeldEnvelopes(u32, Vec<bool>),
+    Community(crate::engine::community::CommunityMessage),
 }
 
 struct IndexedProfile {

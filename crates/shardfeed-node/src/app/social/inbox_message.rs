@@ -27,7 +27,7 @@ const MAX_BITMAP_BYTES: usize = MAX_BATCH_ENTRY_COUNT.div_ceil(8);
 /// An envelope on its way to an inbox.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct InboxMessage {
-    pub(super) recipient: UserId,
+    pub(crate) recipient: UserId,
     pub(super) envelope: Vec<u8>,
 }
 

@@ -49,6 +49,11 @@ impl RepetitionTimer {
         (self.deadline, self.delay) = (Some(now + DELAY_MIN), DELAY_MIN);
     }
 
+    /// Makes a repetition due by `deadline`.
+    pub(super) fn expedite(&mut self, deadline: Instant) {
+        self.deadline = Some(self.deadline.map_or(deadline, |held| held.min(deadline)));
+    }
+
     pub(super) fn poll_timeout(&self) -> Option<Instant> {
         self.deadline
     }

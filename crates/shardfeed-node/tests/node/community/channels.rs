@@ -91,6 +91,17 @@ impl Fixture {
         }
     }
 
+    /// Disconnects `member`, who then lacks 3 MB: the head's posts, its official posts and the group's messages.
+    fn create_backlog(&mut self, member: NodeIndex) {
+        let head_id = self.get_user_id(HEAD);
+        self.call(member, |app| app.follow_user(head_id, None));
+        self.network.run_for(DELIVERY_TIMEOUT);
+        self.network.set_blocked(member, RELAY, true);
+        self.network.disconnect(member, RELAY);
+        self.network.set_conditions(member, RELAY, SLOW_LINK);
+        self.publish_backlog(1000);
+    }
+
     fn publish_backlog(&mut self, round_count: usize) {
         let rng = &mut SeededRng::seed_from_u64(round_count as u64);
         for _ in 0..round_count {
@@ -112,6 +123,41 @@ impl Fixture {
         self.network.set_blocked(node, RELAY, false);
         self.network.connect(node, RELAY);
     }
+
+    fn count_entries(&mut self, node: NodeIndex) -> u64 {
+        self.call(node, App::count_entries)
+    }
+}
+
+#[test]
+fn notices_pass_3_mb_of_backlog_on_128_kbit_s_within_5_s() {
+    let (mut fixture, member) = Fixture::with_officer(1);
+    fixture.create_backlog(member);
+    // The backlog is newer than this warning, and its author was appointed during the outage.
+    let card = fixture.issue_card("张三");
+    let deputy = fixture.add_member(&card);
+    fixture.appoint_officer(deputy, None);
+    let earlier_id = fixture.publish_post(deputy, &"洪".repeat(500), true);
+    fixture.publish_backlog(20);
+    let initial_count = fixture.count_entries(member);
+
+    fixture.reconnect_node(member);
+    let mut delays = vec![fixture.measure_alert_delay(member, earlier_id)];
+    for text in ["撤离", "上山", "停电"] {
+        fixture.network.run_for(Duration::from_secs(7));
+        let entry_id = fixture.publish_post(HEAD, text, true);
+        delays.push(fixture.measure_alert_delay(member, entry_id));
+    }
+    println!("delays: {delays:?}");
+    assert!(
+        delays.iter().all(|delay| *delay <= NOTICE_TIMEOUT),
+        "{delays:?}"
+    );
+    let received_count = fixture.count_entries(member) - initial_count;
+    assert!(
+        (100..1000).contains(&received_count),
+        "{received_count} of 3,060 entries"
+    );
 }
 
 #[test]

@@ -303,13 +303,13 @@ fn no_request_is_dropped_when_more_than_an_inbox_holds_wait_for_the_admin() {
         .terms
         .community_id;
     let envelopes = fixture.network.get_store(RELAY).list_envelopes(&office_id);
-    // Each user, the head included, has sent one report and one follow.
-    assert_eq!(envelopes.unwrap().len(), 2 * (member_count + 1));
+    // Each user, the head included, has sent one report and no follow.
+    assert_eq!(envelopes.unwrap().len(), member_count + 1);
 
     for (node, store) in stores {
         fixture.network.start_node(node, store).unwrap();
     }
-    fixture.network.run_for(30 * DELIVERY_TIMEOUT);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
     for member in members {
         let groups = fixture.call(member, |app| app.list_groups());
         let states = Vec::from_iter(groups.iter().map(|group| group.state));
@@ -352,7 +352,7 @@ fn forty_members_who_scan_within_a_minute_join_within_ten_seconds() {
 }
 
 #[test]
-#[ignore = "takes minutes; journal/community.md has the result"]
+#[ignore = "takes minutes; the stage mass-enrolment of scripts/stages.py runs it"]
 fn five_hundred_members_who_scan_within_a_minute_join_within_a_minute() {
     let longest = measure_enrolment(500);
     assert!(longest <= DELIVERY_TIMEOUT);

@@ -5,3 +5,4 @@ mod channels;
 mod enrolment;
 mod fixture;
 mod office;
+mod relays;

@@ -116,6 +116,10 @@ impl Circuits {
         })
     }
 
+    pub(in crate::router) fn find_link(&self, circuit: CircuitId) -> Option<LinkId> {
+        Some(self.circuits.get(&circuit)?.iter_legs().next()?.link)
+    }
+
     pub(in crate::router) fn close_circuit(
         &mut self,
         io: &mut CircuitIo<'_>,
