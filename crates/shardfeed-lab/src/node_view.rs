@@ -1,6 +1,7 @@
 //! The queries with which the lab reads a node, whether it runs in the same process or in another.
 
 use serde::{Deserialize, Serialize};
+use shardfeed_core::community::{COMMUNITY_PURPOSE, URGENT_PURPOSE};
 use shardfeed_core::replica::TopicChange;
 use shardfeed_core::tree::KEYRING_PURPOSE;
 use shardfeed_core::{GroupId, LogId, Topic, UserId};
@@ -95,10 +96,11 @@ impl NodeView for App {
     fn read_entry_page(&mut self, after: Option<String>) -> anyhow::Result<EntryPage> {
         let limit = Some(MAX_PAGE_LIMIT);
         let list = self.list_entries(&EntryQuery::default(), &PageRequest { limit, after })?;
-        Ok((
-            list.entries.into_iter().map(Into::into).collect(),
-            list.next,
-        ))
+        let entries = list
+            .entries
+            .into_iter()
+            .filter(|entry| is_planned_purpose(entry.purpose.as_deref()));
+        Ok((entries.map(Into::into).collect(), list.next))
     }
 
     fn list_forked_logs(&mut self) -> anyhow::Result<Vec<(UserId, LogId)>> {
@@ -129,6 +131,11 @@ impl NodeView for App {
     }
 }
 
+/// The logs of `notice` events are not in the plan's traffic, and have a check of their own.
+fn is_planned_purpose(purpose: Option<&str>) -> bool {
+    !matches!(purpose, Some(COMMUNITY_PURPOSE | URGENT_PURPOSE))
+}
+
 fn read_log_tail(app: &mut App, range: &LogRange) -> anyhow::Result<LogTail> {
     let mut tail = LogTail::default();
     let (author, group_id) = match range.topic {
@@ -147,7 +154,11 @@ fn read_log_tail(app: &mut App, range: &LogRange) -> anyhow::Result<LogTail> {
     read_pages(entry_count as usize, |page| {
         let list = app.list_entries(&query, page)?;
         let oldest_sequence = list.entries.last().map_or(0, |entry| entry.sequence);
-        let entries = list.entries.into_iter().map(ShownEntry::from);
+        let entries = list
+            .entries
+            .into_iter()
+            .filter(|entry| is_planned_purpose(entry.purpose.as_deref()));
+        let entries = entries.map(ShownEntry::from);
         tail.entries
             .extend(entries.filter(|entry| entry.sequence > range.previous_sequence));
         Ok(list
@@ -157,10 +168,9 @@ fn read_log_tail(app: &mut App, range: &LogRange) -> anyhow::Result<LogTail> {
     if tail.get_last_sequence(range) < range.last_sequence {
         let log = app.get_store().get_log(&range.topic, &range.log_id)?;
         tail.is_incomplete = log.is_none_or(|log| match log.kind {
-            LogKind::Public => log
-                .scope
-                .as_purpose()
-                .is_some_and(|purpose| purpose != KEYRING_PURPOSE),
+            LogKind::Public => log.scope.as_purpose().is_some_and(|purpose| {
+                purpose != KEYRING_PURPOSE && is_planned_purpose(Some(purpose))
+            }),
             kind => kind == LogKind::Group,
         });
     }

@@ -164,6 +164,9 @@ async fn handle_request(
         Request::CountSyncedPeers => Ok(to_raw_value(&count_synced_peers(node).await?)?),
         Request::GetTraffic => Ok(to_raw_value(&node.get_traffic().await?)?),
         Request::AddPeer(address) => Ok(to_raw_value(&node.add_peer(address.parse()?).await?)?),
+        Request::JoinCommunity(community_id) => Ok(to_raw_value(
+            &node.join_community(community_id.to_string()).await?,
+        )?),
         Request::InsertRecords(records) => {
             call_app(node, |app| {
                 records

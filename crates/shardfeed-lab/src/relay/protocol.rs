@@ -42,6 +42,7 @@ pub(crate) enum Request {
     CountSyncedPeers,
     GetTraffic,
     AddPeer(String),
+    JoinCommunity(shardfeed_core::UserId),
     InsertRecords(Vec<PublicRecord>),
     ReadLogTails(Vec<LogRange>),
     ReadEntryPage(Option<String>),

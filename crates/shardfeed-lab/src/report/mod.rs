@@ -11,6 +11,7 @@ mod files;
 mod histogram;
 mod html;
 mod live;
+mod notices;
 mod output;
 mod record;
 mod rejoin;
@@ -39,6 +40,7 @@ pub use self::files::{FilesReport, HeldFiles};
 pub use self::histogram::Histogram;
 use self::histogram::{compute_percentile, round_seconds};
 pub use self::live::{EndpointReport, LiveRecord, LiveReport, SlowDeliveryReport};
+pub use self::notices::{NoticeRecord, NoticeReport};
 pub(crate) use self::output::write_file;
 pub use self::output::{MergeArguments, merge_records, publish_report};
 pub use self::record::*;
@@ -97,6 +99,8 @@ pub struct Report {
     pub wakes: WakeReport,
     /// The outcome of a `replace_relay` event.
     pub replacement: ReplacementReport,
+    /// The warnings of `notice` events.
+    pub notices: NoticeReport,
     /// Completed joins.
     pub invites: InviteReport,
     /// Deliveries to caught-up devices with an uninterrupted path to the source.
@@ -346,6 +350,7 @@ impl Report {
             contents: plan.get_content_sizes(),
             wakes: wakes::summarize_wakes(plan, &record.wakes, run.stop_s),
             replacement,
+            notices: record.notices.summarize(),
             invites: InviteReport {
                 count: record.joins.len(),
                 invitation_p99_s: compute_join_p99(|join| join.invitation_s),

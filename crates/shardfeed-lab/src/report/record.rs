@@ -241,6 +241,8 @@ pub struct Record {
     pub wakes: WakeRecord,
     /// Empty unless the scenario has a `replace_relay` event.
     pub replacement: super::ReplacementRecord,
+    /// The warnings of `notice` events.
+    pub notices: super::NoticeRecord,
     /// The time to fetch and verify an attached file.
     pub blob_fetches: Histogram,
     /// Fetches that had not finished when the run stopped.
@@ -286,6 +288,7 @@ impl Record {
         self.relays.extend(other.relays);
         self.live_by_time.merge(other.live_by_time);
         self.replacement.merge(other.replacement);
+        self.notices.merge(&other.notices);
         self.wakes.merge(other.wakes);
         self.backhaul_bytes.extend(other.backhaul_bytes);
         self.processes.extend(other.processes);

@@ -423,6 +423,8 @@ impl fmt::Display for Tables<'_> {
             ("Join: all announcements", &report.invites.all_announcements),
             ("Live entry during a catch-up", &report.live_during_catch_up),
             ("Live entry, caught up", &report.live),
+            ("Warning, connected", &report.notices.connected),
+            ("Warning, from a reconnection", &report.notices.interrupted),
             ("Opened file", &report.blob_fetches),
         ];
         write_table(formatter, list_times("Request", times))?;

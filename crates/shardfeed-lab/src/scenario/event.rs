@@ -149,6 +149,8 @@ pub enum EventKind {
         /// The time until the links stay up.
         duration_s: f64,
     },
+    /// An officer issues a warning to all running devices, which have enrolled before time 0.
+    Notice {},
     /// The write rate changes.
     Burst {
         /// The factor applied to the rate.

@@ -233,6 +233,7 @@ fn list_event_bounds(scenario: &Scenario, event: &Event) -> Vec<Bound> {
         EventKind::RestoreBackup { share, age_s } => {
             vec![("share", share, SHARE), ("age_s", age_s, 0.0..=1e9)]
         }
+        EventKind::Notice {} => Vec::new(),
         EventKind::MassRestore { .. } => vec![("at_s", event.at_s, 0.0..=0.0)],
         EventKind::Invite { count, .. }
         | EventKind::Exclude { count, .. }

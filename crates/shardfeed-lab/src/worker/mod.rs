@@ -10,6 +10,7 @@ mod join;
 mod lifecycle;
 mod mirror_audit;
 mod network;
+mod notices;
 mod replacement;
 mod runner;
 mod running_node;
@@ -56,6 +57,7 @@ struct Worker {
     plan: Arc<Plan>,
     author: Author,
     injections: Injections,
+    community: Option<notices::Community>,
     clock: RunClock,
     network: Network,
     record: Mutex<Record>,
@@ -153,6 +155,7 @@ pub fn run_worker() -> anyhow::Result<()> {
             Stage::WarmUp => Injections::default(),
             Stage::Measurement => author.sign_injections(&config.nodes)?,
         },
+        community: notices::Community::create(&plan, &author)?,
         author,
         clock: RunClock::default(),
         network: Network::new(&plan, &config),

@@ -17,7 +17,7 @@ use super::audit::{Arrival, Auditor, Commits};
 use super::running_node::RunningNode;
 use super::steps::{Action, Steps};
 use super::tracker::Tracker;
-use super::{Worker, blob, join, mirror_audit, replacement};
+use super::{Worker, blob, join, mirror_audit, notices, replacement};
 use crate::node_view::list_newest_excerpts;
 use crate::plan::{
     DELIVERY_DEADLINE_S, EntryIndex, MemberIndex, NodeIndex, Plan, Requirement, Role,
@@ -234,6 +234,10 @@ impl NodeRunner {
             .is_none()
         {
             self.open_node().await?;
+            if let Some(community) = &self.worker.community {
+                let member = self.worker.plan.topology.get_node(self.index).member;
+                community.add_node(self.get_node()?, member).await?;
+            }
         }
         if is_resumed && !self.needs_refill {
             self.audit_restart().await?;
@@ -277,6 +281,8 @@ impl NodeRunner {
         }
         self.joins
             .extend(replacement::list_watches(&worker, self.index));
+        self.joins
+            .extend(notices::list_watches(&worker, self.index));
         let mut poll_at =
             Instant::now() + POLL_INTERVAL.mul_f64(f64::from(self.index % 100) / 100.0);
         while !worker.clock.is_stopped() {
