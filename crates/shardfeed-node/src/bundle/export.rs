@@ -166,8 +166,8 @@ impl ExportState {
         let mut topics: Vec<_> = changed_topics
             .filter(|topic| options.includes_topic(topic))
             .collect();
-        // Settings, inbox messages the own root and keyring and the community's records come first, because
-        // they add subscriptions.
+        // Settings, inbox messages, the community's records and the own root and keyring come first, because
+        // they add subscriptions. The records precede the own topic, which holds an officer's notices.
         let own_devices = app.get_own_devices_group_id().map(Topic::Group);
         let own_user = Topic::User(app.get_user_id());
         let community = (app.find_own_community()?).map(|state| Topic::User(state.community_id));
@@ -175,8 +175,8 @@ impl ExportState {
             (
                 Some(*topic) != own_devices,
                 !matches!(topic, Topic::Inbox(_)),
-                *topic != own_user,
                 Some(*topic) != community,
+                *topic != own_user,
             )
         });
         Ok(Self {
