@@ -141,14 +141,8 @@ fn backup_keeps_the_database_locked() {
 fn changing_file_attributes_keeps_the_peer_key() {
     let mut node = TestNode::start_device(&[]);
     let get_peer_key = |node: &TestNode| {
-        let log = node.read_log();
-        log.rsplit_once("peer_address=")
-            .unwrap()
-            .1
-            .split_once('@')
-            .unwrap()
-            .0
-            .to_owned()
+        let address = crate::harness::get_string(&node.get("/v1/status"), "peer_address");
+        address.split_once('@').unwrap().0.to_owned()
     };
     let expected = get_peer_key(&node);
     node.stop();
