@@ -470,6 +470,11 @@ At `6a649cf`, every earlier failed seed passed except 3052418. With the last row
 | 3217248 | Devices | A device is linked just before its primary is restored, and stays unlinked. The script also fails at `70c6968`. Not traced. |
 | 3220280 | Roster | A device stays excluded although another member lists its user. The short script has no disk fault, and the seed also fails at `4d73fea`. Not traced. |
 
+## Power losses with files
+
+Question: does a power loss keep every confirmed write and file in store 5? SIGKILL keeps the page cache, so one machine cannot tell, and the last
+such run predates four store formats and had no files. Three machines of two cores run the check. A fourth ignores every fsync of a file under `blobs/`, and must fail.
+
 ## Latest runs
 
 | Command | Extent | Result |

@@ -7,6 +7,7 @@ use shardfeed_cli::{Client, ClientError, append_query};
 use shardfeed_core::crypto::SigningKey;
 use shardfeed_core::{Secret, SeededRng, UserId};
 
+use super::files::File;
 use super::layout::{Feed, Group, Node};
 use super::record::{Entry, EntryIndex, History, Receipt, Record};
 use super::setup::Manifest;
@@ -20,13 +21,21 @@ pub(super) struct RecordingClient<'a> {
 }
 
 impl RecordingClient<'_> {
-    /// Writes one entry to each of `feeds` in one request.
-    pub(super) fn write_entries(&self, feeds: &[Feed], padding_length: usize) -> Result<()> {
+    /// Writes one entry to each of `feeds` in one request. The first entry attaches `file`.
+    pub(super) fn write_entries(
+        &self,
+        feeds: &[Feed],
+        padding_length: usize,
+        file: Option<File>,
+    ) -> Result<()> {
         let node = self.node;
-        let bodies: Vec<Value> = feeds
+        let mut bodies: Vec<Value> = feeds
             .iter()
             .map(|&feed| self.create_body(feed, padding_length))
             .collect();
+        if let Some(file) = &file {
+            bodies[0]["content"]["attachments"] = file.to_attachments();
+        }
         let digests: Vec<String> = bodies
             .iter()
             .map(|body| compute_digest(&self.manifest.user_ids[&node], body))
@@ -34,6 +43,10 @@ impl RecordingClient<'_> {
         let writes = digests.iter().cloned().zip(feeds.iter().copied()).collect();
         self.history
             .append_record(Record::Submitted { node, writes })?;
+        if let Some(file) = file {
+            let digest = digests[0].clone();
+            (self.history).append_record(Record::Attached { digest, file })?;
+        }
         let response = match bodies.as_slice() {
             [body] => self
                 .client

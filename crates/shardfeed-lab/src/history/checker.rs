@@ -1,5 +1,6 @@
 //! Checks a history against the promises. It uses only API responses and the log heads on disk.
 
+mod files;
 mod membership;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
@@ -7,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use anyhow::{Result, ensure};
 use serde::Serialize;
 
+use self::files::Files;
 use super::layout::{Feed, Group, NODES, Node, REMOVED_NODES};
 use super::record::{Entry, EntryIndex, Record};
 
@@ -24,6 +26,8 @@ pub(super) struct Coverage {
     pub refused_count: usize,
     pub read_count: usize,
     pub stored_elsewhere_count: usize,
+    pub file_count: usize,
+    pub fetched_file_count: usize,
     /// Restarts of all nodes that followed at least one new acknowledged write.
     pub interruption_count: usize,
     pub restore_count: usize,
@@ -68,6 +72,7 @@ pub(super) struct Checker {
     writes: HashMap<String, Write>,
     views: BTreeMap<Node, NodeView>,
     chats: BTreeMap<(Node, Group), Vec<EntryIndex>>,
+    files: Files,
     admitted: BTreeSet<Node>,
     is_leaving: bool,
     has_new_writes: bool,
@@ -157,6 +162,20 @@ impl Checker {
                 }
                 Ok(())
             }
+            Record::Attached { digest, file } => {
+                self.coverage.file_count += 1;
+                self.files.add_file(digest, file);
+                Ok(())
+            }
+            Record::OwnFiles { node, blob_ids } => self.check_own_files(node, &blob_ids),
+            Record::DurableFiles { node, blob_ids } => {
+                self.files.set_durable_ids(node, blob_ids);
+                Ok(())
+            }
+            Record::Fetched { .. } => {
+                self.coverage.fetched_file_count += 1;
+                Ok(())
+            }
             Record::Acknowledged { node, entries } => {
                 self.coverage.acknowledged_count += entries.len();
                 self.has_new_writes = true;
@@ -213,6 +232,7 @@ impl Checker {
             Record::Restored { node } => {
                 self.coverage.restore_count += 1;
                 self.views.remove(&node);
+                self.files.handle_restore(node);
                 Ok(())
             }
             Record::Isolated => {

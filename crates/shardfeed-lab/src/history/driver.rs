@@ -4,14 +4,16 @@ use std::sync::atomic::Ordering;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use shardfeed_cli::{Direction, LinkState, MAX_PAGE_SIZE};
 use shardfeed_core::{SeededRng, Topic};
-use shardfeed_store::Store;
+use shardfeed_store::{BlobArea, Store};
 
 use super::calls::RecordingClient;
-use super::layout::{GROUPS, Group, NODES, Node, REMOVED_NODES};
+use super::files::File;
+use super::layout::{GROUPS, Group, MIRROR, NODES, Node, REMOVED_NODES};
 use super::network::Network;
 use super::record::{History, Record};
 use super::setup::Manifest;
@@ -20,6 +22,8 @@ use crate::corpus::copy_directory;
 
 const ACTIVE_FAULT_COUNT_MAX: usize = 5;
 const FAULT_INTERVAL_MS_MAX: u64 = 800;
+/// The files that each node fetches in one check.
+const FETCHED_FILE_COUNT_MAX: usize = 3;
 const DELIVERY_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const LINK_FAULTS: [LinkState; 4] = [
     LinkState::Disconnected,
@@ -68,6 +72,7 @@ impl Driver<'_> {
             self.complete_changes()?;
         }
         self.check_delivery()?;
+        self.fetch_files()?;
         for group in GROUPS {
             for &node in group.list_members() {
                 self.create_client(node)?.read_chat(group)?;
@@ -94,10 +99,59 @@ impl Driver<'_> {
         for ends in self.network.list_links() {
             self.network.set_link_state(ends, LinkState::Connected);
         }
+        self.fetch_sealed_files()?;
         for node in NODES {
             self.network.attach_node(node);
         }
-        self.check_delivery()
+        self.check_delivery()?;
+        self.fetch_files()
+    }
+
+    /// Lets each remaining node fetch some of the others' files. All nodes must be connected.
+    fn fetch_files(&mut self) -> Result<()> {
+        for node in NODES
+            .into_iter()
+            .filter(|node| !REMOVED_NODES.contains(node))
+        {
+            let files = self.history.lock_checker().list_fetchable_files(node);
+            for file in files.sample(&mut self.rng, FETCHED_FILE_COUNT_MAX) {
+                let is_fetched = self.fetch_file(node, file)?;
+                ensure!(is_fetched, "P4: {node:?} cannot fetch {file:?}");
+            }
+        }
+        Ok(())
+    }
+
+    /// Fetches the files that only the mirror can have confirmed, while their uploader has no links.
+    fn fetch_sealed_files(&mut self) -> Result<()> {
+        let mut files = self.history.lock_checker().list_sealed_files();
+        self.network.attach_node(MIRROR);
+        self.network.attach_node(Node::Forwarder);
+        for reader in [Node::LinkedDevice, Node::RemoteMember] {
+            self.network.attach_node(reader);
+            for file in files.extract_if(.., |file| file.node != reader) {
+                ensure!(
+                    self.fetch_file(reader, &file)?,
+                    "P1: {file:?} was marked as stored elsewhere, but no other node holds it"
+                );
+            }
+            self.network.detach_node(reader);
+        }
+        Ok(())
+    }
+
+    /// Returns whether `node` has served `file` within `delivery_timeout`.
+    fn fetch_file(&self, node: Node, file: &File) -> Result<bool> {
+        let start = Instant::now();
+        while !self.create_client(node)?.read_file(file)? {
+            if start.elapsed() >= self.delivery_timeout {
+                return Ok(false);
+            }
+            thread::sleep(DELIVERY_POLL_INTERVAL);
+        }
+        let blob_id = file.blob_id.clone();
+        (self.history).append_record(Record::Fetched { node, blob_id })?;
+        Ok(true)
     }
 
     /// Reads a copy of the store of `node`, because the API shows neither a late entry nor one that
@@ -114,6 +168,10 @@ impl Driver<'_> {
             let rows = store.list_topic_logs(&topic)?.into_iter();
             logs.extend(rows.map(|row| (row.head.log_id.to_string(), row.head.sequence)));
         }
+        let blobs = store.get_blobs();
+        let files = BlobArea::DURABLE.map(|area| blobs.list_area_files(area));
+        let blob_ids = Vec::from_iter(files.iter().flatten().map(ToString::to_string));
+        (self.history).append_record(Record::DurableFiles { node, blob_ids })?;
         self.history.append_record(Record::Stored { node, logs })
     }
 
@@ -246,6 +304,10 @@ impl Driver<'_> {
     fn restart_isolated(&mut self, node: Node) -> Result<()> {
         self.network.start_isolated_node(node)?;
         self.list_entries(node)?;
+        // An upload that the node acknowledges meanwhile would be missing from the record.
+        let guard = self.history.lock_calls(node);
+        self.create_client(node)?.read_own_files()?;
+        drop(guard);
         self.network.end_isolation(node)
     }
 

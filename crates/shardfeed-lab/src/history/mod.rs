@@ -8,6 +8,7 @@ mod changes;
 mod checker;
 mod deletion;
 mod driver;
+mod files;
 mod fork;
 mod layout;
 mod network;

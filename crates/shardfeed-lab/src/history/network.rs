@@ -262,6 +262,11 @@ impl Network {
         self.update_proxies();
     }
 
+    pub(super) fn detach_node(&mut self, node: Node) {
+        self.attached.remove(&node);
+        self.update_proxies();
+    }
+
     /// Sends SIGKILL to those of `nodes` that have a process, before it waits for any of them.
     pub(super) fn kill_nodes(&mut self, nodes: &[Node]) -> Result<()> {
         self.check_processes()?;

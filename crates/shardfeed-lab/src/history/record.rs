@@ -11,6 +11,7 @@ use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 
 use super::checker::Checker;
+use super::files::File as Attachment;
 use super::layout::{Feed, Group, NODES, Node};
 
 /// The number of [`Record::Entry`] records that precede an entry's own.
@@ -43,6 +44,14 @@ pub(super) enum Record {
         node: Node,
         writes: Vec<(String, Feed)>,
     },
+    /// The submitted write with this digest attaches a file.
+    Attached { digest: String, file: Attachment },
+    /// The node had no links, and served these of its own files.
+    OwnFiles { node: Node, blob_ids: Vec<String> },
+    /// These files were complete and in a durable area of the node's disk.
+    DurableFiles { node: Node, blob_ids: Vec<String> },
+    /// The node fetched a file that another node had uploaded.
+    Fetched { node: Node, blob_id: String },
     /// The node confirmed a request.
     Acknowledged {
         node: Node,

@@ -19,6 +19,8 @@ use super::setup::Manifest;
 
 const CALL_INTERVAL_MS_MAX: u64 = 100;
 const BATCH_SIZE_MAX: usize = 12;
+/// Files have from 16 bytes to 2 to the power of this, with sizes uniform on a logarithmic scale.
+const FILE_SIZE_EXPONENT_MAX: f64 = 19.0;
 
 /// The state that all clients share.
 pub(super) struct Workload<'a> {
@@ -84,7 +86,11 @@ fn send_random_call(
                 .filter_map(|_| feeds.choose(rng).copied())
                 .collect();
             let padding_length_max = if rng.random_bool(0.02) { 10_000 } else { 100 };
-            client.write_entries(&batch, rng.random_range(0..padding_length_max))
+            client.write_entries(&batch, rng.random_range(0..padding_length_max), None)
+        }
+        90 | 91 if !feeds.is_empty() => {
+            let size = rng.random_range(4.0..FILE_SIZE_EXPONENT_MAX).exp2() as usize;
+            client.write_file(feeds[rng.random_range(0..feeds.len())], size)
         }
         35..80 => client.read_timeline(feeds.choose(rng).copied()),
         88 if [Node::Admin, Node::LinkedDevice].contains(&client.node) => client.start_epoch(rng),

@@ -213,3 +213,51 @@ fn a_chat_has_one_causal_order() {
     let chats = [create_chat(Admin, &[0, 1, 2]), create_chat(Member, &[2, 1])];
     assert_violation(&chats, "in another order than Admin");
 }
+
+fn create_attachment() -> Record {
+    let file = crate::history::files::File {
+        blob_id: "blob".into(),
+        name: "name".into(),
+        size: 16,
+        node: Admin,
+    };
+    let digest = "a".into();
+    Record::Attached { digest, file }
+}
+
+#[test]
+fn an_acknowledged_entry_keeps_its_file_until_a_restore() {
+    let create_read = |blob_ids| Record::OwnFiles {
+        node: Admin,
+        blob_ids,
+    };
+    check_records(&[create_attachment(), create_read(vec!["blob".into()])]).unwrap();
+    let restore = Record::Restored { node: Admin };
+    check_records(&[create_attachment(), restore, create_read(vec![])]).unwrap();
+    let records = [create_attachment(), create_read(vec![])];
+    assert_violation(&records, "P1: Admin lost its attachment");
+}
+
+#[test]
+fn a_marked_file_without_a_copy_on_another_node_is_requested_from_the_mirror() {
+    for (holder, expected_count) in [(Member, 0), (Admin, 1)] {
+        let mut checker = Checker::default();
+        for record in [
+            create_submission(&["a"]),
+            create_attachment(),
+            create_entry("a", 1),
+            Record::Timeline {
+                node: Admin,
+                entries: vec![0],
+                stored_elsewhere: vec![0],
+            },
+            Record::DurableFiles {
+                node: holder,
+                blob_ids: vec!["blob".into()],
+            },
+        ] {
+            checker.check_record(record);
+        }
+        assert_eq!(checker.list_sealed_files().len(), expected_count);
+    }
+}
