@@ -442,6 +442,7 @@ impl Router {
             && let Some(claim) = self.lan.own.get_claim_mut(channel)
         {
             match claim.get_state() {
+                ClaimState::Queued => self.lan.own.set_state(channel, ClaimState::Queued, None),
                 ClaimState::Delivered if !claim.claimants.is_empty() => {
                     self.lan.own.set_state(channel, ClaimState::Queued, None)
                 }
@@ -692,8 +693,9 @@ impl Router {
         };
         let (token, started_at) = (claim.token, claim.started_at);
         let progress_at = self.lan.replies.get_progress_time(started_at);
-        let mut deadline = (progress_at + config.compute_timeout(claim.byte_count))
-            .min(started_at + config.compute_longest_timeout());
+        let last_deadline = started_at + config.compute_longest_timeout();
+        let mut deadline =
+            (progress_at + config.compute_timeout(claim.byte_count)).min(last_deadline);
         if now >= deadline {
             tracing::debug!(channel = channel.0, ?token, state = ?claim.get_state(), "claim timed out");
             // One of the phones that wait takes over. A timeout counts as two rounds.
@@ -706,7 +708,11 @@ impl Router {
                 (self.lan).advance_generation(now, channel, generation.saturating_add(1));
             }
             self.push_claim_event(channel, ClaimEvent::Awaited(false));
-            return self.lan.own.set_state(channel, ClaimState::Queued, None);
+            let deadline = Some(last_deadline).filter(|deadline| now < *deadline);
+            return self
+                .lan
+                .own
+                .set_state(channel, ClaimState::Queued, deadline);
         }
         let circuit_deadline = started_at + config.timeout / 3;
         if now >= circuit_deadline {

@@ -101,7 +101,16 @@ impl OwnClaim {
         match (self.is_paced, self.is_unmetered) {
             (false, _) => Admission::Immediate,
             (true, true) => Admission::Window,
-            (true, false) => Admission::WindowAndCredit(self.class),
+            (true, false) => Admission::WindowAndCredit(self.get_credit_class()),
+        }
+    }
+
+    /// A queued claim has a deadline after its holder has timed out. That holder is usually only slow, so
+    /// until then a second copy of a backlog gets only the credit that no first copy needs.
+    fn get_credit_class(&self) -> DemandClass {
+        match (self.class, self.state, self.deadline) {
+            (DemandClass::Backlog, ClaimState::Queued, Some(_)) => DemandClass::File,
+            (class, ..) => class,
         }
     }
 
@@ -136,7 +145,10 @@ impl Totals {
         let credit_bytes = claim.count_credit_bytes();
         apply(&mut self.later_bytes, claim.later_bytes);
         match claim.state {
-            ClaimState::Queued => apply(&mut self.queued_bytes[claim.class as usize], credit_bytes),
+            ClaimState::Queued => apply(
+                &mut self.queued_bytes[claim.get_credit_class() as usize],
+                credit_bytes,
+            ),
             ClaimState::Sent => apply(&mut self.reserved_bytes, credit_bytes),
             _ => {}
         }

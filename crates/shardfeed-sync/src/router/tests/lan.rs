@@ -418,6 +418,32 @@ fn stalling_holders_delay_a_metered_phone_by_at_most_two_timeouts() {
 }
 
 #[test]
+fn a_second_copy_yields_to_other_backlogs_until_the_longest_timeout() {
+    let (mut network, phones) = create_relayed_chain(1);
+    let relay = phones[4] - 1;
+    let other = network.add_phone(&[relay]);
+    run_metered(&mut network, relay, seconds(5));
+    for index in [0, 4] {
+        request_claim(&mut network, phones[index], 0, Claimant::Offer);
+        run_metered(&mut network, relay, 2 * STEP);
+    }
+    for group in 1..100 {
+        network.add_entries(other, group, &[]);
+        request_sized_claim(&mut network, other, group, Claimant::Offer, 16 * 1024);
+    }
+    for (duration_seconds, expected_answers) in [(12, vec![]), (15, vec![true])] {
+        for _ in 0..2 * duration_seconds {
+            run_metered(&mut network, relay, STEP);
+            let node = &mut network.nodes[other];
+            for (channel, _) in node.claim_answers.drain(..) {
+                (node.router).release_claim(network.now, channel, Claimant::Offer);
+            }
+        }
+        assert_eq!(list_answers(&network, phones[4]), expected_answers);
+    }
+}
+
+#[test]
 fn one_of_the_waiting_phones_takes_over_from_a_stalling_holder() {
     let (mut network, phones) = create_waiting_chain(1, Claimant::Offer);
     request_claim(&mut network, phones[2], 0, Claimant::Offer);
