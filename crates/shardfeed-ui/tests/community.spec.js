@@ -98,7 +98,94 @@ test("a chat shows a change of name, an imitation and the admin", async ({ clust
   await expect(desk.getByText("Hekou, name not verified")).toBeVisible();
   await expect(phone.locator(".marks")).toHaveText("Official accountAdmin");
   await desk.screenshot({ path: "test-results/screenshots/imitation.png" });
+
+  const { group_id } = await member.callApi("POST", "/v1/groups/direct", {
+    user_id: office.userId,
+  });
+  await phone.evaluate(() => location.assign("#/chats"));
+  await expect(phone.locator(".chat .marks")).toHaveText("Official account");
+  await phone.evaluate((id) => location.assign(`#/groups/${id}`), group_id);
+  await expect(phone.locator("header .marks")).toHaveText("Official account");
   await desk.evaluate(() => location.assign("#/community"));
   await expect(desk.getByRole("heading", { name: "Villages" })).toBeVisible();
   await desk.screenshot({ path: "test-results/screenshots/office.png" });
+});
+
+test("a warning covers every screen until it is confirmed, and then shows its all-clear", async ({
+  cluster,
+}) => {
+  const relay = await cluster.startNode("--relay");
+  const [office, member] = await Promise.all(
+    ["Office", "Mei"].map((name) => cluster.startMember(name, relay)),
+  );
+  await office.callApi("PUT", "/v1/community", { name: "Wuyang Commons" });
+  const village = await office.callApi("POST", "/v1/community/villages", { name: "Hekou" });
+  const poster = await office.callApi("POST", "/v1/community/posters", {
+    ...village,
+    use_limit: 5,
+  });
+  await member.callApi("PUT", "/v1/enrolment", { code: poster.code });
+  const [desk, phone] = [await cluster.openApp(office), await cluster.openApp(member)];
+
+  await desk.evaluate(() => location.assign("#/chats"));
+  await desk.getByRole("link", { name: "Hekou" }).click();
+  await expect(desk.getByText("This channel is public")).toBeVisible();
+  await clickButton(desk, "Send a warning");
+  await desk.getByLabel("Text").fill("<b>Leave the riverbank</b>");
+  await desk.locator("dialog").getByRole("button", { name: "Send" }).click();
+
+  const cover = phone.getByRole("alertdialog");
+  await expect(cover).toContainText(/Urgent warning<b>Leave the riverbank<\/b>.*valid until/);
+  for (const key of ["Escape", "Escape", "Enter"]) await phone.keyboard.press(key);
+  await phone.evaluate(() => location.assign("#/chats"));
+  await expect(cover).toBeVisible();
+  await phone.screenshot({ path: "test-results/screenshots/warning.png" });
+  await clickButton(phone, "I have read this");
+  await expect(cover).toHaveCount(0);
+  await phone.screenshot({ path: "test-results/screenshots/channels.png" });
+
+  await clickButton(desk, "Give the all-clear");
+  await desk.locator("dialog").getByRole("button", { name: "Send" }).click();
+  await expect(cover.getByRole("heading")).toHaveText("All clear");
+  await clickButton(phone, "I have read this");
+  await phone.getByRole("link", { name: "Hekou" }).click();
+  await expect(phone.getByRole("heading", { name: "Ended warning" })).toBeVisible();
+  await expect(phone.getByRole("button", { name: "Send a warning" })).toHaveCount(0);
+  await desk.screenshot({ path: "test-results/screenshots/channel.png" });
+});
+
+test("a relay joins with a code, reports, and tells an outsider why it is refused", async ({
+  cluster,
+}) => {
+  const relay = await cluster.startNode("--relay");
+  const [office, outsider] = await Promise.all(
+    ["Office", "Mei"].map((name) => cluster.startMember(name, relay)),
+  );
+  await office.callApi("PUT", "/v1/community", { name: "Wuyang Commons" });
+  const [desk, box] = [await cluster.openApp(office), await cluster.openApp(relay)];
+  await desk.evaluate(() => location.assign("#/community"));
+  await desk.getByRole("link", { name: "Relays" }).click();
+  await clickButton(desk, "Add a relay");
+  const code = await desk.locator("dialog code").innerText();
+  await clickButton(desk, "Close");
+
+  await box.evaluate(() => location.assign("#/settings"));
+  await clickButton(box, "Join a community");
+  await box.getByLabel("Code from the office").fill(code);
+  await box.locator("dialog").getByRole("button", { name: "Join" }).click();
+  await expect(desk.getByRole("heading", { name: /without a public address/ })).toBeVisible();
+  await expect(desk.getByText("Last contact")).toBeVisible();
+  await desk.screenshot({ path: "test-results/screenshots/relays.png" });
+
+  await relay.callApi("PUT", "/v1/storage", { admitted_only: true });
+  const phone = await cluster.openApp(outsider);
+  await expect(phone.getByText("cannot post, search or invite through it")).toBeVisible();
+
+  await box.getByRole("link", { name: "Access tokens" }).click();
+  await clickButton(box, "New token");
+  await box.getByLabel("Name, without spaces").fill("prometheus");
+  await clickButton(box, "Create");
+  await expect(box.locator("dialog code")).toHaveText(/^sflimited1/);
+  await clickButton(box, "Close");
+  await expect(box.locator("main .card")).toContainText("prometheusRead the metrics");
 });

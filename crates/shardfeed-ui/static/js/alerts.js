@@ -1,6 +1,7 @@
 /** Shows the node's feed of alerts as notifications and a sound. One tab does that for all. */
 
 import { fetchJson } from "./api.js";
+import { describeNotice } from "./components/official-post.js";
 import { summarizeEntry } from "./content.js";
 import { translate } from "./i18n.js";
 import { runInOneTab } from "./locks.js";
@@ -54,6 +55,12 @@ function playTone() {
 
 /** @param {Alert} alert */
 function describeAlert({ kind, unread_count, preview }) {
+  const notice = preview?.notice && describeNotice(preview.notice);
+  if (notice)
+    return {
+      title: `${notice.label} · ${preview.user_name}`,
+      body: `${preview.notice?.text}\n${notice.times}`,
+    };
   const userName = preview && (preview.user_name ?? translate("unnamedUser"));
   const isGroup = typeof preview?.group_name === "string";
   const text =
@@ -65,6 +72,7 @@ function describeAlert({ kind, unread_count, preview }) {
   const parts = [
     unread_count > 1 && translate("alertCount", { count: unread_count }),
     kind === "mention" && translate("alertMention"),
+    preview?.is_imitation && `[${translate("badgeImitation")}]`,
     isGroup && `${userName}:`,
     text,
   ];
@@ -79,8 +87,15 @@ function describeAlert({ kind, unread_count, preview }) {
  */
 async function showNotification(alert, silent, registration) {
   const { title, body } = describeAlert(alert);
-  const hash = `#/groups/${alert.group_id}`;
-  const options = { body, silent, tag: alert.alert_id, renotify: !silent, data: { hash } };
+  const hash = alert.group_id ? `#/groups/${alert.group_id}` : "#/chats";
+  const options = {
+    body,
+    silent,
+    tag: alert.alert_id,
+    renotify: !silent,
+    requireInteraction: alert.kind === "urgent_notice",
+    data: { hash },
+  };
   if (registration) return registration.showNotification(title, options);
   const notification = new Notification(title, options);
   pageNotifications.set(alert.alert_id, notification);

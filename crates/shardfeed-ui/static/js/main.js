@@ -3,6 +3,7 @@
 import { setAppBadge, startAlerts } from "./alerts.js";
 import { fetchList, importToken } from "./api.js";
 import { renderIcon } from "./components/icons.js";
+import { UrgentNoticeCover } from "./components/official-post.js";
 import { getDeviceState } from "./components/screen.js";
 import { setDefaultDeviceName } from "./device-name.js";
 import { resumeSubmissions } from "./drafts.js";
@@ -27,6 +28,7 @@ import {
 import { html, renderPage, useEffect } from "./ui.js";
 import { AlertsView } from "./views/alerts.js";
 import { CardsView } from "./views/cards.js";
+import { ChannelsView } from "./views/channels.js";
 import { ArchiveView, ChatsView, countBadgeItems } from "./views/chats.js";
 import { CommunityView } from "./views/community.js";
 import { ConversationView } from "./views/conversation.js";
@@ -39,10 +41,12 @@ import { NotificationsView } from "./views/notifications.js";
 import { BlocksView, FollowsView, PeopleView } from "./views/people.js";
 import { ProfileView } from "./views/profile.js";
 import { RecoveryView } from "./views/recovery.js";
+import { RelaysView } from "./views/relays.js";
 import { SearchView } from "./views/search.js";
 import { SettingsView } from "./views/settings.js";
 import { StorageView } from "./views/storage.js";
 import { ThreadView, TimelineView } from "./views/timeline.js";
+import { TokensView } from "./views/tokens.js";
 import { renderStandaloneScreen, runFirstStart } from "./views/welcome.js";
 
 const MAX_BADGE_COUNT = 99;
@@ -56,6 +60,7 @@ const ROUTES = new Map(
     archive: [ArchiveView, "chats"],
     blocks: [BlocksView, "settings"],
     cards: [CardsView, "settings"],
+    channels: [ChannelsView, "chats"],
     chats: [() => html`<${status.is_relay ? HostedGroupsView : ChatsView} />`, "chats"],
     community: [CommunityView, "settings"],
     devices: [DevicesView, "settings"],
@@ -68,9 +73,11 @@ const ROUTES = new Map(
     people: [PeopleView, "people"],
     "posts/ID": [ThreadView, "timeline"],
     recovery: [RecoveryView, "settings"],
+    relays: [RelaysView, "settings"],
     search: [SearchView, "timeline"],
     settings: [SettingsView, "settings"],
     storage: [StorageView, "settings"],
+    tokens: [TokensView, "settings"],
     "users/ID": [ProfileView, "people"],
   }),
 );
@@ -88,6 +95,7 @@ function App() {
     <div class="shell">
       <${View} key=${getViewKey()} id=${id} secondId=${secondId} />
       <${Navigation} currentTab=${tab} />
+      ${!status.is_relay && html`<${UrgentNoticeCover} />`}
     </div>`;
 }
 
@@ -148,7 +156,8 @@ async function startApp() {
   startAlerts();
   renewPush().catch(console.info);
   window.addEventListener("hashchange", ({ oldURL }) => {
-    for (const dialog of document.querySelectorAll("dialog")) dialog.close();
+    for (const dialog of document.querySelectorAll("dialog"))
+      if (!dialog.classList.contains("urgent")) dialog.close();
     markHistoryEntry(new URL(oldURL).hash || "#/");
     renderApp();
   });

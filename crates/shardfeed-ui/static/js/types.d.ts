@@ -29,6 +29,13 @@ interface Peer {
   must_upgrade: "peer" | "this_node" | null;
   refused_by_peer: Refusals;
   refused_from_peer: Refusals;
+  admission_refusal:
+    | "not_member"
+    | "waiting_for_community"
+    | "waiting_for_approval"
+    | "withdrawn"
+    | "device_removed"
+    | null;
 }
 
 interface Status {
@@ -259,14 +266,16 @@ interface Chat extends Group {
 
 interface Alert {
   alert_id: string;
-  kind: "message" | "mention" | "invitation";
-  group_id: string;
+  kind: "message" | "mention" | "invitation" | "urgent_notice";
+  group_id: string | null;
   unread_count: number;
   is_new: boolean;
   is_silent: boolean;
   preview: {
     group_name: string | null;
     user_name: string | null;
+    is_imitation: boolean;
+    notice: OfficialPost | null;
     entry: Entry | null;
     edited_text: string | null;
   } | null;
@@ -320,6 +329,59 @@ interface Community {
   relays: { user_id: string; address: string }[];
   villages: Village[];
   enrolment: Enrolment | null;
+}
+
+interface OfficialPost {
+  entry_id: string;
+  kind: "post" | "warning" | "expired_warning" | "ended_warning" | "all_clear";
+  author: string;
+  author_name: string;
+  author_title: string | null;
+  text: string;
+  issued_at: number;
+  expires_at: number | null;
+  ended_at: number | null;
+  is_forked: boolean;
+  is_read: boolean;
+}
+
+interface OfficialChannel {
+  village_id: number | null;
+  name: string;
+  can_post: boolean;
+  unread_count: number;
+  last_post: OfficialPost | null;
+}
+
+interface RelayStatus {
+  version: string;
+  used_bytes: number;
+  budget_bytes: number;
+  is_disk_full: boolean;
+  certificate_expires_at: number | null;
+  device_count: number;
+  sent_bytes_per_s: number;
+  received_bytes_per_s: number;
+  is_overloaded: boolean;
+  is_closed: boolean;
+  refused_for_space_count: number;
+  refused_by_policy_count: number;
+  mirror_group_count: number;
+}
+
+interface RelayOverview {
+  user_id: string;
+  address: string | null;
+  status: RelayStatus | null;
+  last_contact_at: number | null;
+  is_silent: boolean;
+  retirement:
+    | "waiting_for_report"
+    | "waiting_for_successor"
+    | "waiting_for_groups"
+    | "waiting_for_devices"
+    | "safe_to_unplug"
+    | null;
 }
 
 interface CardPreview {

@@ -5,6 +5,7 @@ import { getScrollKeeper, goBack } from "../navigation.js";
 import { countPendingFiles } from "../prefetch.js";
 import { isBrowserDevice, isNodeReachable, isNodeUnresponsive, status } from "../session.js";
 import { html, useLayoutEffect, useMemo, useRef } from "../ui.js";
+import { UserBadges } from "./badges.js";
 import { renderIconButton } from "./controls.js";
 import { renderUserId } from "./user.js";
 
@@ -45,6 +46,7 @@ export function Screen({
         <h1 class="grow truncate" dir="auto">${title}</h1>
         ${renderUserId(userId)}${renderSyncIndicator()}${actions}
       </div>
+      ${userId && html`<${UserBadges} userId=${userId} name=${title} />`}
       ${warning && html`<a class="notice" href=${warning.href}>${translate(warning.key)}</a>`}
       ${banner}
     </header>
@@ -84,6 +86,8 @@ function findWarning() {
   if (status.peers.some((peer) => peer.suggested_relay))
     return { key: "relaySuggestion", href: "#/network" };
   const relays = status.peers.filter((peer) => peer.connected && peer.is_relay);
+  const [admission] = relays.flatMap((peer) => peer.admission_refusal ?? []);
+  if (admission) return { key: `admission_${admission}`, href: "#/community" };
   const [refusal] = relays.flatMap((peer) => findRefusal(peer.refused_by_peer) ?? []);
   return refusal && { key: `refusal_${refusal}`, href: "#/network" };
 }
@@ -119,7 +123,7 @@ export function getPeerState(peer) {
   if (!peer.connected) return "unreachable";
   if (peer.suggested_relay) return "notAdded";
   if (exceedsLocalLimit(peer)) return "full";
-  if (findRefusal(peer.refused_by_peer)) return "refused";
+  if (peer.admission_refusal || findRefusal(peer.refused_by_peer)) return "refused";
   if (!peer.synced) return "syncing";
   return peer.unreachable_relay_count > 0 ? "partitioned" : "synced";
 }

@@ -22,6 +22,16 @@ export default {
   addressHint:
     "Another device connects to this one by scanning or pasting this address under “Add a relay or device”.",
   addThisRelay: "Add this relay",
+  admission_device_removed:
+    "Your relay no longer serves this device, because it was removed from your account.",
+  admission_not_member:
+    "Your relay accepts only listed accounts and members, so you cannot post, search or invite through it. Scan your member card, or send its operator your profile link.",
+  admission_waiting_for_approval:
+    "Your card had been used. Your relay serves you once the office has approved this use.",
+  admission_waiting_for_community:
+    "Your relay does not know your card yet. It serves you once the office has been online.",
+  admission_withdrawn:
+    "The office has withdrawn your membership, so you cannot post, search or invite through your relay.",
   admit: "Admit",
   admitAll: "Admit all ({count})",
   admitAllHint: "The {count} people listed here join the group and can read its earlier messages.",
@@ -43,10 +53,14 @@ export default {
   alertSilent: "Play no sound",
   alerts: "Alerts",
   allCards: "All cards",
+  allClearText: "The danger is over.",
   allowPosting: "Let everyone write",
   allowPostingHint: "Every member can write in this group again.",
   announcement: "Announcement",
   announcementConfirmed: "You have confirmed this",
+  apiTokens: "Access tokens",
+  apiTokensHint:
+    "A token lets a program on this computer read the metrics, or read and write one chat as you, and nothing else.",
   appointAdmin: "Make admin",
   appointAdminHint: "{user} will be able to invite, remove and hide, and to make others admins.",
   approvePosterUseHint: "The poster then admits this person too, beyond its limit.",
@@ -92,6 +106,7 @@ export default {
   card_withdrawn: "Withdrawn",
   cardsIssued: "New cards: {issued}. Members who already had one: {existing}.",
   changeSignUp: "Change",
+  channelIsPublic: "This channel is public: anyone can read it, also outside the community.",
   chatIncomplete: "Incomplete",
   chatMuted: "Muted",
   chatNotDelivered: "Deleted, but not delivered.",
@@ -123,6 +138,7 @@ export default {
   confirmationCount: "Confirmations: {count}",
   confirmDeviceHint:
     "The device gets full access to your account again. Compare its ID with the one shown on it under Devices.",
+  confirmNotice: "I have read this",
   confirmReading: "I have read this",
   connect: "Connect",
   connectedPeers: "Connected",
@@ -144,6 +160,7 @@ export default {
   deleteChatHint:
     "The chat’s messages disappear from all of your devices, and this cannot be undone. Messages that the others still lack are delivered before they are erased.",
   deleteHint: "This is removed from other devices when they next sync. It cannot be undone.",
+  deleteTokenHint: "Programs that use this token lose their access at once.",
   demoteAdmin: "Remove as admin",
   demoteAdminHint: "{user} stays in the group as an ordinary member.",
   departureUnverified:
@@ -191,6 +208,7 @@ export default {
   emptyReports: "No report is open.",
   emptySearch: "Nothing on this device matches.",
   emptyTimeline: "No posts yet. Write one, or follow your neighbours.",
+  endWarning: "Give the all-clear",
   enlarge: "Enlarge",
   enrol: "Join",
   enrolHint:
@@ -207,8 +225,10 @@ export default {
   enterNewCode: "Enter a new code",
   enterOtherPhrase: "Enter another phrase",
   entryCount: "Entries",
+  error_invalid_successor: "Choose another relay that has an address and is not being retired.",
   error_member_muted: "An admin has muted you in this group.",
   error_no_admin_device: "This device knows no device of an admin yet. Try again after a sync.",
+  error_not_officer: "Only the officers of this channel can post here.",
   errorCamera:
     "The camera is not available. Allow this page to use it in the browser’s settings, or choose a photo of the code.",
   errorNoCards: "There are no such cards to print.",
@@ -396,6 +416,7 @@ export default {
   invitedDirect: "wants to chat with you",
   invitedYou: "invited you",
   join: "Join",
+  joinCommunityAsRelay: "Join a community",
   joinRefusal_declined: "Your request to join was declined.",
   joinRefusal_link_invalid: "This group link no longer works. Ask an admin for a new one.",
   joinRequests: "People who ask to join: {count}",
@@ -475,6 +496,7 @@ export default {
   linkDevice: "Link a device",
   linkDeviceHint:
     "On the new device, choose “I already have an account” and enter this code while both are connected. The code works once and gives full access to your account, so show it to nobody else.",
+  listRelayByHand: "Enter an address",
   loadPicture: "Show picture ({size})",
   loadingHistory:
     "Older entries have not arrived yet. They are fetched while a device that has them is in reach.",
@@ -543,6 +565,7 @@ export default {
   network: "Network",
   newChat: "New chat",
   newGroup: "New group",
+  newOfficialPost: "New post",
   newPoster: "New poster",
   newPosterHint:
     "Anyone who scans the poster joins the village’s groups, up to the limit. It verifies no name.",
@@ -550,6 +573,9 @@ export default {
   newPosts: "Show new posts",
   newestPosts: "↑ Newest",
   newSignUp: "Start a sign-up list",
+  newToken: "New token",
+  newWarning: "Send a warning",
+  newWarningHint: "It covers the screen of every member in {name}.",
   nextPicture: "Next",
   nickname: "My nickname in this group",
   nicknameHint: "All members see it instead of your name. Leave it empty to use your name.",
@@ -557,7 +583,16 @@ export default {
   noMatchingChats: "No chat matches.",
   noMatchingMembers: "No member has that name.",
   noMessages: "No messages yet",
+  noOfficialPosts: "No posts yet",
   notConfirmed: "Not confirmed",
+  notice_all_clear: "All clear",
+  notice_ended_warning: "Ended warning",
+  notice_expired_warning: "Expired warning",
+  notice_warning: "Urgent warning",
+  noticeTimes_all_clear: "Issued {issued}",
+  noticeTimes_ended_warning: "Issued {issued}, ended {ended}",
+  noticeTimes_expired_warning: "Issued {issued}, expired {expires} by this device’s clock",
+  noticeTimes_warning: "Issued {issued}, valid until {expires}",
   notification_follow: "started following you",
   notification_like: "liked your post",
   notification_reply: "replied to you",
@@ -568,6 +603,9 @@ export default {
   officerName: "Name, which is public",
   officerTitle: "Position",
   officers: "Officers",
+  officialChannel: "Official",
+  officialPostForked: "The author’s history has conflicting versions",
+  officialText: "Text",
   openConversation: "Open chat",
   openTheirProfile: "Open their profile",
   openToCards: "Open to a village’s cards",
@@ -677,24 +715,42 @@ export default {
     "Joining. This device reached {user}, but was told that they had left or been removed, so it waits for another member.",
   relay: "Relay",
   relayBlockHint: "This relay deletes this person’s public data and refuses it from now on.",
+  relayCertificate: "Certificate ends",
+  relayCertificateEnds: "Its certificate has ended, or ends within 14 days.",
+  relayCode: "Code from the office",
+  relayCodeHint:
+    "Give this code to one relay’s operator, for “shardfeed relay setup --join CODE”. The relay is listed once it and this device are online.",
   relayConnecting: "Connecting to the relay…",
+  relayDevices: "Devices",
+  relayDiskFull: "Its disk is full.",
+  relayLacksSpace: "It refuses data for lack of space.",
+  relayLastContact: "Last contact",
   relayLimitHint:
     "At the limit, this relay deletes fetched files, then all public posts of some users. It starts with users who are not admitted or not followed.",
   relayLink: "The relay’s profile link or ID",
+  relayNeverReported: "No report of it has reached this device.",
+  relayOverloaded: "It is overloaded, so backlogs wait.",
   relayPartitioned:
     "Neighbouring relays that this relay cannot reach: {count}. Messages from their members may be missing until they are connected again.",
+  relayRefusedBlocked: "Refused: blocked",
+  relayRefusedForSpace: "Refused: no space",
+  relayRefusedOutsiders: "Refused: outsiders",
   relayReminder: "You have no relay, so your posts reach only devices nearby.",
   relayShareHint: "A group admin scans or pastes this link to add this relay as a mirror.",
+  relaySilent: "No report of the last 5 minutes has reached this device.",
   relayStatus: "Relay status",
   relayStepHint:
     "A relay carries your posts and chats beyond the devices near you. Scan the QR code or enter the address that your village’s volunteer gave you.",
   relayStepJoinHint:
     "This device needs your relay to reach your account. Scan its QR code or enter its address.",
   relayStepTitle: "Connect to your relay",
+  relaySuccessor: "Successor",
   relaySuggestion:
     "Your relay is not connected. Another relay is, but posts may be missing until you add it.",
   relaySuggestionHint:
     "You have not added this relay, so it only passes posts on, and some may be missing. If you add it, its operator can see whom you follow.",
+  relayTraffic: "Traffic",
+  relayWithoutAddress: "Relay {id}, without a public address",
   releaseToCancel: "Release to cancel",
   releaseToSend: "Release to send. Slide up to cancel.",
   remark: "Remark",
@@ -711,6 +767,8 @@ export default {
   removePhoto: "Remove the photo",
   removePoster: "Stop allowing to write",
   removePosterHint: "{user} can no longer write while only admins may.",
+  removeRetiredRelayHint:
+    "It disappears from this page. Devices that return later still move to its successor.",
   removeVillageFollow: "Stop making members follow {name}",
   removeVillageGroup: "Stop sending members to “{name}”",
   removeVillageGroupHint: "Those who have joined stay in the group.",
@@ -746,6 +804,17 @@ export default {
   restrictPosting: "Only admins write",
   restrictPostingHint: "Other members can still read, but cannot write.",
   resumeSync: "Resume syncing",
+  retirement_safe_to_unplug:
+    "Retired: it is safe to unplug. Print the unused cards again, because they may name it.",
+  retirement_waiting_for_devices: "Retiring: keep it running. Devices are still connected to it.",
+  retirement_waiting_for_groups:
+    "Retiring: keep it running. It still holds {count} groups, each of which moves when one of its admins is online.",
+  retirement_waiting_for_report: "Retiring: keep it running. It has not reported recently.",
+  retirement_waiting_for_successor:
+    "Retiring: keep it running. It has not synced with its successor.",
+  retireRelay: "Retire",
+  retireRelayHint:
+    "Members’ devices and chats move to the successor. This page then says when it is safe to unplug the relay.",
   reviewDeletions: "Review deletions",
   reviewDeletionsHint:
     "A device that you revoked deleted messages of yours in this chat. Decide on each deletion before you leave.",
@@ -824,6 +893,11 @@ export default {
   summaryVideo: "[Video]",
   textSize: "Text size",
   toConfirm: "To confirm",
+  tokenName: "Name, without spaces",
+  tokenScope: "Access",
+  tokenScopeGroup: "Read and write {name}",
+  tokenScopeMetrics: "Read the metrics",
+  tokenSecretHint: "Copy it now. It is not shown again.",
   unarchiveChat: "Unarchive",
   unheard: "Not played yet",
   unmuteChat: "Unmute",
@@ -833,7 +907,10 @@ export default {
   unpinAnnouncement: "Unpin",
   unpinChat: "Unpin",
   unplayableVideo: "This browser cannot play this video. Save it to open it in another app.",
+  urgentNotices: "Urgent notices",
+  validHours: "{hours} h",
   village: "Village",
+  villageChannels: "Village channels",
   villageGroup_excluded: "You are not in this group",
   villageGroup_invited: "You are invited",
   villageGroup_joining:
@@ -843,6 +920,7 @@ export default {
   villageGroup_none: "Not joined",
   villageRelays: "Choose up to two relays",
   villages: "Villages",
+  warningValidity: "Valid for",
   wholeCommunity: "Whole community",
   unreadOnly: "Unread",
   voterCount: "Voters: {count}",

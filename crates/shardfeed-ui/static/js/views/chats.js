@@ -1,6 +1,7 @@
 /** The list of groups, direct conversations and invitations. */
 
 import { fetchJson, fetchList } from "../api.js";
+import { UserBadges } from "../components/badges.js";
 import { CodeField } from "../components/codes.js";
 import {
   renderButton,
@@ -28,6 +29,7 @@ import { sendChange, status } from "../session.js";
 import { html, useState } from "../ui.js";
 import { fetchProfile } from "../users.js";
 import { renderAlertOffer } from "./alerts.js";
+import { ChannelLinks } from "./channels.js";
 import { enrol, hasCardCode, PendingEnrolment } from "./enrolment.js";
 import { DefaultMirrorCard, formatMirrors } from "./mirrors.js";
 
@@ -295,6 +297,7 @@ export function ChatsView() {
         ${renderButton(translate("enterCode"), showJoinDialog)}
       </div>
       ${(isFiltered || state.totalCount >= MIN_FILTERED_CHAT_COUNT) && renderFilters(state, updateState)}
+      ${!isFiltered && html`<${ChannelLinks} />`}
       ${!isFiltered && strangerChats.length > 0 && renderStrangerInvitations(strangerChats)}
       ${!isFiltered && archivedChats.length > 0 && renderArchiveLink(archivedChats)}
       ${list}
@@ -366,6 +369,7 @@ function renderChatLink(chat) {
           ${renderUserId(direct_user_id)}
           ${last_message && html`<span class="muted fixed">${formatTimestamp(last_message.timestamp)}</span>`}
         </div>
+        ${direct_user_id && html`<${UserBadges} userId=${direct_user_id} name=${title} />`}
         <div class="row">
           ${chat.hasMention && html`<span class="danger fixed mention-mark">${translate("mentionMark")}</span>`}
           <p class="grow muted truncate">${describeInactiveChat(chat) ?? summarizeChat(chat)}</p>

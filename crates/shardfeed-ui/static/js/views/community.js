@@ -15,9 +15,9 @@ import { Screen } from "../components/screen.js";
 import { renderUserLink, showUserDialog } from "../components/user.js";
 import { showToast } from "../errors.js";
 import { translate } from "../i18n.js";
-import { sendChange, useQuery } from "../session.js";
+import { sendChange, status, useQuery } from "../session.js";
 import { html } from "../ui.js";
-import { fetchProfile, parseUserId } from "../users.js";
+import { fetchProfile } from "../users.js";
 import { saveSheet, showPosterDialog } from "./cards.js";
 import {
   fetchCommunity,
@@ -40,9 +40,9 @@ export function CommunityView() {
         community && [
           community.is_forked && renderNotice(translate("communityForked")),
           community.enrolment && renderEnrolment(community, community.enrolment),
+          renderRelayLink(community),
           community.is_office && [
             html`<a class="card" href="#/cards">${translate("memberCards")}</a>`,
-            renderRelays(community),
             renderVillages(community),
           ],
           renderOfficers(community),
@@ -127,28 +127,19 @@ function renderOfficers(community) {
   return (is_office || items.length > 0) && renderSection(translate("officers"), items, addButton);
 }
 
-/** @param {Community} community */
-function renderRelays({ relays }) {
-  const fields = html`
-    <p>${translate("communityRelayHint")}</p>
-    <${CodeField} label=${translate("relayLink")} name="user" />
-    <${CodeField} label=${translate("communityRelayAddress")} name="address" />`;
-  const showRelayDialog = () =>
-    showFormDialog(translate("addCommunityRelay"), translate("save"), fields, ({ user, address }) =>
-      sendChange("PUT", `${PATH}/relays/${parseUserId(user)}`, { address }),
-    );
-  const items = relays.map(
-    ({ user_id, address }) => html`
-      <div class="row">
-        <span class="grow truncate">${formatRelay(address)}</span>
-        ${renderRemoveButton(`${PATH}/relays/${user_id}`, "removeCommunityRelayHint")}
-      </div>`,
+/**
+ * The office and the officers of the whole community see the page of relays.
+ * @param {Community} community
+ */
+function renderRelayLink({ is_office, officers, relays }) {
+  const isOfficer = officers.some(
+    (held) => held.user_id === status.user_id && held.village_id === null,
   );
-  return renderSection(
-    translate("communityRelays"),
-    items.length > 0 ? items : renderNotice(translate("communityLacksRelay")),
-    renderButton(translate("addCommunityRelay"), showRelayDialog),
-  );
+  return [
+    is_office && relays.length === 0 && renderNotice(translate("communityLacksRelay")),
+    (is_office || isOfficer) &&
+      html`<a class="card" href="#/relays">${translate("communityRelays")}</a>`,
+  ];
 }
 
 /**

@@ -177,7 +177,7 @@ function renderPeer(peer, overview) {
         ${isChosenPeer(peer) && renderIconButton("delete", remove.label, () => runCommand(remove))}
       </div>
       ${peer.must_upgrade ? renderNotice(translate(getUpgradeKey(peer.must_upgrade))) : renderHint((!peer.connected && findTranslation(`peerError_${peer.last_error_code}`)) || traffic)}
-      ${refusal && renderNotice(translate(`refusal_${refusal}`))}
+      ${peer.admission_refusal ? renderNotice(translate(`admission_${peer.admission_refusal}`)) : refusal && renderNotice(translate(`refusal_${refusal}`))}
       ${state === "partitioned" && renderNotice(translate("relayPartitioned", { count: peer.unreachable_relay_count }))}
       ${peer.suggested_relay && !peer.key_changed && renderNotice(translate("relaySuggestionHint"), renderButton(translate("addThisRelay"), addRelay))}
       ${peer.key_changed && renderNotice([translate("keyChanged"), mirror && [html`<br />`, translate("keyChangedMirror")]], renderButton(translate("acceptKey"), acceptKey))}

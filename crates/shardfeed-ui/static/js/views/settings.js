@@ -6,9 +6,10 @@ import { renderCommand } from "../components/dialog.js";
 import { saveBlob } from "../components/download.js";
 import { Screen } from "../components/screen.js";
 import { toggleLanguage, translate } from "../i18n.js";
-import { status } from "../session.js";
+import { isBrowserDevice, status } from "../session.js";
 import { html } from "../ui.js";
 import { ProfileCard } from "./profile.js";
+import { showJoinCommunityDialog } from "./relays.js";
 
 /** `start.js` applies it before the first paint. */
 const TEXT_SIZE_KEY = "shardfeed.textSize";
@@ -62,6 +63,8 @@ export function SettingsView() {
       <${ProfileCard} userId=${status.user_id} />
       ${renderTextSizeField()}
       ${links.map(([href, key]) => html`<a class="card" href=${href}>${translate(key)}</a>`)}
+      ${!isBrowserDevice && html`<a class="card" href="#/tokens">${translate("apiTokens")}</a>`}
+      ${status.is_relay && renderButton(translate("joinCommunityAsRelay"), showJoinCommunityDialog)}
       ${!status.is_relay && renderCommand(exportCommand)}
       ${renderButton(translate("otherLanguage"), toggleLanguage)}
     <//>`;
