@@ -20,3 +20,8 @@ pub use commands::run_program;
 pub use endpoint::Endpoint;
 pub use process::{NodeProcess, SpawnError, poll_until};
 pub use proxy::{Direction, LinkState, Proxy};
+
+/// A relay's state is hundreds of megabytes of small objects. This allocator puts them in huge pages,
+/// and frees another thread's buffer without a lock (journal/relay-threads.md).
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

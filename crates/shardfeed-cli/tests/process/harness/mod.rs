@@ -87,6 +87,8 @@ pub struct TestNode {
     /// Holds the node's address across restarts, so that no other test can bind it.
     listener: Proxy,
     arguments: Vec<String>,
+    /// The further environment variables of later starts.
+    pub environment: Vec<(&'static str, &'static str)>,
     directory: TempDir,
 }
 
@@ -100,6 +102,7 @@ impl TestNode {
             process: None,
             listener,
             arguments: Vec::new(),
+            environment: Vec::new(),
             directory,
         };
         node.set_arguments(arguments);
@@ -157,8 +160,10 @@ impl TestNode {
         let arguments = defaults
             .into_iter()
             .chain(self.arguments.iter().map(String::as_str));
-        let process = NodeProcess::spawn(
-            EXECUTABLE.as_ref(),
+        let mut command = std::process::Command::new(EXECUTABLE);
+        command.envs(self.environment.iter().copied());
+        let process = NodeProcess::spawn_command(
+            command,
             &self.data_directory(),
             arguments,
             &self.log_path(),

@@ -34,7 +34,11 @@ fn read_status_bytes(node: &TestNode, field: &str) -> u64 {
 /// Starts a node whose allocations fail once it has grown by `cap_bytes`, not counting the stacks
 /// of its verification threads, whose number depends on the machine.
 fn start_capped_node(arguments: &[&str], cap_bytes: usize) -> TestNode {
-    let node = TestNode::start(arguments);
+    let mut node = TestNode::new(arguments);
+    // The allocator would otherwise map 1 GiB as writable at the start, beyond the reach of the cap.
+    node.environment.push(("MIMALLOC_ARENA_EAGER_COMMIT", "0"));
+    node.restart();
+    assert!(read_status_bytes(&node, "VmData") < 1 << 30);
     let stack_bytes = std::thread::available_parallelism().unwrap().get() * THREAD_STACK_BYTES;
     let limit = Some(read_status_bytes(&node, "VmData") + (stack_bytes + cap_bytes) as u64);
     let pid = Pid::from_raw(node.process().id().try_into().unwrap()).unwrap();
