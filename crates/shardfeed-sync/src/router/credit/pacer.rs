@@ -25,6 +25,12 @@ const RESERVE_FACTOR: f64 = 0.5;
 const TARGET_LOAD_FACTOR: f64 = 1.25;
 /// By how much the factor moves in a second if the load misses its target by one window.
 const BUDGET_GAIN: f64 = 1.0;
+/// Slow start: once requests have waited for this long at a load below one window, the factor also grows
+/// in proportion to itself, by this gain per second and window of unused capacity, up to a limit. It ends
+/// for the rest of the metering when the load reaches one window, because a repetition would oscillate.
+const SLOW_START_DELAY: Duration = Duration::from_millis(500);
+const SLOW_START_GAIN: f64 = 2.0;
+const MAX_SLOW_START_FACTOR: f64 = 12.0;
 /// Metering begins at a load of this many uplink windows.
 const OVERLOAD_WINDOW_COUNT: u64 = 2;
 /// It also begins once many links have waited for this long, which covers the relay's processor and store.
@@ -32,12 +38,21 @@ const MAX_BUSY_DURATION: Duration = Duration::from_millis(1500);
 /// It ends after this time without overload and without a request that had to wait.
 const METERING_HOLD: Duration = Duration::from_secs(2);
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum SlowStart {
+    /// It begins at this time, unless the load reaches one window or no request waits.
+    Due(Instant),
+    Active,
+    Ended,
+}
+
 pub(super) struct GrantPacer {
     load: UplinkLoad,
     budget_factor: f64,
     steered_at: Instant,
     /// Whether a request waits for the budget.
     is_limited: bool,
+    slow_start: SlowStart,
     /// When each recent grant stops counting, and its size.
     recent_grants: VecDeque<(Instant, u64)>,
     recent_bytes: u64,
@@ -53,6 +68,7 @@ impl GrantPacer {
             budget_factor: INITIAL_BUDGET_FACTOR,
             steered_at: Instant::ZERO,
             is_limited: false,
+            slow_start: SlowStart::Due(Instant::ZERO + SLOW_START_DELAY),
             recent_grants: VecDeque::new(),
             recent_bytes: 0,
             overloaded_at: None,
@@ -63,9 +79,20 @@ impl GrantPacer {
     pub(super) fn set_load(&mut self, now: Instant, load: UplinkLoad) {
         let elapsed = now - std::mem::replace(&mut self.steered_at, now);
         let load_factor = self.load.pending_bytes as f64 / self.load.window_bytes.max(1) as f64;
+        self.slow_start = match self.slow_start {
+            SlowStart::Due(_) if !self.is_limited || load_factor >= 1.0 => {
+                SlowStart::Due(now + SLOW_START_DELAY)
+            }
+            SlowStart::Due(time) if time <= now => SlowStart::Active,
+            SlowStart::Active if load_factor >= 1.0 => SlowStart::Ended,
+            state => state,
+        };
         if self.is_limited {
-            let error = (TARGET_LOAD_FACTOR - load_factor).max(-1.0);
-            let change = BUDGET_GAIN * error * elapsed.min(GRANT_DURATION).as_secs_f64();
+            let mut slope = BUDGET_GAIN * (TARGET_LOAD_FACTOR - load_factor).max(-1.0);
+            if self.slow_start == SlowStart::Active && self.budget_factor < MAX_SLOW_START_FACTOR {
+                slope += SLOW_START_GAIN * self.budget_factor * (1.0 - load_factor);
+            }
+            let change = slope * elapsed.min(GRANT_DURATION).as_secs_f64();
             self.budget_factor =
                 (self.budget_factor + change).clamp(MIN_BUDGET_FACTOR, MAX_BUDGET_FACTOR);
         }
@@ -81,6 +108,7 @@ impl GrantPacer {
             .is_some()
         {
             self.budget_factor = INITIAL_BUDGET_FACTOR;
+            self.slow_start = SlowStart::Due(now + SLOW_START_DELAY);
         }
     }
 
@@ -141,7 +169,7 @@ mod tests {
     const STEP: Duration = Duration::from_millis(10);
 
     /// Runs an uplink of 50 Mbit/s for a minute. Requests follow their grants after `delay_ms`, and use
-    /// `used_percent` of them. Returns the load in each step of the last 50 s, in steps of the uplink.
+    /// `used_percent` of them. Returns the load in each step, in steps of the uplink.
     fn simulate_uplink(delay_ms: u64, used_percent: u64) -> Vec<u64> {
         let (mut pacer, mut pending_bytes) = (GrantPacer::new(), 0_u64);
         let mut requests = VecDeque::from(vec![0; delay_ms as usize / 10]);
@@ -164,7 +192,13 @@ mod tests {
             requests.push_back(granted_bytes * used_percent / 100);
             pending_bytes / BYTES_PER_STEP
         });
-        Vec::from_iter(loads).split_off(1000)
+        loads.collect()
+    }
+
+    #[test]
+    fn a_budget_that_is_too_small_fills_the_uplink_within_two_seconds() {
+        let loads = simulate_uplink(200, 25);
+        assert!(loads[200..500].iter().all(|load| *load > 0), "{loads:?}");
     }
 
     #[test]
@@ -177,7 +211,7 @@ mod tests {
             (700, 60),
             (1000, 100),
         ] {
-            let loads = simulate_uplink(delay_ms, used_percent);
+            let loads = simulate_uplink(delay_ms, used_percent).split_off(1000);
             let idle_count = loads.iter().filter(|load| **load == 0).count();
             let longest_queue = STEP * loads.into_iter().max().unwrap() as u32;
             assert!(
