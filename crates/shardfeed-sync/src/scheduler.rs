@@ -26,6 +26,10 @@ pub struct Scheduler<C, P, T = ()> {
     classes: Vec<ClassQueue<C, P, T>>,
     /// The index in `classes` of the class that is being served.
     class_index: usize,
+    /// The sum over `classes`. A relay polls thousands of empty schedulers, which then read no other memory.
+    item_count: usize,
+    /// Whether no class has had a peer since all were cleared.
+    is_cleared: bool,
 }
 
 struct ClassQueue<C, P, T> {
@@ -60,6 +64,8 @@ impl<C: Copy + Eq, P: Copy + Eq + Hash, T> Scheduler<C, P, T> {
             quantum_bytes,
             classes: weights.into_iter().map(create_class).collect(),
             class_index: 0,
+            item_count: 0,
+            is_cleared: true,
         }
     }
 
@@ -68,6 +74,7 @@ impl<C: Copy + Eq, P: Copy + Eq + Hash, T> Scheduler<C, P, T> {
         let (quantum_bytes, index) = (self.quantum_bytes, self.find_class(class));
         let queue = &mut self.classes[index];
         queue.item_count += 1;
+        (self.item_count, self.is_cleared) = (self.item_count + 1, false);
         let items = &mut queue.ensure_peer(peer, quantum_bytes).items;
         items.push_back((byte_count, item));
     }
@@ -81,13 +88,18 @@ impl<C: Copy + Eq, P: Copy + Eq + Hash, T> Scheduler<C, P, T> {
     pub fn pop_where(&mut self, is_eligible: impl Fn(C) -> bool) -> Option<(C, P, T)> {
         let is_ready =
             |queue: &ClassQueue<C, P, T>| queue.item_count > 0 && is_eligible(queue.class);
+        if self.is_cleared {
+            return None;
+        }
         if !self.classes.iter().any(is_ready) {
+            self.is_cleared = self.is_empty();
             self.classes.iter_mut().for_each(ClassQueue::clear_if_idle);
             return None;
         }
         loop {
             let queue = &mut self.classes[self.class_index];
             if queue.deficit_bytes > 0 && is_ready(queue) {
+                self.item_count -= 1;
                 return queue.pop_item(self.quantum_bytes);
             }
             queue.clear_if_idle();
@@ -100,6 +112,7 @@ impl<C: Copy + Eq, P: Copy + Eq + Hash, T> Scheduler<C, P, T> {
     pub fn charge(&mut self, class: C, peer: P, byte_count: usize) {
         let (quantum_bytes, index) = (self.quantum_bytes, self.find_class(class));
         let queue = &mut self.classes[index];
+        self.is_cleared = false;
         queue.deficit_bytes -= byte_count as i64;
         queue.ensure_peer(peer, quantum_bytes).deficit_bytes -= byte_count as i64;
     }
@@ -108,16 +121,17 @@ impl<C: Copy + Eq, P: Copy + Eq + Hash, T> Scheduler<C, P, T> {
     pub fn remove_peer(&mut self, peer: P) {
         for queue in &mut self.classes {
             let removed = queue.peers.remove(&peer);
-            queue.item_count -= removed.map_or(0, |removed| removed.items.len());
+            let removed_count = removed.map_or(0, |removed| removed.items.len());
+            queue.item_count -= removed_count;
+            self.item_count -= removed_count;
         }
     }
 
     /// Whether `peer` has an item in `class`.
     pub fn contains(&self, class: C, peer: P) -> bool {
-        let peers = &self.classes[self.find_class(class)].peers;
-        peers
-            .get(&peer)
-            .is_some_and(|queue| !queue.items.is_empty())
+        !self.is_empty()
+            && (self.classes[self.find_class(class)].peers.get(&peer))
+                .is_some_and(|queue| !queue.items.is_empty())
     }
 
     /// Returns the number of items in `class`.
@@ -133,7 +147,7 @@ impl<C: Copy + Eq, P: Copy + Eq + Hash, T> Scheduler<C, P, T> {
 
     /// Whether no class has an item.
     pub fn is_empty(&self) -> bool {
-        self.classes.iter().all(|queue| queue.item_count == 0)
+        self.item_count == 0
     }
 
     fn find_class(&self, class: C) -> usize {

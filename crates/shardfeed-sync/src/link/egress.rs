@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
 
+use hashlink::DefaultHashBuilder;
 use shardfeed_core::Instant;
 
 use super::frame::PRIORITIES;
@@ -91,7 +92,8 @@ impl ScheduledLink {
 /// Owns a node's links and shares its uplink among them, by class of work and then by link.
 pub struct EgressScheduler {
     config: Arc<TransportConfig>,
-    links: HashMap<LinkId, Box<ScheduledLink>>,
+    /// This node allocates the ids, so their hash need not resist chosen keys.
+    links: HashMap<LinkId, Box<ScheduledLink>, DefaultHashBuilder>,
     /// Links whose state may have changed since they were last examined.
     modified: VecDeque<LinkId>,
     deadlines: BTreeSet<(Instant, LinkId)>,
@@ -133,7 +135,7 @@ impl EgressScheduler {
                     .map(|(is_backhaul, weight)| (Class { work, is_backhaul }, weight))
             });
         Self {
-            links: HashMap::new(),
+            links: HashMap::default(),
             modified: VecDeque::new(),
             deadlines: BTreeSet::new(),
             scheduler: Scheduler::new(config.quantum_bytes, weights),

@@ -77,7 +77,6 @@ impl SendLanes {
             protocol,
             bytes,
         });
-        self.scheduler.activate(priority, ());
         Ok(())
     }
 
@@ -122,7 +121,17 @@ impl SendLanes {
                         .iter()
                         .all(|number| *number > numbers[index])
             };
-            let Some((priority, (), ())) = self.scheduler.pop_where(is_eligible) else {
+            // Mostly one lane has messages, and the scheduler's memory is not read.
+            let eligible = PRIORITIES.into_iter().filter(|other| is_eligible(*other));
+            let is_contended = eligible.clone().count() > 1;
+            let selected = match is_contended {
+                true => {
+                    eligible.for_each(|priority| self.scheduler.activate(priority, ()));
+                    (self.scheduler.pop_where(is_eligible)).map(|(priority, ..)| priority)
+                }
+                false => eligible.min(),
+            };
+            let Some(priority) = selected else {
                 return;
             };
             let lane = &mut self.lanes[priority as usize];
@@ -138,7 +147,9 @@ impl SendLanes {
                 bytes,
             })
             .encode(record);
-            self.scheduler.charge(priority, (), bytes.len());
+            if is_contended {
+                self.scheduler.charge(priority, (), bytes.len());
+            }
             lane.queued_bytes -= bytes.len().max(1);
             lane.offset = end;
             if is_last {
@@ -147,8 +158,6 @@ impl SendLanes {
             }
             if lane.messages.is_empty() {
                 lane.messages.shrink_to(4);
-            } else {
-                self.scheduler.activate(priority, ());
             }
         }
     }

@@ -1,15 +1,16 @@
 //! All channels of a node, by id and by name, and when each is next evaluated.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Index;
 use std::time::Duration;
 
+use hashlink::LinkedHashMap;
 use shardfeed_core::{Instant, Selection, Subscription, Topic};
 
 use super::ChannelId;
 use super::channel::{Channel, Pairing};
 use super::fill_budget::{FillBudget, OpenFills};
-use super::keys::{ChannelKey, ChannelName};
+use super::keys::{ChannelKey, ChannelName, Tag};
 use super::local::LocalSubscription;
 use crate::LinkId;
 
@@ -50,8 +51,10 @@ impl ChannelEntry {
 
 #[derive(Default)]
 pub(super) struct ChannelTable {
-    entries: BTreeMap<ChannelId, Box<ChannelEntry>>,
-    ids: BTreeMap<ChannelName, ChannelId>,
+    /// In the order of insertion, which is that of the ids.
+    entries: LinkedHashMap<ChannelId, ChannelEntry>,
+    private_ids: HashMap<Tag, ChannelId>,
+    public_ids: BTreeMap<Subscription, ChannelId>,
     last_id: u64,
     evaluations: BTreeSet<(Instant, ChannelId)>,
     /// The next free turn of a large channel.
@@ -79,11 +82,11 @@ impl ChannelTable {
     }
 
     pub(super) fn get(&self, id: ChannelId) -> Option<&ChannelEntry> {
-        self.entries.get(&id).map(Box::as_ref)
+        self.entries.get(&id)
     }
 
     pub(super) fn get_mut(&mut self, id: ChannelId) -> Option<&mut ChannelEntry> {
-        self.entries.get_mut(&id).map(Box::as_mut)
+        self.entries.get_mut(&id)
     }
 
     pub(super) fn get_with_budget(
@@ -99,11 +102,14 @@ impl ChannelTable {
     }
 
     pub(super) fn find_id(&self, name: &ChannelName) -> Option<ChannelId> {
-        self.ids.get(name).copied()
+        match name {
+            ChannelName::Private(tag) => self.private_ids.get(tag).copied(),
+            ChannelName::Public(subscription) => self.public_ids.get(subscription).copied(),
+        }
     }
 
     pub(super) fn iter(&self) -> impl Iterator<Item = (ChannelId, &ChannelEntry)> {
-        self.entries.iter().map(|(id, entry)| (*id, &**entry))
+        self.entries.iter().map(|(id, entry)| (*id, entry))
     }
 
     /// Iterates over the channels of the public `topic`.
@@ -112,40 +118,50 @@ impl ChannelTable {
         topic: Topic,
     ) -> impl Iterator<Item = (ChannelId, &Subscription)> {
         // `Selection::Complete` sorts first.
-        let later = self
-            .ids
-            .range(ChannelName::Public(Box::new(topic.into()))..);
-        later
-            .map_while(|(name, id)| Some((*id, name.as_subscription()?)))
+        (self.public_ids.range(Subscription::from(topic)..))
+            .map(|(subscription, id)| (*id, subscription))
             .take_while(move |(_, subscription)| subscription.topic == topic)
     }
 
     pub(super) fn intern_channel(&mut self, name: ChannelName) -> (ChannelId, &mut ChannelEntry) {
-        let id = *self.ids.entry(name.clone()).or_insert_with(|| {
-            self.last_id += 1;
-            tracing::trace!(channel = self.last_id, ?name, "adding a channel");
-            ChannelId(self.last_id)
-        });
-        let entry = self.entries.entry(id).or_insert_with(|| {
-            Box::new(ChannelEntry {
-                name,
-                state: Channel::default(),
-                local: None,
-                alias_count: 0,
-                solicitations: BTreeSet::new(),
-                evaluated_at: Instant::ZERO,
-                evaluation_at: None,
-                has_turn: false,
-                held_bytes: 0,
-                open_fills: OpenFills::default(),
-            })
-        });
-        (id, entry)
+        let id = self
+            .find_id(&name)
+            .unwrap_or_else(|| self.add_channel(name));
+        (id, &mut self.entries[&id])
+    }
+
+    fn add_channel(&mut self, name: ChannelName) -> ChannelId {
+        self.last_id += 1;
+        let id = ChannelId(self.last_id);
+        tracing::trace!(channel = id.0, ?name, "adding a channel");
+        match &name {
+            ChannelName::Private(tag) => self.private_ids.insert(*tag, id),
+            ChannelName::Public(subscription) => {
+                self.public_ids.insert((**subscription).clone(), id)
+            }
+        };
+        let entry = ChannelEntry {
+            name,
+            state: Channel::default(),
+            local: None,
+            alias_count: 0,
+            solicitations: BTreeSet::new(),
+            evaluated_at: Instant::ZERO,
+            evaluation_at: None,
+            has_turn: false,
+            held_bytes: 0,
+            open_fills: OpenFills::default(),
+        };
+        self.entries.insert(id, entry);
+        id
     }
 
     pub(super) fn remove_channel(&mut self, id: ChannelId) {
         if let Some(entry) = self.entries.remove(&id) {
-            self.ids.remove(&entry.name);
+            match &entry.name {
+                ChannelName::Private(tag) => self.private_ids.remove(tag),
+                ChannelName::Public(subscription) => self.public_ids.remove(subscription),
+            };
             self.holders.remove(&(entry.held_bytes, id));
             self.fill_budget.held_bytes -= entry.held_bytes;
             (self.fill_budget).replace_open_fills(entry.open_fills, OpenFills::default());

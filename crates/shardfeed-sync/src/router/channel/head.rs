@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use shardfeed_core::Instant;
 
-use super::message::{BatchFormat, Digest};
+use super::message::{BatchFormat, Digest, Report};
 use super::port::{Port, PortId, PortKind, PortSyncState, Refill};
 use super::repair::ROUND_INTERVAL;
 use super::{Channel, Head, Host};
@@ -92,6 +92,8 @@ impl Channel {
         let is_retaining = self.get_retention_deadline(host).is_some();
         let partner_version =
             (self.head.version.max(self.parent.get_received_version())).max(floor);
+        // Most ports that lag have the same base, and it is also their digest.
+        let mut last_base = None;
         for port in &mut self.ports {
             if port.version == Some(newest)
                 && port.acknowledged_version == port.version
@@ -104,12 +106,15 @@ impl Channel {
             {
                 port.refill = Refill::Sent;
             }
-            let find_version =
-                |digest| (self.log.find_version(digest)).filter(|_| port.refill != Refill::Pending);
-            let (of_digest, of_base) = (
-                find_version(port.report.digest),
-                find_version(port.report.base),
-            );
+            let Report { digest, base, .. } = port.report;
+            last_base.take_if(|(other, _)| *other != base);
+            let (_, of_base) =
+                *last_base.get_or_insert_with(|| (base, self.log.find_version(base)));
+            let (of_digest, of_base) = match port.refill {
+                Refill::Pending => (None, None),
+                _ if digest == base => (of_base, of_base),
+                _ => (self.log.find_version(digest), of_base),
+            };
             let known = of_digest.max(of_base);
             if port.version.take_if(|version| *version < floor).is_some() {
                 // The wait for a fill starts now.
