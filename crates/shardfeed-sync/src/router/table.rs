@@ -18,7 +18,7 @@ use crate::LinkId;
 const EVALUATION_INTERVAL_PER_PORT: Duration = Duration::from_micros(500);
 /// The evaluations of all large channels together visit a port no more often than this, so that the
 /// work does not grow with the number of devices.
-const MIN_VISIT_INTERVAL: Duration = Duration::from_micros(1);
+const MIN_VISIT_INTERVAL: Duration = Duration::from_micros(3);
 /// A channel with fewer ports is not large.
 const MIN_PACED_PORT_COUNT: u32 = 16;
 

@@ -31,7 +31,7 @@ pub(super) fn admit_update(
             || host.admit_forwarded_bytes(sealed.len()))
 }
 
-fn select_class(port: &Port) -> Class {
+pub(super) fn select_class(port: &Port) -> Class {
     if port.is_urgent() {
         Class::Urgent
     } else if port.report.weight >= MIN_SHARED_WEIGHT || port.kind == PortKind::Backhaul {

@@ -1,7 +1,7 @@
 //! Fetches: a subscriber asks for a part of its backlog, and names what it holds. A relay answers, and a
 //! phone passes the request on to its parent.
 
-use super::delivery::{TURN_BYTES, admit_update, send_update};
+use super::delivery::{TURN_BYTES, admit_update, select_class, send_update};
 use super::log::LabelSet;
 use super::message::{ChildMessage, Label, Update, UpdateKind, parse_labels};
 use super::port::{Delivery, Port, PortKind};
@@ -61,7 +61,7 @@ impl Channel {
         index: usize,
         max_bytes: u32,
         held_labels: &[u8],
-        host: &impl Host,
+        host: &mut impl Host,
     ) {
         let (port, labels) = (&mut self.ports[index], parse_labels(held_labels));
         if !labels.is_empty() {
@@ -69,8 +69,16 @@ impl Channel {
         }
         port.has_unnamed_chunks = false;
         port.fetch_bytes = port.fetch_bytes.max(Some(max_bytes));
-        if !matches!(port.delivery, Delivery::Queued { .. }) {
-            port.delivery = Delivery::Unconfirmed;
+        match (port.delivery, port.id.as_link()) {
+            (Delivery::Queued { .. }, _) => {}
+            // The grant has counted as load since it was sent, and the next evaluation may be far off.
+            (Delivery::Offered, Some(link)) if max_bytes > 0 && host.is_congested() => {
+                let class = select_class(port);
+                host.request_turn(link, class);
+                let is_urgent = port.is_urgent();
+                port.delivery = Delivery::Queued { is_urgent };
+            }
+            _ => port.delivery = Delivery::Unconfirmed,
         }
         if !host.is_relay() {
             // The port has probably got entries from its LAN.

@@ -148,6 +148,10 @@ struct Head {
 pub(super) struct Channel {
     /// Ordered by id.
     ports: Vec<Port>,
+    /// The [`PortId::get_key`] of each port. A search in `ports` would miss the cache at every step.
+    port_keys: Vec<u64>,
+    /// Whether a port has been inserted since the last evaluation.
+    has_new_port: bool,
     last_inserted_at: Instant,
     /// The number of the current pass over the ports, for circuits that ask for any subscriber.
     selection_pass: u16,
@@ -209,7 +213,7 @@ impl Channel {
     }
 
     fn find_port(&self, id: PortId) -> Option<usize> {
-        self.ports.binary_search_by_key(&id, |port| port.id).ok()
+        self.port_keys.binary_search(&id.get_key()).ok()
     }
 
     /// Adds a port, unless it exists.
@@ -221,7 +225,7 @@ impl Channel {
         kind: PortKind,
         report: Report,
     ) {
-        if let Err(index) = self.ports.binary_search_by_key(&id, |port| port.id) {
+        if let Err(index) = self.port_keys.binary_search(&id.get_key()) {
             tracing::trace!(port = ?id, ?kind, ?report, "adding a port");
             // Ports are most of a relay's routing state, so doubling would waste too much.
             if self.ports.len() == self.ports.capacity() {
@@ -229,9 +233,9 @@ impl Channel {
             }
             self.ports
                 .insert(index, Port::new(now, id, alias, kind, report));
-            self.last_inserted_at = now;
+            self.port_keys.insert(index, id.get_key());
+            (self.last_inserted_at, self.has_new_port) = (now, true);
             self.recent_updates.record_port(now, id);
-            self.repeat_confirmations();
             if self.ports.len() == 1 {
                 self.select_founder(now);
             }
@@ -267,6 +271,7 @@ impl Channel {
             self.abandon_partner(index);
             self.clear_held_labels(index);
             self.ports.remove(index);
+            self.port_keys.remove(index);
             self.fills.remove_peer(Some(id));
             self.backlog_hold.has_left |= id == PortId::Local;
         }
@@ -400,6 +405,9 @@ impl Channel {
 
     /// Starts whatever the ports need, and drops the data that none of them needs any more.
     pub(super) fn evaluate(&mut self, host: &mut impl Host) {
+        if std::mem::take(&mut self.has_new_port) {
+            self.repeat_confirmations();
+        }
         self.parent.review_wait(host);
         self.release_idle_data(host);
         self.update_head(host);

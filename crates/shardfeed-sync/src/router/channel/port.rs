@@ -16,6 +16,11 @@ pub(in crate::router) enum PortId {
 }
 
 impl PortId {
+    /// Returns a number with the order of the ids.
+    pub(super) fn get_key(self) -> u64 {
+        self.as_link().map_or(0, |link| link.0 + 1)
+    }
+
     pub(in crate::router) fn as_link(self) -> Option<LinkId> {
         match self {
             Self::Local => None,
