@@ -356,7 +356,12 @@ impl Router {
 
     /// Returns the next event.
     pub fn poll_event(&mut self) -> Option<RouterEvent> {
-        self.events.pop_front()
+        loop {
+            let event = self.events.pop_front()?;
+            if !self.confirm_path(&event) {
+                return Some(event);
+            }
+        }
     }
 
     fn handle_frame(&mut self, link: LinkId, frame: Frame<'_>) -> Result<(), RouterError> {
@@ -415,6 +420,7 @@ impl Router {
     }
 
     fn update_tree(&mut self) {
+        self.run_path_probes();
         let probe = self.topology.handle_timeout(self.now);
         self.update_parents();
         if let Some((link, nonce)) = probe {

@@ -29,6 +29,8 @@ pub(super) struct Network {
     pub(super) black_holes: BTreeSet<NodeIndex>,
     /// Nodes that take part in the tree and answer probes, but ignore reports and updates.
     pub(super) probe_responders: BTreeSet<NodeIndex>,
+    /// Nodes that answer no sequence request.
+    pub(super) sequence_ignorers: BTreeSet<NodeIndex>,
     /// The depth that a node puts in the routes that it offers, in place of its own.
     pub(super) claimed_depths: BTreeMap<NodeIndex, u8>,
     /// Links that lose every message and stay open.
@@ -243,6 +245,9 @@ impl Network {
 
     fn is_ignored(&self, node: NodeIndex, frame: &Frame<'_>) -> bool {
         match frame {
+            Frame::Topology(TopologyFrame::SequenceRequest { .. }) => {
+                self.sequence_ignorers.contains(&node)
+            }
             Frame::Topology(_) => false,
             _ if self.black_holes.contains(&node) => true,
             Frame::Up { .. } => self.probe_responders.contains(&node),

@@ -2,6 +2,7 @@
 
 mod flaps;
 mod island;
+mod path_probe;
 mod probe;
 mod route;
 mod stripes;
@@ -20,6 +21,7 @@ use self::flaps::FlapDamper;
 pub(super) use self::island::Exit;
 use self::island::Island;
 pub(super) use self::island::IslandFrame;
+use self::path_probe::PathProbes;
 pub(super) use self::probe::Nonce;
 use self::probe::{ProbeStep, Prober};
 pub(super) use self::route::Route;
@@ -56,6 +58,10 @@ pub(super) enum TopologyFrame {
     },
     Island(IslandFrame),
     Stripe(StripeFrame),
+    /// Asks the receiver to subscribe to the channel of a path probe, with a key that derives from this one.
+    PathProbe([u8; 32]),
+    /// Follows a failed path probe toward the root: with `true` in the branch that moves, and otherwise in its target.
+    Detour(bool),
 }
 
 /// The parent of the spanning tree, followed by that of each stripe.
@@ -82,6 +88,7 @@ pub(super) struct Topology {
     non_forwarding_links: BTreeSet<LinkId>,
     flaps: FlapDamper,
     prober: Prober,
+    path_probes: PathProbes,
 }
 
 impl super::Router {
@@ -122,6 +129,7 @@ impl Topology {
             flaps: FlapDamper::default(),
             attachment_tokens: TokenBucket::new(1, ATTACHMENT_BURST * SECONDS_PER_ATTACHMENT),
             prober: Prober::new(root_key, rng.fork()),
+            path_probes: PathProbes::default(),
             stripes: Stripes::new(is_relay, rng),
         }
     }
@@ -278,6 +286,8 @@ impl Topology {
             TopologyFrame::SequenceRequest { root, sequence } => {
                 self.tree.handle_sequence_request(now, link, root, sequence)
             }
+            TopologyFrame::PathProbe(key) => drop(self.path_probes.requests.insert(link, key)),
+            TopologyFrame::Detour(is_avoided) => self.tree.set_detour(now, link, is_avoided),
             TopologyFrame::Stripe(frame) => {
                 self.stripes.handle_frame(now, link, frame);
             }
@@ -306,6 +316,7 @@ impl Topology {
             self.attach_at,
             self.flaps.poll_timeout(),
             self.prober.poll_timeout(),
+            self.path_probes.poll_timeout(),
         ];
         deadlines.into_iter().flatten().min()
     }
@@ -319,8 +330,13 @@ impl Topology {
             self.update_usage(now, link);
         }
         if is_due(self.tree.poll_timeout()) || is_due(self.island.poll_timeout()) {
+            let previous_root = self.tree.get_root();
             self.island.handle_timeout(now, &mut self.tree);
             self.tree.handle_timeout(now);
+            // The branch may have moved, although this node keeps its parent.
+            if self.tree.get_root() != previous_root {
+                self.prober.restart_probing(now);
+            }
         }
         self.attach_parent(now);
         self.stripes
@@ -345,7 +361,14 @@ impl Topology {
     }
 
     pub(super) fn handle_probe_answer(&mut self, now: Instant, answer: &[u8]) {
-        self.prober.handle_answer(now, answer);
+        if self.prober.handle_answer(now, answer) {
+            self.schedule_path_probes(now);
+        }
+    }
+
+    /// The delay is random, so that one node's detour usually precedes the timeouts of the others.
+    fn schedule_path_probes(&mut self, now: Instant) {
+        self.path_probes.start_at = Some(now + self.prober.draw_delay());
     }
 
     fn attach_parent(&mut self, now: Instant) {

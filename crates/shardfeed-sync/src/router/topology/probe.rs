@@ -14,8 +14,8 @@ use super::route::{RootId, compute_root_id};
 
 const FIRST_PROBE_DELAY: Duration = Duration::from_secs(10);
 const MEAN_PROBE_INTERVAL: Duration = Duration::from_secs(600);
-const PROBE_TIMEOUT: Duration = Duration::from_secs(15);
-const AVOIDANCE_DURATION: Duration = Duration::from_secs(1800);
+pub(super) const PROBE_TIMEOUT: Duration = Duration::from_secs(15);
+pub(super) const AVOIDANCE_DURATION: Duration = Duration::from_secs(1800);
 
 pub(in crate::router) type Nonce = [u8; 16];
 
@@ -51,6 +51,12 @@ impl Prober {
 
     pub(super) fn start_probing(&mut self, now: Instant) {
         (self.deadline, self.unanswered) = (Some(now + FIRST_PROBE_DELAY), None);
+    }
+
+    pub(super) fn restart_probing(&mut self, now: Instant) {
+        if self.deadline.is_some() && self.unanswered.is_none() {
+            self.deadline = self.deadline.min(Some(now + FIRST_PROBE_DELAY));
+        }
     }
 
     pub(super) fn stop_probing(&mut self) {
@@ -92,9 +98,14 @@ impl Prober {
         ))
     }
 
-    pub(super) fn handle_answer(&mut self, now: Instant, answer: &[u8]) {
+    pub(super) fn draw_delay(&mut self) -> Duration {
+        FIRST_PROBE_DELAY.mul_f64(self.rng.random())
+    }
+
+    /// Returns whether `answer` is valid.
+    pub(super) fn handle_answer(&mut self, now: Instant, answer: &[u8]) -> bool {
         let Ok((key, signature)) = decode_value::<(VerifyingKey, Signature)>(answer) else {
-            return;
+            return false;
         };
         let is_valid = |probe: &mut Probe| {
             [true, false]
@@ -104,9 +115,11 @@ impl Prober {
                     .verify_hash(&hash_nonce(&probe.nonce), &signature)
                     .is_ok()
         };
-        if self.unanswered.take_if(is_valid).is_some() {
+        let is_answered = self.unanswered.take_if(is_valid).is_some();
+        if is_answered {
             self.schedule_next_probe(now);
         }
+        is_answered
     }
 
     fn schedule_next_probe(&mut self, now: Instant) {

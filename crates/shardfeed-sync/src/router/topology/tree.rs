@@ -13,6 +13,7 @@ use shardfeed_core::Instant;
 use shardfeed_core::crypto::VerifyingKey;
 
 use super::TopologyFrame;
+use super::probe::AVOIDANCE_DURATION;
 use super::route::{Distance, EdgeKind, RootId, Route, compute_root_id, is_relay_root};
 use crate::LinkId;
 use crate::router::limits::MAX_TREE_DEPTH;
@@ -26,6 +27,8 @@ const DISTANCE_LIFETIME: Duration = Duration::from_secs(8);
 const MAX_DISTANCE_COUNT: usize = 256;
 /// Exceeds the cost of a detour over relays, but not that of transit through a phone.
 const STALLED_EDGE_COST: u64 = 32;
+/// Exceeds the cost of any path over phones, but not that of a bridge.
+const DETOUR_EDGE_COST: u64 = 1 << 20;
 /// The rank is shifted by this for the cost of a fallback edge. Two ranks then nearly always differ by
 /// more than any path without one.
 const FALLBACK_COST_SHIFT: u32 = 43;
@@ -108,6 +111,8 @@ pub(super) struct Tree {
     bridge_deadline: Option<Instant>,
     /// Neighbours that failed a probe, and until when their offers are ignored.
     avoided: BTreeMap<LinkId, Instant>,
+    /// The parents that detours avoid, and since when.
+    detours: BTreeMap<LinkId, Instant>,
     deadline: Option<Instant>,
     output: Vec<(LinkId, TopologyFrame)>,
 }
@@ -147,6 +152,7 @@ impl Tree {
             last_own_request: None,
             bridge_deadline: None,
             avoided: BTreeMap::new(),
+            detours: BTreeMap::new(),
             deadline: None,
             output: Vec::new(),
         }
@@ -201,6 +207,44 @@ impl Tree {
         self.offers
             .iter()
             .any(|(link, offer)| offer.root == self.route.root && Some(*link) != self.get_parent())
+    }
+
+    /// Returns this node's route and the offer on `link`, if that link could replace the one to the parent.
+    pub(super) fn get_routes(&self, link: LinkId) -> Option<[Route; 2]> {
+        let parent = self.get_parent().filter(|parent| *parent != link)?;
+        let offer = self.offers.get(&link)?;
+        let is_usable = |link| !self.edges[&link].is_stalled && self.get_avoidance_cost(link) == 0;
+        let is_allowed = self.edges.get(&parent)?.kind != EdgeKind::PinnedRelay
+            && !self.detours.contains_key(&link)
+            && offer.cost < MIN_RANK << FALLBACK_COST_SHIFT
+            && !self.has_fallback_route();
+        let routes = [self.route, *offer].map(|route| Route {
+            sequence: 0,
+            ..route
+        });
+        (is_allowed && is_usable(parent) && is_usable(link)).then_some(routes)
+    }
+
+    pub(super) fn has_detour(&self) -> bool {
+        !self.detours.is_empty()
+    }
+
+    /// With `is_avoided`, makes this node and its ancestors prefer the route over `link` to their parents.
+    /// Otherwise ends that for their present parents. Either stops at a pinned relay.
+    pub(super) fn set_detour(&mut self, now: Instant, link: LinkId, is_avoided: bool) {
+        if let Some(parent) = self.get_parent().filter(|parent| *parent != link)
+            && self.get_edge_kind(parent) != Some(EdgeKind::PinnedRelay)
+        {
+            if is_avoided {
+                self.detours.remove(&link);
+                self.detours.entry(parent).or_insert(now);
+            } else {
+                self.detours.remove(&parent);
+            }
+            self.deadline = Some(now);
+            self.output
+                .push((parent, TopologyFrame::Detour(is_avoided)));
+        }
     }
 
     /// Iterates over the similar phones that answer and have had a relay, each with whether it still has one.
@@ -332,6 +376,7 @@ impl Tree {
         };
         self.requesters.remove(&link);
         self.avoided.remove(&link);
+        self.detours.remove(&link);
         if self.relay_edges.remove(&(edge.kind, link)) | self.offers.remove(&link).is_some() {
             self.deadline = Some(now);
         }
@@ -407,6 +452,8 @@ impl Tree {
         self.distances
             .retain(|_, (_, used_at)| now - *used_at < DISTANCE_LIFETIME);
         self.avoided.retain(|_, expiry| now < *expiry);
+        self.detours
+            .retain(|_, time| now < *time + AVOIDANCE_DURATION);
         let (previous_route, previous_parent) = (self.route, self.get_parent());
         self.parent = self.select_parent(now);
         self.route = self.parent.map_or(self.own_route, |parent| parent.route);
@@ -467,6 +514,8 @@ impl Tree {
 
         if let Some(best) = candidates.first().filter(|best| !best.is_feasible) {
             self.request_sequence(now, best);
+            // A dishonest root need not answer. Without a route to it, every route is feasible after a while.
+            candidates.retain(|candidate| !self.detours.contains_key(&candidate.link));
         }
         candidates
             .into_iter()
@@ -494,6 +543,7 @@ impl Tree {
         let edge_cost = kind as u64
             + u64::from(is_closed) * CLOSED_EDGE_COST
             + u64::from(is_stalled) * STALLED_EDGE_COST
+            + u64::from(self.detours.contains_key(&link)) * DETOUR_EDGE_COST
             + u64::from(is_bridge) * self.bridge_cost
             + self.get_avoidance_cost(link);
         let is_current = Some(link) == self.get_parent() && offer.root == self.route.root;
