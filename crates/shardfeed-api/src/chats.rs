@@ -2,11 +2,13 @@
 
 use crate::routing::routes;
 use axum::extract::State;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use shardfeed_core::GroupId;
 use shardfeed_node::Node;
 use shardfeed_node::app::feed::PageRequest;
-use shardfeed_node::app::groups::{Chat, ChatSettings, ChatSettingsUpdate, GroupEvent};
+use shardfeed_node::app::groups::{
+    Chat, ChatFileUsage, ChatSettings, ChatSettingsUpdate, GroupEvent,
+};
 use utoipa::ToSchema;
 
 use super::{ApiResult, ApiRouter, Json, Path, Query};
@@ -16,6 +18,8 @@ pub(super) fn create_router() -> ApiRouter {
         .routes(routes!(list_chats))
         .routes(routes!(get_chat, update_chat_settings))
         .routes(routes!(list_group_events))
+        .routes(routes!(list_chat_file_usage))
+        .routes(routes!(free_chat_files))
 }
 
 #[derive(Serialize, ToSchema)]
@@ -74,4 +78,44 @@ async fn list_group_events(
     let mut events = node.list_group_events(group_id).await?;
     let next = page.retain_page(&mut events, GroupEvent::get_sort_key)?;
     Ok(Json(GroupEventList { events, next }))
+}
+
+#[derive(Serialize, ToSchema)]
+struct ChatFileUsageList {
+    chats: Vec<ChatFileUsage>,
+    next: Option<String>,
+}
+
+/// List the chats that have files on this device, the largest first.
+#[utoipa::path(get, path = "/v1/storage/chats", tag = "storage", params(PageRequest),
+    responses((status = OK, body = ChatFileUsageList)))]
+async fn list_chat_file_usage(
+    State(node): State<Node>,
+    Query(page): Query<PageRequest>,
+) -> ApiResult<ChatFileUsageList> {
+    let mut chats = node.list_chat_file_usage().await?;
+    let next = page.retain_page(&mut chats, ChatFileUsage::get_sort_key)?;
+    Ok(Json(ChatFileUsageList { chats, next }))
+}
+
+#[derive(Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+struct FreeQuery {
+    /// Also deletes the files that may be the last copy.
+    #[serde(default)]
+    include_last_copies: bool,
+}
+
+/// Delete a chat's files from this device only. The response describes the deleted ones.
+#[utoipa::path(delete, path = "/v1/storage/chats/{group_id}", tag = "storage",
+    params(("group_id" = String, Path), FreeQuery), responses((status = OK, body = ChatFileUsage)))]
+async fn free_chat_files(
+    State(node): State<Node>,
+    Path(group_id): Path<GroupId>,
+    Query(query): Query<FreeQuery>,
+) -> ApiResult<ChatFileUsage> {
+    Ok(Json(
+        node.free_chat_files(group_id, query.include_last_copies)
+            .await?,
+    ))
 }

@@ -20,6 +20,7 @@ mod follows;
 mod group_links;
 mod groups;
 mod json_limits;
+mod labels;
 mod messages;
 mod metrics;
 mod mirrors;
@@ -28,6 +29,7 @@ mod network;
 mod peers;
 mod qr_codes;
 mod relays;
+mod reports;
 mod routing;
 mod social;
 mod status;
@@ -102,6 +104,8 @@ fn create_api() -> ApiRouter {
     OpenApiRouter::default()
         .merge(alerts::create_router())
         .merge(messages::create_router())
+        .merge(labels::create_router())
+        .merge(reports::create_router())
         .merge(blobs::create_router())
         .merge(bundles::create_router())
         .merge(cards::create_router())

@@ -93,7 +93,7 @@ struct BlockResponse {
     blocked_count: usize,
 }
 
-fn confirm_success(result: shardfeed_node::Result<()>) -> ApiResult<Empty> {
+pub(super) fn confirm_success(result: shardfeed_node::Result<()>) -> ApiResult<Empty> {
     result?;
     Ok(Json(Empty {}))
 }

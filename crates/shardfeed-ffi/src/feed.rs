@@ -107,6 +107,8 @@ struct TimelineQuery {
     from: Option<Hash>,
     #[uniffi(default = false)]
     include_excerpts: bool,
+    #[uniffi(default = false)]
+    only_media: bool,
 }
 
 #[uniffi::remote(Record)]

@@ -101,6 +101,8 @@ struct GroupView {
     only_admins_post: bool,
     can_post: bool,
     is_hidden: bool,
+    #[uniffi(default = None)]
+    mute_reason: Option<String>,
     is_partner_blocked: bool,
     partner_state: Option<PartnerState>,
     refusal: Option<RefusalReason>,
@@ -115,6 +117,12 @@ struct MemberView {
     name: Option<String>,
     is_invited: bool,
     is_poster: bool,
+    #[uniffi(default = None)]
+    nickname: Option<String>,
+    #[uniffi(default = None)]
+    remark: Option<String>,
+    #[uniffi(default = None)]
+    mute_reason: Option<String>,
 }
 
 #[uniffi::remote(Record)]
@@ -161,6 +169,7 @@ struct Chat {
     unread_count: u64,
     first_unread_entry_id: Option<Hash>,
     request_count: Count,
+    report_count: Count,
     is_from_stranger: bool,
     settings: ChatSettings,
 }

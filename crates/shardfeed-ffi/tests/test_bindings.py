@@ -239,6 +239,25 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
         [post] = (await member.list_official_posts(OfficialPostQuery(), PageRequest())).posts
         self.assertEqual((post.entry_id, post.kind), (warning.entry_id, OfficialPostKind.WARNING))
 
+    async def test_labels_reports_and_files_of_a_chat(self) -> None:
+        node = await self.start_node()
+        user_id = (await node.get_status()).user_id
+        group_id = await node.create_group(NewGroup(name="茶农"))
+        await node.set_nickname(group_id, "阿梅")
+        await node.set_profile_photo(b"\xff\xd8\xff\xda\0\x02\x01\xff\xd9")
+        [label] = await node.list_user_labels([user_id], group_id)
+        self.assertEqual(
+            (label.nickname, label.photo), ("阿梅", "data:image/jpeg;base64,/9j/2gACAf/Z")
+        )
+
+        message = await node.publish_entry(NewEntry(group_id=group_id, content='{"text": "贷款"}'))
+        await node.report_message(message.entry_id, "广告")
+        [report] = await node.list_reports(group_id)
+        self.assertEqual((report.reason, report.message.text), ("广告", "贷款"))
+        await node.close_report(group_id, report.report_id)
+        self.assertEqual(await node.list_reports(group_id), [])
+        self.assertEqual((await node.free_chat_files(group_id)).file_count, 0)
+
     async def test_errors_are_typed(self) -> None:
         # The generated module attaches the variants at run time, where mypy cannot see them.
         errors: Any = ShardfeedError

@@ -40,7 +40,7 @@ pub enum Event {
     },
     /// This user's devices changed.
     Devices,
-    /// This user's follows or blocks changed.
+    /// This user's follows, blocks or remarks changed.
     Follows,
     /// A notification arrived, or the notifications were marked as read.
     Notifications,

@@ -100,6 +100,10 @@ define_reasons! {
     OnlyAdminsPost: Forbidden,
     /// An admin hides this user's messages in the group.
     AuthorHidden: Forbidden,
+    /// An admin has muted this user in the group.
+    MemberMuted: Forbidden,
+    /// This device knows no device of an admin, to which it could seal a report.
+    NoAdminDevice: Conflict,
     /// The invitation to the group was not accepted.
     InvitationNotAccepted: Conflict,
     /// This device has not yet reached a member of the group.

@@ -1,4 +1,4 @@
-//! Subcommands for quotes, edits, reactions, polls, sign-up lists and announcements.
+//! Subcommands for quotes, edits, reactions, polls, sign-up lists, announcements and reports.
 
 use anyhow::Result;
 use clap::Subcommand;
@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use shardfeed_core::{GroupId, Hash, UserId};
 
 use super::context::{Context, PageArguments};
-use super::output::format_entries;
+use super::output::{format_entries, format_table};
 use crate::Method;
 
 #[derive(Subcommand)]
@@ -80,6 +80,30 @@ pub(super) enum Command {
     },
     /// Print the votes, the sign-ups or else the confirmations of a message as CSV
     Csv { entry_id: Hash },
+    /// Report a message to the admins of its group; only they can read the report
+    Report {
+        entry_id: Hash,
+        reason: Option<String>,
+    },
+    /// List a group's open reports; only admins may
+    Reports {
+        group_id: GroupId,
+        #[command(flatten)]
+        page: PageArguments,
+    },
+    /// Mark a report as handled, for all admins
+    CloseReport { group_id: GroupId, report_id: Hash },
+    /// Stop a member's messages and edits until an admin ends that
+    MuteMember {
+        group_id: GroupId,
+        user_id: UserId,
+        /// What the member is told
+        #[arg(required_unless_present = "undo")]
+        reason: Option<String>,
+        /// End the mute instead
+        #[arg(long, conflicts_with = "reason")]
+        undo: bool,
+    },
 }
 
 pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
@@ -197,6 +221,48 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
                 &columns,
             )
         }
+        Command::Report { entry_id, reason } => {
+            let body = json!({"reason": reason.unwrap_or_default()});
+            context.print_response(
+                &client.post(&format_path(entry_id, "report"), &body)?,
+                "Reported",
+            )
+        }
+        Command::Reports { group_id, page } => {
+            let path = format!("/v1/groups/{group_id}/reports");
+            context.print_list(&path, page, "reports", |reports| {
+                let mut rows = reports.to_vec();
+                for row in &mut rows {
+                    for key in ["entry_id", "author", "text"] {
+                        row[key] = row["message"][key].take();
+                    }
+                }
+                format_table(
+                    &rows,
+                    &[
+                        "report_id",
+                        "reporter",
+                        "reason",
+                        "entry_id",
+                        "author",
+                        "text",
+                    ],
+                )
+            })
+        }
+        Command::CloseReport {
+            group_id,
+            report_id,
+        } => update_resource(format!("/v1/groups/{group_id}/reports/{report_id}"), None),
+        Command::MuteMember {
+            group_id,
+            user_id,
+            reason,
+            ..
+        } => update_resource(
+            format!("/v1/groups/{group_id}/muted/{user_id}"),
+            reason.map(|reason| json!({"reason": reason})),
+        ),
         Command::Csv { entry_id } => {
             let mut body = client.send(Method::GET, &format_path(entry_id, "csv"), None, ())?;
             std::io::copy(&mut body, &mut std::io::stdout().lock())?;

@@ -14,6 +14,7 @@ mod entries;
 mod export;
 mod follows;
 mod groups;
+mod labels;
 mod messages;
 mod mirrors;
 mod node;
@@ -62,10 +63,12 @@ enum Command {
     #[command(flatten)]
     Timeline(timeline::Command),
     #[command(flatten)]
+    Labels(labels::Command),
+    #[command(flatten)]
     Follows(follows::Command),
     #[command(flatten)]
     Social(social::Command),
-    /// Quote, edit, forward, react to and pin messages, and run polls and sign-up lists
+    /// Quote, edit, forward, react to, pin and report messages, and run polls and sign-up lists
     #[command(subcommand)]
     Message(messages::Command),
     /// List unread messages, mentions and invitations, or show them as desktop notifications
@@ -156,6 +159,7 @@ fn run_command(arguments: Arguments) -> Result<()> {
         Command::Run(arguments) => daemon::run_node(&context.get_data_directory()?, *arguments),
         Command::Entries(command) => entries::run_command(&context, command),
         Command::Timeline(command) => timeline::run_command(&context, command),
+        Command::Labels(command) => labels::run_command(&context, command),
         Command::Follows(command) => follows::run_command(&context, command),
         Command::Social(command) => social::run_command(&context, command),
         Command::Message(command) => messages::run_command(&context, command),

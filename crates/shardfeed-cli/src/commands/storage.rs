@@ -6,7 +6,7 @@ use anyhow::Result;
 use bytesize::ByteSize;
 use clap::{Args, Subcommand};
 use serde_json::{Value, json};
-use shardfeed_core::UserId;
+use shardfeed_core::{GroupId, UserId};
 
 use super::backup::create_backup;
 use super::context::{Context, PageArguments};
@@ -42,6 +42,16 @@ pub(super) enum StorageCommand {
     Status,
     /// Change the limits on data from peers
     Limit(LimitArguments),
+    /// List the space that each chat's files take
+    Chats(PageArguments),
+    /// Delete a chat's files from this device only
+    Free {
+        /// The chat
+        group_id: GroupId,
+        /// Also delete the files that may be the last copy
+        #[arg(long)]
+        include_last_copies: bool,
+    },
     /// Check the whole store, and rebuild it if it is damaged
     Check,
     /// Add users to the admission list
@@ -112,6 +122,27 @@ fn run_storage_command(context: &Context, command: StorageCommand) -> Result<()>
         StorageCommand::Status => (client.get("/v1/storage")?, None),
         StorageCommand::Limit(arguments) => {
             (client.put("/v1/storage", &arguments.to_request())?, None)
+        }
+        StorageCommand::Chats(page) => {
+            let columns = [
+                "group_id",
+                "file_count",
+                "file_bytes",
+                "last_copy_count",
+                "last_copy_bytes",
+            ];
+            return context.print_table("/v1/storage/chats", page, "chats", &columns);
+        }
+        StorageCommand::Free {
+            group_id,
+            include_last_copies,
+        } => {
+            let path =
+                format!("/v1/storage/chats/{group_id}?include_last_copies={include_last_copies}");
+            let response = client.delete(&path)?;
+            let (file_count, file_bytes) = (&response["file_count"], &response["file_bytes"]);
+            let text = format!("Deleted {file_count} files with {file_bytes} bytes");
+            return context.print_response(&response, &text);
         }
         StorageCommand::Check => (
             client

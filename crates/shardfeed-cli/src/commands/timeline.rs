@@ -27,6 +27,9 @@ pub(super) enum Command {
         /// Also list the newest entries of logs whose older ones have not arrived
         #[arg(long)]
         include_excerpts: bool,
+        /// Only the entries with a picture or a video
+        #[arg(long)]
+        only_media: bool,
         #[command(flatten)]
         page: PageArguments,
     },
@@ -90,6 +93,7 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
             order,
             from,
             include_excerpts,
+            only_media,
             page,
         } => {
             let parameters = [
@@ -99,6 +103,7 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
                     "include_excerpts",
                     include_excerpts.then(|| true.to_string()),
                 ),
+                ("only_media", only_media.then(|| true.to_string())),
                 ("from", from.map(|entry_id| entry_id.to_string())),
             ];
             let path = append_query(&filter.append_query("/v1/timeline"), parameters);

@@ -138,3 +138,103 @@ fn export_has_quotes_reactions_votes_and_sign_ups() {
         assert!(html.contains(&expected), "{expected} is not in {html}");
     }
 }
+
+#[test]
+fn commands_set_labels_report_a_message_and_mute_its_author() {
+    let relay = TestNode::start_relay(&[]);
+    let [admin, member] = [(); 2].map(|()| TestNode::start_device(&[&relay]));
+    let (group_id, user_id) = (admin.create_group("growers"), member.get_user_id());
+    admin.add_member(&group_id, &member);
+    let path = member.data_directory().join("photo.jpg");
+    let [start, comment, image] = [
+        &b"\xff\xd8"[..],
+        b"\xff\xfe\0\x0827N99E",
+        b"\xff\xda\0\x02\x01\xff\xd9",
+    ];
+    std::fs::write(&path, [start, comment, image].concat()).unwrap();
+    member.run_text_command(&["set-photo", path.to_str().unwrap()]);
+    member.run_text_command(&["set-nickname", &group_id, "小兰"]);
+    admin.run_text_command(&["set-remark", &user_id, "表妹"]);
+    let message_id = run_message_command(&member, &["send", &group_id, "loans"]);
+    run_message_command(&member, &["report", &message_id, "fraud"]);
+    wait_for_field(
+        &admin,
+        &format!("/v1/chats/{group_id}"),
+        "/report_count",
+        json!(1),
+    );
+    let labels = admin.run_json_command(&["labels", &user_id, "--group", &group_id]);
+    let photo = data_encoding::BASE64.encode(&[start, image].concat());
+    let expected = json!({"user_id": user_id, "remark": "表妹", "nickname": "小兰", "name": null,
+        "photo": format!("data:image/jpeg;base64,{photo}"), "is_ambiguous": false});
+    assert_eq!(labels["labels"], json!([expected]));
+    std::fs::write(&path, "<svg/>").unwrap();
+    let error = member.run_failing_command(&["set-photo", path.to_str().unwrap()]);
+    assert!(error.contains("JPEG, PNG or WebP"), "{error}");
+
+    let table = run_message_command(&admin, &["reports", &group_id]);
+    assert!(
+        table.contains("fraud") && table.contains("loans"),
+        "{table}"
+    );
+    let reports = admin.run_json_command(&["message", "reports", &group_id]);
+    run_message_command(
+        &admin,
+        &[
+            "close-report",
+            &group_id,
+            &get_string(&reports["reports"][0], "report_id"),
+        ],
+    );
+    assert_eq!(
+        run_message_command(&admin, &["reports", &group_id]),
+        "No reports."
+    );
+    let group_path = format!("/v1/groups/{group_id}");
+    run_message_command(&admin, &["mute-member", &group_id, &user_id, "advertising"]);
+    wait_for_field(&member, &group_path, "/mute_reason", json!("advertising"));
+    let error = member.run_failing_command(&["message", "send", &group_id, "more"]);
+    assert!(error.contains("advertising"), "{error}");
+    run_message_command(&admin, &["mute-member", &group_id, &user_id, "--undo"]);
+    wait_for_field(&member, &group_path, "/can_post", json!(true));
+}
+
+#[test]
+fn freeing_a_chat_keeps_a_last_copy_unless_it_is_included() {
+    let relay = TestNode::start_relay(&[]);
+    let [author, keeper] = [(); 2].map(|()| TestNode::start_device(&[&relay]));
+    let group_id = author.create_group("growers");
+    author.add_member(&group_id, &keeper);
+    let blob = author.post(&format!("/v1/blobs?group_id={group_id}"), json!("prices"));
+    let content = json!({"text": "List", "attachments": [blob]});
+    let message = author.post(
+        "/v1/entries",
+        json!({"group_id": group_id, "content": content}),
+    );
+    wait_for_field(
+        &author,
+        "/v1/storage/chats",
+        "/chats/0/last_copy_count",
+        json!(0),
+    );
+    let free_files = |node: &TestNode, options: &[&str]| {
+        node.run_json_command(&[&["storage", "free", &group_id], options].concat())["file_count"]
+            .take()
+    };
+    assert_eq!(free_files(&author, &[]), 1);
+    assert_eq!(
+        author.run_text_command(&["storage", "chats"]).trim(),
+        "No chats."
+    );
+    assert_eq!(free_files(&keeper, &[]), 0);
+    let (path, mut bytes) = (
+        format!("/v1/blobs/{}", get_string(&blob, "blob_id")),
+        String::new(),
+    );
+    let mut body = author.client().send(Method::GET, &path, None, ()).unwrap();
+    body.read_to_string(&mut bytes).unwrap();
+    assert_eq!(bytes.trim(), "\"prices\"");
+    assert_eq!(free_files(&keeper, &["--include-last-copies"]), 1);
+    let entry = keeper.get(&format!("/v1/entries/{}", get_string(&message, "entry_id")));
+    assert_eq!(entry["content"]["text"], "List");
+}

@@ -339,6 +339,7 @@ impl VerifiedOperation {
             Change::Administer(
                 AdminAction::Demote(_)
                 | AdminAction::SetHidden(_, true)
+                | AdminAction::SetMuted(_, Some(_))
                 | AdminAction::AllowPosting(_, false),
             ) => true,
             Change::Administer(AdminAction::ResetInviteUrls | AdminAction::CloseRequests(_)) => {

@@ -35,7 +35,7 @@ pub use invitation::{Invitation, InvitationPreview, InviteCodeError};
 pub(crate) use invitation::{decode_code, encode_code};
 pub use invite_url::{GroupLink, InviteToken, JoinRefusal, JoinRequest, OpenedRequest};
 pub use keys::{EpochId, EpochKey, EpochKeys, SEALED_OVERHEAD_BYTES};
-pub use moderation::{Moderation, WitnessedPrefix};
+pub use moderation::{Moderation, Mute, WitnessedPrefix};
 pub use operation::{
     AdminAction, Author, CutOff, HiddenContent, MAX_PREDECESSORS, Membership, Operation,
     OperationBody, OperationError, Role, encode_founding_operations,

@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use serde::{Deserialize, Serialize};
+
 use super::{AdminAction, Author, Change, CutOff, HiddenContent, Membership, VerifiedOperation};
 use crate::{Hash, LogId, UserId};
 
@@ -19,6 +21,17 @@ pub struct WitnessedPrefix {
     pub requires_own_log: bool,
 }
 
+/// An admin's order that a user writes no further message.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mute {
+    /// The user's messages with a greater logical clock are late.
+    pub logical_clock: u64,
+    /// The admin who sealed the reason.
+    pub admin: UserId,
+    /// The reason, sealed like a message.
+    pub sealed_reason: Vec<u8>,
+}
+
 /// Witnessed prefixes, hidden messages and the restriction of posting.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Moderation {
@@ -32,6 +45,7 @@ pub struct Moderation {
     restriction_clock: Option<u64>,
     demotion_clocks: BTreeMap<Membership, u64>,
     posters: BTreeSet<Membership>,
+    mutes: BTreeMap<UserId, Mute>,
     invite_url_reset_count: u32,
     published_invite_urls: BTreeSet<(UserId, Hash)>,
     closed_request_ids: BTreeSet<Hash>,
@@ -51,7 +65,9 @@ impl Moderation {
                 || matches!(
                     operation.change,
                     Change::Administer(
-                        AdminAction::RestrictPosting(true) | AdminAction::AllowPosting(_, false)
+                        AdminAction::RestrictPosting(true)
+                            | AdminAction::AllowPosting(_, false)
+                            | AdminAction::SetMuted(_, Some(_))
                     )
                 )
         });
@@ -70,6 +86,12 @@ impl Moderation {
             operation.source.author,
             operation.source.header.logical_clock,
         );
+        // Otherwise a demotion would hide what the user wrote as an admin.
+        if let Change::Appoint(target) | Change::Administer(AdminAction::Demote(target)) =
+            operation.change
+        {
+            self.mutes.remove(&target.user_id);
+        }
         match &operation.change {
             Change::Witness(prefixes) if self.may_witness(&author) => {
                 *self.witness_counts.entry(author).or_default() += 1;
@@ -91,6 +113,16 @@ impl Moderation {
                         .max(Some(clock))
                         .filter(|_| is_restricted);
                 }
+                AdminAction::SetMuted(user_id, Some(ref sealed_reason)) => {
+                    let previous = self.mutes.get(&user_id);
+                    let mute = Mute {
+                        logical_clock: previous.map_or(clock, |mute| mute.logical_clock.min(clock)),
+                        admin: author.membership.user_id,
+                        sealed_reason: sealed_reason.clone(),
+                    };
+                    self.mutes.insert(user_id, mute);
+                }
+                AdminAction::SetMuted(user_id, None) => _ = self.mutes.remove(&user_id),
                 AdminAction::ResetInviteUrls => self.invite_url_reset_count += 1,
                 AdminAction::PublishInviteUrl(epoch_id) => {
                     _ = self
@@ -168,11 +200,27 @@ impl Moderation {
         self.restriction_clock.is_some()
     }
 
+    /// Returns the mute of `user_id`. It outlasts a membership, and has no effect on an admin.
+    pub fn get_mute(&self, user_id: &UserId) -> Option<&Mute> {
+        self.mutes.get(user_id)
+    }
+
+    /// Whether any user is muted.
+    pub fn has_mutes(&self) -> bool {
+        !self.mutes.is_empty()
+    }
+
     /// Returns the logical clock after which the messages of `membership`, which is not an admin,
-    /// are late because only admins may post.
+    /// are late because only admins may post, or because its user is muted.
     pub fn get_posting_deadline(&self, membership: &Membership) -> Option<u64> {
         let demotion_clock = self.demotion_clocks.get(membership).copied();
-        Some(self.restriction_clock?.max(demotion_clock.unwrap_or(0)))
-            .filter(|_| !self.is_poster(membership))
+        let restriction_clock = (self
+            .restriction_clock
+            .filter(|_| !self.is_poster(membership)))
+        .map(|clock| clock.max(demotion_clock.unwrap_or(0)));
+        let mute_clock = self
+            .get_mute(&membership.user_id)
+            .map(|mute| mute.logical_clock);
+        restriction_clock.into_iter().chain(mute_clock).min()
     }
 }

@@ -103,6 +103,8 @@ pub enum AdminAction {
     KeepMessages(Vec<CutOff>),
     /// Stops asking admins about the late messages of an ended membership.
     DismissMessages(Membership),
+    /// Stops a user's messages, for a reason that is sealed like a message. `None` ends that.
+    SetMuted(UserId, Option<Vec<u8>>),
 }
 
 /// What an operation does.

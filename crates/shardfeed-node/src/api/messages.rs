@@ -1,12 +1,13 @@
-//! Edits, reactions, votes, sign-ups, announcements and forwarding.
+//! Edits, reactions, votes, announcements, forwarding, reports, the labels of users and the files of chats.
 
 use std::collections::BTreeMap;
 
-use shardfeed_core::{BlobId, GroupId, Hash};
+use shardfeed_core::{BlobId, GroupId, Hash, UserId};
 
 use crate::app::feed::{Audience, NewEntry, PublishedEntry};
-use crate::app::messages::{Announcement, MemberResponse};
-use crate::{BlobLocation, Node, Result};
+use crate::app::groups::ChatFileUsage;
+use crate::app::messages::{Announcement, MemberResponse, Report, UserLabel};
+use crate::{App, BlobLocation, Node, Result};
 
 impl Node {
     /// Replaces the text of one of this user's messages for every member, and marks it as edited.
@@ -67,6 +68,85 @@ impl Node {
         self.call(move |app| app.get_announcement(group_id)).await
     }
 
+    /// Reports a message to the admins of its group. Only they can read which one, and `reason`.
+    pub async fn report_message(&self, entry_id: Hash, reason: String) -> Result<()> {
+        self.call(move |app| app.report_message(entry_id, &reason))
+            .await
+    }
+
+    /// Lists the group's open reports, newest first. Only admins may.
+    pub async fn list_reports(&self, group_id: GroupId) -> Result<Vec<Report>> {
+        self.call(move |app| app.list_reports(group_id)).await
+    }
+
+    /// Marks a report as handled, for all admins.
+    pub async fn close_report(&self, group_id: GroupId, report_id: Hash) -> Result<()> {
+        self.call(move |app| app.close_report(group_id, report_id))
+            .await
+    }
+
+    /// Stops the messages and edits of the member `user_id`, who is shown `reason`. `None` ends that.
+    pub async fn set_member_muted(
+        &self,
+        group_id: GroupId,
+        user_id: UserId,
+        reason: Option<String>,
+    ) -> Result<()> {
+        self.call(move |app| app.set_member_muted(group_id, user_id, reason.as_deref()))
+            .await
+    }
+
+    /// Sets this user's name in one group, or returns to that of the profile with `None`.
+    pub async fn set_nickname(&self, group_id: GroupId, nickname: Option<String>) -> Result<()> {
+        self.call(move |app| app.set_nickname(group_id, nickname.as_deref()))
+            .await
+    }
+
+    /// Sets the name under which this user's devices show `user_id`, or removes it with `None`.
+    pub async fn set_remark(&self, user_id: UserId, remark: Option<String>) -> Result<()> {
+        self.call(move |app| app.set_remark(user_id, remark.as_deref()))
+            .await
+    }
+
+    /// Sets this user's public photo, or removes it with `None`. It is a JPEG, PNG or WebP file of at
+    /// most 4,096 bytes once its metadata is removed.
+    pub async fn set_profile_photo(&self, bytes: Option<Vec<u8>>) -> Result<()> {
+        let bytes = bytes.map(super::media::remove_photo_metadata).transpose()?;
+        self.call(move |app| app.set_profile_photo(bytes)).await
+    }
+
+    /// Returns the remark, nickname, name and photo of each of `user_ids`, and whether another user's
+    /// name looks the same.
+    pub async fn list_user_labels(
+        &self,
+        user_ids: Vec<UserId>,
+        group_id: Option<GroupId>,
+    ) -> Result<Vec<UserLabel>> {
+        self.call(move |app| app.list_user_labels(&user_ids, group_id))
+            .await
+    }
+
+    /// Lists the chats that have files on this device, the largest first.
+    pub async fn list_chat_file_usage(&self) -> Result<Vec<ChatFileUsage>> {
+        self.call(App::list_chat_file_usage).await
+    }
+
+    /// Deletes a chat's files from this device only, and returns what was deleted. The files that may be
+    /// the last copy stay unless `include_last_copies` is true.
+    pub async fn free_chat_files(
+        &self,
+        group_id: GroupId,
+        include_last_copies: bool,
+    ) -> Result<ChatFileUsage> {
+        self.call_engine(move |engine| {
+            let mut files = engine.call(|app| app.list_chat_files(group_id))?;
+            files.retain(|file| include_last_copies || !file.may_be_last_copy);
+            (files.iter()).try_for_each(|file| engine.delete_file(file.blob_id))?;
+            Ok(ChatFileUsage::new(group_id, &files))
+        })
+        .await
+    }
+
     /// Declines every invitation from a stranger, blocks the inviters, and returns their number.
     pub async fn block_inviting_strangers(&self) -> Result<usize> {
         self.call(|app| app.block_inviting_strangers()).await
@@ -114,7 +194,7 @@ impl Node {
         group_id: GroupId,
     ) -> Result<BlobId> {
         // A message must not make its forwarder disclose a private file of a third group.
-        let is_foreign = move |app: &mut crate::App| {
+        let is_foreign = move |app: &mut App| {
             let mut group_ids = app.list_known_group_ids().into_iter();
             let source_ids = app.list_merged_groups(source_id);
             Ok(group_ids.any(|id| blob_id.is_in_group(id) && !source_ids.contains(&id)))

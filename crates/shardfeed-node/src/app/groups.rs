@@ -15,6 +15,7 @@ use shardfeed_core::replica::{Origin, TopicChange};
 use shardfeed_core::{GroupId, Instant, Topic, UserId};
 use shardfeed_sync::{CircuitId, LinkKind};
 
+pub use super::attachments::ChatFileUsage;
 use super::chat::NameUpdate;
 pub use super::chat::{Chat, GroupEvent, GroupEventKind, PartnerState};
 pub use super::invitations::{RefusalReason, Requester};
@@ -42,6 +43,8 @@ pub(crate) struct Groups {
     pub(super) invite_url_watches: invitations::InviteUrlWatches,
     pub(super) sent_requests: invitations::SentRequests,
     pub(super) root_watches: membership::RootWatches,
+    /// The names in all groups and follows, and when they must be read again.
+    pub(super) contact_index: Option<(Instant, super::messages::NameIndex)>,
     /// When a member starts an epoch, a former member checks its removal or a group restarts.
     pub(super) deadlines: BTreeMap<GroupId, Instant>,
     /// When the present step of the departure timeouts ends, and the time that it counts.

@@ -21,6 +21,7 @@ pub(crate) use self::update::AlertSchedule;
 use super::Action;
 use super::community::{OfficialPost, OfficialPostKind};
 use super::feed::{Entry, PageRequest, encode_cursor};
+use super::settings::Remarks;
 use crate::{App, Event, Result};
 
 shardfeed_store::define_tables! {
@@ -62,7 +63,7 @@ pub struct AlertPreview {
     /// The author or inviter.
     #[schema(value_type = Option<String>)]
     pub user_id: Option<UserId>,
-    /// That user's name, if this device has it.
+    /// That user's remark, nickname or name, if this device has one.
     pub user_name: Option<String>,
     /// The newest message or mention; null for an invitation.
     pub entry: Option<Entry>,
@@ -254,13 +255,15 @@ impl App {
             Some(entry) => (Some(entry.author), None),
             None => (group.inviter, group.inviter_name),
         };
-        let profile = user_id
-            .map(|user_id| self.get_profile(user_id))
-            .transpose()?;
+        let user_name = match user_id {
+            Some(user_id) => (Remarks::load(&self.store, user_id)?)
+                .or(self.get_member_name(Some(group_id), user_id)?),
+            None => None,
+        };
         let preview = AlertPreview {
             group_name: group.direct_user_id.is_none().then_some(group.name),
             user_id,
-            user_name: profile.and_then(|profile| profile.name).or(invitation_name),
+            user_name: user_name.or(invitation_name),
             entry,
             edited_text: edit.map(|edit| edit.text),
             notice: None,

@@ -1,6 +1,7 @@
 //! Which entries name which files in `attachments`, who else stores them, and which files no entry
 //! needs any more.
 
+mod chat_files;
 mod conversion;
 mod copy;
 pub(crate) mod damage;
@@ -23,6 +24,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use shardfeed_core::group::Author;
 use shardfeed_core::{GroupId, Hash, Instant, Topic};
 
+pub use self::chat_files::ChatFileUsage;
 pub(crate) use self::copy::LocalCopy;
 use self::damage::ReferenceCheck;
 use self::forwarded::ForwardedFiles;

@@ -40,6 +40,8 @@ pub struct Chat {
     pub first_unread_entry_id: Option<Hash>,
     /// The number of requests to join that this user can answer.
     pub request_count: usize,
+    /// The number of open reports that this user can read as an admin.
+    pub report_count: usize,
     /// Whether this is an invitation from a user whom this user does not follow, and has met in no chat.
     pub is_from_stranger: bool,
     /// Whether the user has muted, pinned or archived it.
@@ -101,6 +103,7 @@ impl App {
         Ok(Chat {
             last_activity_ms,
             request_count: self.count_join_requests(group_id)?,
+            report_count: self.count_reports(group_id)?,
             is_from_stranger: self.find_inviting_stranger(&group)?.is_some(),
             settings: self.load_chat_settings(group_id)?,
             unread_count,

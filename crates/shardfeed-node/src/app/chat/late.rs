@@ -64,11 +64,21 @@ fn find_late_prefixes(
     let Some(cut_off) = removal_cut_off.into_iter().chain(posting_cut_off).min() else {
         return Ok(None);
     };
+    let mute_cut_off = match moderation
+        .get_mute(&log.author)
+        .filter(|_| posting_cut_off.is_some())
+    {
+        Some(mute) => find_posting_cut_off(store, log, mute.logical_clock)?,
+        None => None,
+    };
     let mut agreed = cut_off;
     for prefix in moderation.get_witnessed_prefixes(&log.head.log_id) {
         if is_prefix_valid(store, roster, (author, log), prefix)? {
             // A member that may not post must not do so through a device that it has revoked.
             let limit = posting_cut_off.filter(|_| prefix.requires_own_log);
+            // A muted one must not do so as its own witness either.
+            let limit =
+                limit.or(mute_cut_off.filter(|_| prefix.witness.membership.user_id == log.author));
             let length = measure_prefix(store, log, &prefix.head)?;
             agreed = agreed.max(length.min(limit.unwrap_or(u64::MAX)));
         }
@@ -83,8 +93,12 @@ pub(in crate::app) fn is_barred_witness(
     witness: &Membership,
     author: &Membership,
 ) -> bool {
+    let moderation = roster.get_moderation();
     witness.user_id == author.user_id
-        && (roster.is_excluded(author) || roster.get_moderation().is_dismissed(author))
+        && (roster.is_excluded(author)
+            || moderation.is_dismissed(author)
+            || moderation.get_mute(&author.user_id).is_some()
+                && roster.get_role(author) == Some(Role::Member))
 }
 
 /// Whether `prefix` counts for the message `log` of `author`.

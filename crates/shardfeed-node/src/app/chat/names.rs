@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use shardfeed_core::group::{Membership, Role};
 use shardfeed_core::log::{EntryKind, PayloadHeader};
 use shardfeed_core::{GroupId, UserId};
+use shardfeed_store::Store;
 
 use super::{GroupEvent, GroupEventKind};
 use crate::app::feed::Profile;
@@ -60,12 +61,26 @@ pub(crate) enum NameUpdate {
     OnJoin,
 }
 
+/// Lists the names that present and former members have written to the group.
+pub(in crate::app) fn list_member_names(
+    store: &Store,
+    group_id: GroupId,
+) -> Result<Vec<(UserId, String)>> {
+    let rows = store
+        .list_prefixed_rows(MEMBER_NAMES, &group_id)?
+        .into_iter();
+    let names = rows.filter_map(|((_, user_id), member)| Some((user_id, member.name?)));
+    Ok(names.collect())
+}
+
 impl App {
-    /// Writes this user's name to every group that has another one.
+    /// Writes this user's name and photo to every group that has another one.
     pub(crate) fn announce_name_everywhere(&mut self) -> Result<()> {
-        self.list_active_group_ids()
-            .into_iter()
-            .try_for_each(|group_id| self.announce_name(group_id, NameUpdate::OnEdit))
+        for group_id in self.list_active_group_ids() {
+            self.announce_name(group_id, NameUpdate::OnEdit)?;
+            self.announce_photo(group_id, true)?;
+        }
+        Ok(())
     }
 
     /// Writes this user's name to the group unless it is there. It starts no epoch for that.

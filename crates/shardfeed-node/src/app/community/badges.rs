@@ -49,7 +49,7 @@ pub struct Badge {
 
 /// Returns the form in which names that look alike are equal: the skeleton of UTS 39, without
 /// punctuation, symbols and marks.
-fn compute_skeleton(name: &str) -> String {
+pub(in crate::app) fn compute_skeleton(name: &str) -> String {
     let skeleton = String::from_iter(unicode_security::skeleton(name));
     let skeleton = String::from_iter(unicode_security::skeleton(&normalize_name(&skeleton)));
     // The skeleton maps a capital I to l, and so would tell it from a small i.
@@ -161,8 +161,8 @@ impl App {
         let mut unattested = BTreeMap::<_, Vec<_>>::new();
         for (index, badge) in badges.iter_mut().enumerate() {
             self.fill_badge(&state, badge)?;
-            let skeleton =
-                (self.get_profile(badge.user_id)?.name).map(|name| compute_skeleton(&name));
+            let skeleton = (self.get_member_name(group_id, badge.user_id)?)
+                .map(|name| compute_skeleton(&name));
             if skeleton != badge.attested_name.as_deref().map(compute_skeleton)
                 && let Some(skeleton) = skeleton.filter(|skeleton| !skeleton.is_empty())
             {

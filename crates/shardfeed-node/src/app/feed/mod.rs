@@ -70,7 +70,7 @@ use crate::{App, Event, Result};
 pub const POSTS_PURPOSE: &str = "posts";
 /// The purpose of likes: `{target}`.
 pub const LIKES_PURPOSE: &str = "likes";
-/// The purpose of profiles: `{name, about}`.
+/// The purpose of profiles: `{name, about, photo}`.
 pub const PROFILE_PURPOSE: &str = "profile";
 
 /// The feed module's state in memory.

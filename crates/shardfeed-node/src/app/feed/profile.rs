@@ -13,7 +13,8 @@ use shardfeed_store::{
 use super::content::parse_content;
 use super::profile_fields::ProfileFields;
 use super::{Audience, Content, NewEntry, PROFILE_PURPOSE, Plaintext, ProfileUpdate};
-use crate::{App, Result};
+use crate::app::messages::{MAX_PHOTO_BYTES, Photo};
+use crate::{App, Error, Result};
 
 shardfeed_store::define_tables! {
     /// Maps a user whose public profile is not stored to the last name that they signed.
@@ -165,13 +166,59 @@ impl App {
     /// Changes the fields of this user's profile that `update` sets. The others keep their values, also
     /// if those have not reached this device yet.
     pub fn update_profile(&mut self, update: &ProfileUpdate) -> Result<Profile> {
-        if update.name.is_some() || update.about.is_some() {
-            let mut fields = merge_fields(&select_log_heads(&self.list_own_profiles()?));
-            fields.apply_update(update, self.wall_clock_ms);
-            let audience = Audience::Public(PROFILE_PURPOSE.into());
-            self.publish_entry(&NewEntry::new(audience, &fields.to_content()))?;
+        let changes = [("name", &update.name), ("about", &update.about)].into_iter();
+        let changes =
+            Vec::from_iter(changes.filter_map(|(key, text)| Some((key, text.as_deref()?))));
+        if !changes.is_empty() {
+            self.publish_profile_fields(&changes)?;
         }
         self.get_profile(self.get_user_id())
+    }
+
+    /// Sets this user's photo to `bytes` as they are, or removes it with `None`.
+    /// [`Node::set_profile_photo`](crate::Node::set_profile_photo) removes the metadata first.
+    pub fn set_profile_photo(&mut self, bytes: Option<Vec<u8>>) -> Result<()> {
+        let photo = bytes.map(|bytes| {
+            Photo::from_bytes(bytes).ok_or_else(|| {
+                Error::InvalidArgument(format!(
+                    "photo must be a JPEG, PNG or WebP file of at most {MAX_PHOTO_BYTES} bytes"
+                ))
+            })
+        });
+        let url = photo.transpose()?.map(|photo| photo.to_url());
+        self.publish_profile_fields(&[("photo", &url.unwrap_or_default())])
+    }
+
+    fn publish_profile_fields(&mut self, changes: &[(&str, &str)]) -> Result<()> {
+        let mut fields = merge_fields(&select_log_heads(&self.list_own_profiles()?));
+        for (key, text) in changes {
+            fields.set_field(key, text, self.wall_clock_ms);
+        }
+        let audience = Audience::Public(PROFILE_PURPOSE.into());
+        (self.publish_entry(&NewEntry::new(audience, &fields.to_content()))).map(drop)
+    }
+
+    /// Returns the photo in the newest stored profile of `user_id` and the timestamp of that profile, or 0
+    /// without one.
+    pub(in crate::app) fn read_profile_photo(
+        &mut self,
+        user_id: UserId,
+    ) -> Result<(Option<Photo>, u64)> {
+        let item = list_profile_entries(&mut self.store, user_id, 1)?.pop();
+        let plaintext = item.and_then(|item| Plaintext::parse_public(&item.entry.payload));
+        Ok(plaintext.map_or((None, 0), |plaintext| {
+            let photo = Content::parse(&plaintext.content).get_profile_photo();
+            (photo, plaintext.timestamp_ms)
+        }))
+    }
+
+    /// Lists the names of this user and of the followed ones.
+    pub(in crate::app) fn list_followed_names(&mut self) -> Result<Vec<(UserId, String)>> {
+        let (followed_ids, mut names) = (self.feed.follows.iter().map(|(id, _)| *id), Vec::new());
+        for user_id in Vec::from_iter(followed_ids.chain([self.get_user_id()])) {
+            names.extend(self.get_profile(user_id)?.name.map(|name| (user_id, name)));
+        }
+        Ok(names)
     }
 
     fn list_own_profiles(&mut self) -> Result<Vec<ContentEntry>> {

@@ -51,15 +51,11 @@ impl ProfileFields {
         self
     }
 
-    /// Sets the fields of `update`, later than their previous values whatever `wall_clock_ms` is.
-    pub(super) fn apply_update(&mut self, update: &ProfileUpdate, wall_clock_ms: u64) {
-        for (key, text) in [("name", &update.name), ("about", &update.about)] {
-            if let Some(text) = text {
-                let (changed_ms, value) = self.0.entry(key.into()).or_default();
-                *changed_ms = wall_clock_ms.max(changed_ms.saturating_add(1));
-                *value = text.as_str().into();
-            }
-        }
+    /// Sets the field `key`, later than its previous value whatever `wall_clock_ms` is.
+    pub(super) fn set_field(&mut self, key: &str, text: &str, wall_clock_ms: u64) {
+        let (changed_ms, value) = self.0.entry(key.into()).or_default();
+        *changed_ms = wall_clock_ms.max(changed_ms.saturating_add(1));
+        *value = text.into();
     }
 
     /// Lists the fields that `other` lacks.

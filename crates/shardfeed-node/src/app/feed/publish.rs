@@ -157,6 +157,7 @@ impl App {
         self.require_posting_right(group_id)?;
         self.extend_direct_group(group_id)?;
         self.announce_name(group_id, NameUpdate::IfChanged)?;
+        self.announce_photo(group_id, false)?;
         let mut last_spec = None;
         for body in &mut bodies {
             let (spec, sealed) = self.seal_group_content(group_id, &body.bytes)?;

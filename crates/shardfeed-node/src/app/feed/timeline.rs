@@ -41,6 +41,9 @@ pub struct TimelineQuery {
     /// Whether to list excerpts too: the newest entries of logs whose older ones have not arrived.
     #[serde(default)]
     pub include_excerpts: bool,
+    /// Only the entries with a picture or a video. A page can then be short and still have a `next` cursor.
+    #[serde(default)]
+    pub only_media: bool,
 }
 
 /// An entry with what an application shows beside it.
@@ -49,7 +52,7 @@ pub struct TimelineEntry {
     /// The entry.
     #[serde(flatten)]
     pub entry: Entry,
-    /// The name in the author's profile, if this device has it.
+    /// The author's nickname in the group, or else the name in its profile, if this device has it.
     pub author_name: Option<String>,
     /// The number of replies on this device, up to 999. The answers to a deleted public reply count in its place.
     pub reply_count: usize,
@@ -101,7 +104,16 @@ impl App {
         let filter = self.create_timeline_filter(query);
         let mut reactions = Reactions::new(self, query.include_excerpts)?;
         let is_home = query.author.is_none() && query.group_id.is_none();
+        let is_match = |content: &Content| {
+            (!is_home || content.get_parent_id().is_none())
+                && (!query.only_media || content.has_visual_media())
+        };
         let page = match query.reply_to {
+            Some(_) if query.only_media => {
+                return Err(Error::InvalidArgument(
+                    "only_media cannot be combined with reply_to".into(),
+                ));
+            }
             Some(entry_id) => {
                 if query.group_id.is_none() && range.after.is_none() {
                     self.fetch_thread(entry_id)?;
@@ -111,7 +123,9 @@ impl App {
             None => self.scan_entries(
                 range,
                 |store, range| store.list_entries(&filter, range),
-                |_, _, entry| Ok(!is_home || Content::from_entry(entry).get_parent_id().is_none()),
+                |_, _, entry| {
+                    Ok(!(is_home || query.only_media) || is_match(&Content::from_entry(entry)))
+                },
             )?,
         };
         let since_ms = page.next.map_or(0, |cursor| cursor.order_ms + 1);
@@ -174,7 +188,7 @@ impl App {
         let entry = self
             .decode_entry(item)?
             .ok_or_else(|| create_missing_error(item.entry.hash))?;
-        let author_name = self.get_profile(entry.author)?.name;
+        let author_name = self.get_member_name(entry.group_id, entry.author)?;
         let mut reactions = Reactions::new(self, true)?;
         self.annotate_entry(&mut reactions, item, entry, author_name)
     }
@@ -277,10 +291,10 @@ impl App {
         let mut names = BTreeMap::new();
         let mut entries = Vec::with_capacity(page.items.len());
         for (item, entry) in page.items {
-            let name = match names.entry(entry.author) {
+            let name = match names.entry((entry.group_id, entry.author)) {
                 btree_map::Entry::Occupied(occupied) => occupied.into_mut(),
                 btree_map::Entry::Vacant(vacant) => {
-                    vacant.insert(self.get_profile(entry.author)?.name)
+                    vacant.insert(self.get_member_name(entry.group_id, entry.author)?)
                 }
             };
             entries.push(self.annotate_entry(reactions, &item, entry, name.clone())?);

@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use shardfeed_core::group::{
-    AdminAction, Change, GroupKind, HiddenContent, MAX_GROUP_NAME_BYTES, Role, Roster, Standing,
-    Statement, VerifiedOperation,
+    AdminAction, Change, GroupKind, HiddenContent, MAX_GROUP_NAME_BYTES, Mute, Role, Roster,
+    Standing, Statement, VerifiedOperation,
 };
 use shardfeed_core::{GroupId, UserId};
 use shardfeed_store::Table;
@@ -17,6 +17,24 @@ shardfeed_store::define_tables! {
     const POSTING_RIGHTS: Table<GroupId, ()> = ("group posting rights/v1", Copied, User);
     /// Has the groups in which an admin hides this user's messages.
     const HIDING_GROUPS: Table<GroupId, ()> = ("group hidden users/v1", Copied, User);
+    /// Has the groups in which any user is muted, with the mute of this user.
+    const MUTES: Table<GroupId, Option<Mute>> = ("group mutes/v1", Copied, User);
+}
+
+/// The longest reason for a mute or a report, in bytes of UTF-8.
+const MAX_REASON_BYTES: usize = 600;
+
+/// Removes surrounding white space and checks the result.
+pub(in crate::app) fn parse_reason(reason: &str) -> Result<&str> {
+    match reason.trim() {
+        reason if reason.len() > MAX_REASON_BYTES => {
+            Err(Reason::ContentTooLarge.to_error(format!(
+                "reason has {} bytes, above the limit of {MAX_REASON_BYTES}",
+                reason.len()
+            )))
+        }
+        reason => Ok(reason),
+    }
 }
 
 /// The parameters of [`App::update_group`]. A field that is not set keeps its value.
@@ -124,6 +142,53 @@ impl App {
         self.administer_group(group_id, AdminAction::AllowPosting(membership, is_poster))
     }
 
+    /// Stops the messages and edits of the member `user_id`, who is shown `reason`. `None` ends that.
+    pub fn set_member_muted(
+        &mut self,
+        group_id: GroupId,
+        user_id: UserId,
+        reason: Option<&str>,
+    ) -> Result<()> {
+        self.require_group_admin(group_id)?;
+        let roster = &self.load_membership_history(group_id)?.roster;
+        let sealed_reason = match (reason, roster.get_user_standing(&user_id)) {
+            (None, _) if roster.get_moderation().get_mute(&user_id).is_none() => return Ok(()),
+            (None, _) => None,
+            (Some(reason), Standing::Active(_, Role::Member)) => Some(
+                self.seal_group_content(group_id, parse_reason(reason)?.as_bytes())?
+                    .1,
+            ),
+            (Some(_), Standing::Active(_, Role::Admin)) => {
+                return Err(Error::Forbidden(format!(
+                    "user_id {user_id} is an admin of group {group_id}; demote it first"
+                )));
+            }
+            (Some(_), _) => return Err(create_non_member_error(group_id, user_id)),
+        };
+        self.administer_group(group_id, AdminAction::SetMuted(user_id, sealed_reason))
+    }
+
+    /// Returns an empty reason if this device cannot decrypt it.
+    pub(super) fn open_mute_reason(&self, group_id: GroupId, mute: &Mute) -> Result<String> {
+        let plaintext = self.open_group_content(group_id, mute.admin, &mute.sealed_reason)?;
+        let reason = String::from_utf8(plaintext.unwrap_or_default()).unwrap_or_default();
+        Ok(parse_reason(&reason).unwrap_or_default().into())
+    }
+
+    /// Returns `None` unless this user is a muted member.
+    pub(super) fn find_own_mute_reason(&self, group_id: GroupId) -> Result<Option<String>> {
+        let record = self.get_stored_group(group_id)?;
+        (self.store.get_row(MUTES, &group_id)?.flatten())
+            .filter(|_| record.is_active() && record.role == Role::Member)
+            .map(|mute| self.open_mute_reason(group_id, &mute))
+            .transpose()
+    }
+
+    /// Whether only admins may post, or any user is muted. It loads no roster.
+    pub(in crate::app) fn has_posting_deadlines(&self, group_id: GroupId) -> Result<bool> {
+        Ok(self.get_details(group_id)?.only_admins_post || self.store.has_row(MUTES, &group_id)?)
+    }
+
     fn has_flag(&self, table: Table<GroupId, ()>, group_id: GroupId) -> Result<bool> {
         Ok(self.store.has_row(table, &group_id)?)
     }
@@ -149,6 +214,15 @@ impl App {
             self.get_stored_group(group_id)?.membership,
             roster.get_moderation(),
         );
+        let mutes =
+            (moderation.has_mutes()).then(|| moderation.get_mute(&membership.user_id).cloned());
+        if mutes != self.store.get_row(MUTES, &group_id)? {
+            match &mutes {
+                Some(own_mute) => self.store.put_row(MUTES, &group_id, own_mute)?,
+                None => _ = self.store.delete_row(MUTES, &group_id)?,
+            }
+            self.emit_group_event(group_id);
+        }
         let author = HiddenContent::Author(membership.user_id);
         for (table, is_set) in [
             (POSTING_RIGHTS, moderation.is_poster(&membership)),
@@ -192,6 +266,11 @@ impl App {
         if self.is_user_hidden(group_id)? {
             return Err(Reason::AuthorHidden.to_error(format!(
                 "an admin of group {group_id} hides this user's messages"
+            )));
+        }
+        if let Some(reason) = self.find_own_mute_reason(group_id)? {
+            return Err(Reason::MemberMuted.to_error(format!(
+                "an admin of group {group_id} has muted this user, for the reason {reason:?}"
             )));
         }
         if record.role < Role::Admin

@@ -14,6 +14,7 @@ use crate::Result;
 use crate::app::App;
 use crate::app::chat::UnreadableLogs;
 use crate::app::mirrors::MirrorState;
+use crate::app::settings::Remarks;
 
 /// What a member may do.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -125,6 +126,8 @@ pub struct GroupView {
     pub can_post: bool,
     /// Whether an admin hides this user's messages from every member. `can_post` is then false.
     pub is_hidden: bool,
+    /// Why an admin has muted this user, or null if none has. It may be empty. `can_post` is then false.
+    pub mute_reason: Option<String>,
     /// Whether this user has blocked the other user of a direct conversation, whose messages are then
     /// hidden. `can_post` is then false.
     pub is_partner_blocked: bool,
@@ -153,6 +156,12 @@ pub struct MemberView {
     pub is_invited: bool,
     /// Whether the member may write although only admins may.
     pub is_poster: bool,
+    /// The name that the member chose for this group.
+    pub nickname: Option<String>,
+    /// The name that this user has given the member.
+    pub remark: Option<String>,
+    /// Why an admin has muted the member, or null if none has. It may be empty.
+    pub mute_reason: Option<String>,
 }
 
 impl App {
@@ -216,6 +225,7 @@ impl App {
             only_admins_post: details.only_admins_post,
             can_post: can_write && self.check_posting_right(group_id).is_ok(),
             is_hidden: record.state == GroupState::Member && self.is_user_hidden(group_id)?,
+            mute_reason: self.find_own_mute_reason(group_id)?,
             is_partner_blocked: self.is_partner_blocked(group_id)?,
             undecided_count: details.undecided_count,
             awaits_confirmation: record.state == GroupState::Excluded && details.is_invitation_void,
@@ -302,6 +312,8 @@ impl App {
     fn list_single_group_members(&mut self, group_id: GroupId) -> Result<Vec<MemberView>> {
         let history = self.load_membership_history(group_id)?;
         let members = history.roster.iter_members();
+        let mut nicknames = (self.get_chat_records(group_id)).load_nicknames(&self.store, None)?;
+        let mut remarks = Remarks::load_all(&self.store)?;
         members
             .map(|(membership, role)| {
                 let user_id = membership.user_id;
@@ -313,6 +325,12 @@ impl App {
                     mirror_state: mirror_state.transpose()?,
                     name: self.get_profile(user_id)?.name,
                     is_poster: history.roster.get_moderation().is_poster(&membership),
+                    nickname: nicknames.remove(&user_id),
+                    remark: remarks.remove(&user_id),
+                    mute_reason: (history.roster.get_moderation().get_mute(&user_id))
+                        .filter(|_| role == Role::Member)
+                        .map(|mute| self.open_mute_reason(group_id, mute))
+                        .transpose()?,
                     is_invited: !self.has_joined(group_id, membership)?,
                 })
             })

@@ -130,7 +130,7 @@ impl App {
     }
 
     /// The lookup is one bounded step. If the term index lacks more, an event follows its completion.
-    fn describe_quote(&mut self, group_id: GroupId, entry_id: Hash) -> Result<Quote> {
+    pub(super) fn describe_quote(&mut self, group_id: GroupId, entry_id: Hash) -> Result<Quote> {
         let create_quote = |state| Quote {
             entry_id,
             state,
@@ -169,7 +169,7 @@ impl App {
         let (text, attachment) = (content.get_text(), content.iter_attachments().next());
         Ok(Quote {
             author: Some(entry.author),
-            author_name: self.get_profile(entry.author)?.name,
+            author_name: self.get_member_name(Some(group_id), entry.author)?,
             text: text.map(|text| text.chars().take(QUOTE_CHARACTER_COUNT_MAX).collect()),
             media_type: attachment.map(|file| file.get_media_type().unwrap_or_default().into()),
             ..create_quote(QuoteState::Shown)

@@ -148,23 +148,22 @@ impl App {
 
     /// Returns `None` if the entry is erased.
     fn open_edit(&self, stored: &StoredRecord) -> Result<Option<Edit>> {
-        if let Some(log) = (self.store).get_log(&Topic::Group(stored.group_id), &stored.log_id)?
-            && let Some(entry) = self.store.get_entry(log.key, stored.sequence)?
-            && let Some((_, plaintext)) = self.open_annotation(stored.group_id, &log, &entry)?
-            && let Some(Record {
-                version,
-                value: RecordValue::Edit(text),
-                ..
-            }) = Record::decode(&plaintext)
-        {
-            return Ok(Some(Edit { version, text }));
-        }
-        Ok(None)
+        Ok(match self.open_record(stored)? {
+            Some((
+                _,
+                Record {
+                    version,
+                    value: RecordValue::Edit(text),
+                    ..
+                },
+            )) => Some(Edit { version, text }),
+            _ => None,
+        })
     }
 
     /// A member who may not post must not do so by editing an earlier message.
     fn is_after_posting_deadline(&mut self, stored: &StoredRecord) -> Result<bool> {
-        if !self.get_details(stored.group_id)?.only_admins_post {
+        if !self.has_posting_deadlines(stored.group_id)? {
             return Ok(false);
         }
         let roster = &self.load_membership_history(stored.group_id)?.roster;

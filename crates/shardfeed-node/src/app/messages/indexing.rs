@@ -5,14 +5,15 @@ use std::ops::{ControlFlow, RangeInclusive};
 use shardfeed_core::group::{Author, Role, Visibility};
 use shardfeed_core::log::{EntryKind, PayloadHeader};
 use shardfeed_core::{GroupId, Topic};
-use shardfeed_store::{EntryRow, LogKind, LogRow, Store};
+use shardfeed_store::{ContentEntry, EntryRow, LogKind, LogRow, Store};
 
 use super::edits::{mark_if_orphaned, mark_unsearchable};
 use super::record::{Record, RecordValue};
 use super::record_index::{ChatRecords, RecordIndex, StoredRecord};
+use crate::app::attachments::EntryAddress;
 use crate::app::chat::NameUpdate;
 use crate::app::membership::{MembershipHistory, is_device_revoked};
-use crate::{App, Result};
+use crate::{App, Reason, Result};
 
 /// Returns the last sequence of `log` whose record has an effect, or `None` for all. Records follow the
 /// messages, whose accepted prefix is `message_limit`, with two exceptions. A restriction on posting does
@@ -60,7 +61,7 @@ pub(super) fn list_annotations(
 }
 
 impl App {
-    pub(super) fn get_chat_records(&self, group_id: GroupId) -> ChatRecords {
+    pub(in crate::app) fn get_chat_records(&self, group_id: GroupId) -> ChatRecords {
         ChatRecords(self.list_merged_groups(group_id))
     }
 
@@ -133,6 +134,24 @@ impl App {
         }
     }
 
+    /// Reads the entry of `stored` and its whole record. Returns `None` if the entry is erased.
+    pub(super) fn open_record(
+        &self,
+        stored: &StoredRecord,
+    ) -> Result<Option<(ContentEntry, Record)>> {
+        let address = EntryAddress {
+            topic: Topic::Group(stored.group_id),
+            log_id: stored.log_id,
+            sequence: stored.sequence,
+        };
+        let Some(item) = self.get_stored_entry(address)? else {
+            return Ok(None);
+        };
+        let annotation = self.open_annotation(stored.group_id, &item.log, &item.entry)?;
+        let record = annotation.and_then(|(_, plaintext)| Record::decode(&plaintext));
+        Ok(record.map(|record| (item, record)))
+    }
+
     /// Indexes the annotation at `sequence` of `log` if its `plaintext` is a record. It is idempotent.
     pub(in crate::app) fn index_record(
         &mut self,
@@ -181,14 +200,26 @@ impl App {
         Ok(())
     }
 
+    /// Fails unless this user may write a record, which a restriction on posting and a mute allow.
+    pub(super) fn require_record_right(&mut self, group_id: GroupId) -> Result<()> {
+        self.require_active_device()?;
+        match self.require_posting_right(group_id) {
+            Err(error)
+                if matches!(
+                    error.reason(),
+                    Some(Reason::OnlyAdminsPost | Reason::MemberMuted)
+                ) =>
+            {
+                Ok(())
+            }
+            result => result,
+        }
+    }
+
     /// Appends `record` to this device's message log in the conversation of `group_id`.
     pub(super) fn append_record(&mut self, group_id: GroupId, record: &Record) -> Result<()> {
         let group_id = self.list_merged_groups(group_id)[0];
-        self.require_active_device()?;
-        match self.require_posting_right(group_id) {
-            Err(error) if error.reason() == Some(crate::Reason::OnlyAdminsPost) => {}
-            result => result?,
-        }
+        self.require_record_right(group_id)?;
         self.announce_name(group_id, NameUpdate::IfChanged)?;
         let (spec, body) = self.seal_group_content(group_id, &record.encode())?;
         let published = self.append_entries(&spec, EntryKind::Annotation, &[body])?[0];

@@ -3,11 +3,17 @@
 use serde::{Deserialize, Serialize};
 use shardfeed_core::Hash;
 use shardfeed_core::codec::{decode_value, encode_value};
+use shardfeed_core::crypto::MultiRecipientCiphertext;
 
 /// The longest reaction, in bytes of UTF-8.
 pub const MAX_EMOJI_BYTES: usize = 40;
 /// The longest note in a sign-up list, in bytes of UTF-8.
 pub const MAX_NOTE_BYTES: usize = 600;
+
+/// The longest nickname or remark, in bytes of UTF-8.
+pub const MAX_NICKNAME_BYTES: usize = 180;
+/// The largest profile photo, in bytes.
+pub const MAX_PHOTO_BYTES: usize = 4096;
 
 /// Starts the plaintext of a record. That of a member's name is a JSON object.
 const RECORD_TAG: u8 = 1;
@@ -18,7 +24,7 @@ pub(super) const CHAT_SUBJECT: Hash = Hash([0; 32]);
 /// Sets its author's register of one kind for `subject`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Record {
-    /// The id of a message, or [`CHAT_SUBJECT`].
+    /// The id of a message, of a user or of a report, or [`CHAT_SUBJECT`].
     pub(super) subject: Hash,
     /// Above the versions of the register that the writing device knew. The highest applies.
     pub(super) version: u64,
@@ -42,6 +48,14 @@ pub(super) enum RecordValue {
     Confirmation(u64),
     /// The clocks that the author's deleted message had.
     Recall { logical_clock: u64, timestamp: u64 },
+    /// The author's name in this group, or `None` for that of the profile.
+    Nickname(Option<String>),
+    /// The author's profile photo, or no bytes after its removal.
+    Photo(Vec<u8>),
+    /// A report that is sealed to the devices of the admins. Its subject is random.
+    Report(MultiRecipientCiphertext),
+    /// An admin has handled the report.
+    ReportClosure,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,6 +75,10 @@ pub(super) enum RecordKind {
     Pin,
     Confirmation,
     Recall,
+    Nickname,
+    Photo,
+    Report,
+    ReportClosure,
 }
 
 impl RecordValue {
@@ -73,6 +91,10 @@ impl RecordValue {
             Self::Pin(_) => RecordKind::Pin,
             Self::Confirmation(_) => RecordKind::Confirmation,
             Self::Recall { .. } => RecordKind::Recall,
+            Self::Nickname(_) => RecordKind::Nickname,
+            Self::Photo(_) => RecordKind::Photo,
+            Self::Report(_) => RecordKind::Report,
+            Self::ReportClosure => RecordKind::ReportClosure,
         }
     }
 }
@@ -95,6 +117,8 @@ impl Record {
         let is_valid = match &record.value {
             RecordValue::Reaction(Some(emoji)) => is_emoji(emoji),
             RecordValue::SignUp(Some(row)) => row.note.len() <= MAX_NOTE_BYTES,
+            RecordValue::Nickname(Some(name)) => name.len() <= MAX_NICKNAME_BYTES,
+            RecordValue::Photo(bytes) => bytes.len() <= MAX_PHOTO_BYTES,
             _ => true,
         };
         is_valid.then_some(record)

@@ -26,7 +26,7 @@ shardfeed_store::define_tables! {
     const LOG_LIMITS: Table<(GroupId, LogId), u64> = ("volatile/records/limits", Derived, User);
 }
 
-/// A record with its origin. The text of an edit is omitted, so that a deletion leaves no copy.
+/// A record with its origin. The text of an edit and the bytes of a photo are omitted, so that a deletion leaves no copy.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct StoredRecord {
     pub(super) group_id: GroupId,
@@ -39,6 +39,11 @@ pub(super) struct StoredRecord {
 }
 
 impl StoredRecord {
+    /// Whether the subject is the user who wrote the record.
+    pub(super) fn is_about_author(&self) -> bool {
+        self.record.subject.0 == self.author.user_id.0
+    }
+
     /// Of the records of one register, the one with the greatest key applies.
     pub(super) fn get_precedence(&self) -> (u64, LogId, u64) {
         (self.record.version, self.log_id, self.sequence)
@@ -62,8 +67,10 @@ impl RecordIndex {
         if held.is_some_and(|held| held.get_precedence() >= stored.get_precedence()) {
             return Ok(());
         }
-        if let RecordValue::Edit(text) = &mut stored.record.value {
-            text.clear();
+        match &mut stored.record.value {
+            RecordValue::Edit(text) => text.clear(),
+            RecordValue::Photo(bytes) => bytes.clear(),
+            _ => {}
         }
         let log_key = (self.0, (stored.log_id, register));
         store.put_row(LOG_REGISTERS, &log_key, &stored.sequence)?;
@@ -167,7 +174,7 @@ impl RecordIndex {
 }
 
 /// The records of one conversation, which may consist of several groups.
-pub(super) struct ChatRecords(pub(super) Vec<GroupId>);
+pub(in crate::app) struct ChatRecords(pub(super) Vec<GroupId>);
 
 impl ChatRecords {
     /// Like [`RecordIndex::list_records`], for all groups.

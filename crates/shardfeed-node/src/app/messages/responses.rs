@@ -18,7 +18,7 @@ pub struct MemberResponse {
     /// The user.
     #[schema(value_type = String)]
     pub user_id: UserId,
-    /// The user's name.
+    /// The user's nickname or name.
     pub name: Option<String>,
     /// The user's reaction.
     pub emoji: Option<String>,
@@ -134,7 +134,7 @@ impl App {
         }
         let mut responses = Vec::from_iter(responses.0.into_values());
         for response in &mut responses {
-            response.name = self.get_profile(response.user_id)?.name;
+            response.name = self.get_member_name(Some(message.group_id), response.user_id)?;
         }
         responses.sort_by_key(MemberResponse::get_sort_key);
         Ok(responses)

@@ -3,12 +3,13 @@
 use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
+use shardfeed_core::group::{CutOff, OperationBody};
 use shardfeed_core::{GroupId, Hash, Topic};
 
 use super::record::{CHAT_SUBJECT, Record, RecordKind, RecordValue};
 use super::record_index::RecordIndex;
 use crate::app::attachments::EntryAddress;
-use crate::app::feed::{Audience, EntryOrder, NewEntry, PageRequest, TimelineQuery};
+use crate::app::feed::{Audience, EntryOrder, NewEntry, PageRequest, ProfileUpdate, TimelineQuery};
 use crate::app::groups::{GroupEventKind, NewGroup};
 use crate::testing::{Network, NodeIndex};
 use crate::{App, Result};
@@ -136,6 +137,85 @@ fn erased_vote_has_no_effect_also_where_it_was_counted() {
 }
 
 #[test]
+fn member_can_neither_name_another_nor_copy_or_close_a_report() {
+    let (mut network, group_id) = create_chat();
+    let content = [json!({"text": "a"})];
+    let ids = (network.call(ADMIN, |app| publish_contents(app, group_id, &content))).unwrap();
+    (network.call(ADMIN, |app| app.report_message(ids[0], "reason"))).unwrap();
+    network.run_for(DELIVERY_TIMEOUT);
+    let reports = network
+        .call(ADMIN, |app| app.list_reports(group_id))
+        .unwrap();
+    let admin_id = reports[0].reporter;
+    let write_records = |app: &mut App| {
+        let stored = RecordIndex(group_id).list_records(&app.store, RecordKind::Report, None)?;
+        app.append_record(group_id, &stored[0].record)?;
+        app.set_register(group_id, reports[0].report_id, RecordValue::ReportClosure)?;
+        app.set_register(
+            group_id,
+            Hash(admin_id.0),
+            RecordValue::Nickname(Some("forged".into())),
+        )?;
+        app.set_register(
+            group_id,
+            Hash(admin_id.0),
+            RecordValue::Photo(vec![0xff, 0xd8, 0xff]),
+        )
+    };
+    network.call(MEMBER, write_records).unwrap();
+    network.run_for(DELIVERY_TIMEOUT);
+    assert_eq!(
+        network
+            .call(ADMIN, |app| app.list_reports(group_id))
+            .unwrap(),
+        reports
+    );
+    for node in [ADMIN, MEMBER] {
+        let label = network
+            .call(node, |app| {
+                app.list_user_labels(&[admin_id], Some(group_id))
+            })
+            .unwrap()
+            .remove(0);
+        assert_eq!((label.nickname, label.photo), (None, None));
+    }
+}
+
+#[test]
+fn muted_member_cannot_witness_its_own_message() {
+    let (mut network, group_id) = create_chat();
+    network.disconnect(MEMBER, ADMIN);
+    let user_id = network.call(MEMBER, |app| Ok(app.get_user_id())).unwrap();
+    (network.call(ADMIN, |app| {
+        app.set_member_muted(group_id, user_id, Some(""))
+    }))
+    .unwrap();
+    network.run_for(DELIVERY_TIMEOUT);
+    let entry = NewEntry::new(Audience::Group(group_id), &json!({"text": "late"}));
+    let late = network
+        .call(MEMBER, |app| app.publish_entry(&entry))
+        .unwrap();
+    network.connect(MEMBER, ADMIN);
+    network.run_for(DELIVERY_TIMEOUT);
+    let witness = OperationBody::Witness(vec![CutOff {
+        log_id: late.log_id,
+        sequence: late.sequence,
+        hash: late.entry_id,
+    }]);
+    (network.call(MEMBER, |app| app.append_operation(group_id, witness))).unwrap();
+    network.run_for(DELIVERY_TIMEOUT);
+    let get_result = |app: &mut App| {
+        let history = app.load_membership_history(group_id)?;
+        let prefixes = history
+            .roster
+            .get_moderation()
+            .get_witnessed_prefixes(&late.log_id);
+        Ok((prefixes.len(), app.get_entry(late.entry_id).is_ok()))
+    };
+    assert_eq!(network.call(ADMIN, get_result).unwrap(), (1, false));
+}
+
+#[test]
 fn deleting_a_chat_deletes_its_index() {
     let (mut network, group_id) = create_chat();
     let content = [json!({"text": "Seeds", "is_sign_up_list": true})];
@@ -151,7 +231,7 @@ fn deleting_a_chat_deletes_its_index() {
     assert_eq!(network.call(ADMIN, count_rows).unwrap(), 1);
 }
 
-/// Adds a member who votes, reacts, confirms and quotes `message_id`, and stops its device. Returns its message.
+/// Adds a member with a nickname and a photo who votes, reacts, confirms and quotes `message_id`, and stops its device. Returns its message.
 fn add_responding_member(
     network: &mut Network,
     group_id: GroupId,
@@ -165,6 +245,13 @@ fn add_responding_member(
     network.call(node, |app| app.join_group(group_id))?;
     network.run_for(Duration::from_secs(10));
     let ids = network.call(node, |app| {
+        let name = format!("村民{}", node.0);
+        app.update_profile(&ProfileUpdate {
+            name: Some(name.clone()),
+            about: None,
+        })?;
+        app.set_nickname(group_id, Some(&format!("三组{name}")))?;
+        app.set_profile_photo(Some([&[0xff, 0xd8, 0xff][..], &[0; 2_000]].concat()))?;
         app.set_vote(poll_id, &[0])?;
         app.confirm_message(announcement_id)?;
         app.set_reaction(announcement_id, Some("👍"))?;
@@ -232,6 +319,15 @@ fn measure_the_calls_of_a_large_chat() -> Result<()> {
             };
             print_durations(name, || app.list_timeline(&query, &page));
         }
+        let members = app.list_members(group_id)?;
+        let user_ids = Vec::from_iter(members.iter().take(30).map(|member| member.user_id));
+        print_durations("30 labels", || {
+            app.list_user_labels(&user_ids, Some(group_id))
+        });
+        print_durations("30 labels without a group", || {
+            app.list_user_labels(&user_ids, None)
+        });
+        print_durations("list_members", || app.list_members(group_id));
         print_durations("get_announcement", || app.get_announcement(group_id));
         print_durations("get_chat", || app.get_chat(group_id));
         print_durations("list_group_events", || app.list_group_events(group_id));

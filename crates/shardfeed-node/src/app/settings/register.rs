@@ -38,6 +38,8 @@ const DEVICE_DEPARTURE_TAG: u8 = 20;
 const CHAT_RETENTION_TAG: u8 = 21;
 /// The first byte of the key of a [`Setting::ChatFlag`]. The chat id and the flag follow.
 const CHAT_FLAG_TAG: u8 = 40;
+/// The first byte of the key of a [`Setting::Remark`].
+pub(super) const REMARK_TAG: u8 = 41;
 /// Version 1 lacks the variants of [`Setting`] from `MembershipHead` on. Up to version 2, a departure
 /// also erases the messages.
 const SHARED_STATE_VERSION: u8 = 3;
@@ -78,6 +80,8 @@ pub(in crate::app) enum Setting {
     Enrolment(Option<Box<Enrolment>>),
     /// The secret of a batch of the cards that this user, a community, has issued.
     CardBatch(u32, Option<BatchSecret>),
+    /// The name that the user has given to another one.
+    Remark(UserId, Option<String>),
 }
 
 /// What another device of the user needs to join or leave a group. It holds no epoch key.
@@ -206,6 +210,7 @@ impl Settings {
                 | Setting::MessageDeletion(..)
                 | Setting::ChatRetention(..)
                 | Setting::ChatFlag(..)
+                | Setting::Remark(..)
                 | Setting::DeviceDeparture(..) => false,
                 _ => true,
             };
@@ -307,6 +312,7 @@ impl Setting {
             Self::DeviceDeparture(group_id, author, _) => {
                 return encode_value(&(DEVICE_DEPARTURE_TAG, group_id.0, author.device_id.0));
             }
+            Self::Remark(user_id, _) => (REMARK_TAG, user_id.0),
             Self::Enrolment(_) => (50, [0; 32]),
             Self::CardBatch(batch_id, _) => return encode_value(&(51_u8, batch_id)),
             Self::ChatFlag(chat_id, flag, _) => {

@@ -11,6 +11,7 @@ use super::register::{
     encode_registers,
 };
 use crate::app::membership::{GroupState, StoredGroup, is_device_revoked};
+use crate::app::messages::parse_alias;
 use crate::app::{Action, App};
 use crate::{Error, Event, Result};
 
@@ -104,6 +105,14 @@ impl App {
             self.share_follow(user_id, None)?;
         }
         self.share_setting(Setting::Block(user_id, is_blocked))
+    }
+
+    /// Sets the name under which this user's devices show `user_id`, or removes it with `None`.
+    pub fn set_remark(&mut self, user_id: UserId, remark: Option<&str>) -> Result<()> {
+        self.require_active_device()?;
+        self.share_setting(Setting::Remark(user_id, parse_alias(user_id, remark)?))?;
+        self.push_action(Action::Emit(Event::Follows));
+        Ok(())
     }
 
     pub(crate) fn share_device_name(
@@ -516,6 +525,7 @@ impl App {
             Setting::RemovedParties(..) => {}
             Setting::Enrolment(_) => self.handle_enrolment_change()?,
             Setting::CardBatch(batch_id, _) => self.open_stored_reports(batch_id)?,
+            Setting::Remark(..) => self.push_action(Action::Emit(Event::Follows)),
             Setting::ChatFlag(chat_id, ..) => self.report_chat_settings(chat_id),
             Setting::MessageDeletion(group_id, _, batch) => {
                 self.import_shared_deletion(group_id, &batch)?

@@ -1,5 +1,9 @@
 //! Quotes, edits, reactions, polls, sign-up lists, recalls and announcements.
 
+mod chat_files;
+mod labels;
+mod moderation;
+
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};

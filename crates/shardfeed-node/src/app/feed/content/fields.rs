@@ -10,6 +10,7 @@ use shardfeed_core::{BlobId, Hash, UserId};
 pub(crate) use self::messages::PollDefinition;
 use super::check_limits;
 use crate::app::feed::Entry;
+use crate::app::messages::Photo;
 
 const TEXT: &str = "text";
 const REPLY_TO: &str = "reply_to";
@@ -18,6 +19,7 @@ const MENTIONS: &str = "mentions";
 const TARGET: &str = "target";
 const NAME: &str = "name";
 const ABOUT: &str = "about";
+const PHOTO: &str = "photo";
 const ATTACHMENTS: &str = "attachments";
 const BLOB_ID: &str = "blob_id";
 const MEDIA_TYPE: &str = "media_type";
@@ -105,12 +107,24 @@ impl Content {
         self.0[ABOUT].as_str()
     }
 
+    pub(crate) fn get_profile_photo(&self) -> Option<Photo> {
+        Photo::parse_url(self.0[PHOTO].as_str()?)
+    }
+
+    /// Whether an attachment is declared as a picture or a video.
+    pub(crate) fn has_visual_media(&self) -> bool {
+        let mut media_types = self
+            .iter_attachments()
+            .filter_map(|file| file.get_media_type());
+        media_types.any(|name| name.starts_with("image/") || name.starts_with("video/"))
+    }
+
     pub(crate) fn iter_attachments(&self) -> impl Iterator<Item = Attachment<'_>> {
         (self.0[ATTACHMENTS].as_array().into_iter().flatten()).map(Attachment)
     }
 
-    /// Visits the strings of all fields, known or not, except references to entries and users, and the
-    /// ids, media types and previews of attachments.
+    /// Visits the strings of all fields, known or not, except references to entries and users, a photo,
+    /// and the ids, media types and previews of attachments.
     pub(crate) fn visit_searchable_strings(&self, visit: impl FnMut(&str)) {
         self.visit_strings(visit, |members, name| match name {
             REPLY_TO | TARGET => parse_id::<Hash>(members.get(name)).is_some(),
@@ -118,6 +132,7 @@ impl Content {
             MENTIONS => members[name].as_array().is_some_and(|mentions| {
                 (mentions.iter()).all(|mention| parse_id::<UserId>(Some(mention)).is_some())
             }),
+            PHOTO => members[name].as_str().and_then(Photo::parse_url).is_some(),
             BLOB_ID | MEDIA_TYPE | PREVIEW => parse_id::<BlobId>(members.get(BLOB_ID)).is_some(),
             _ => false,
         });

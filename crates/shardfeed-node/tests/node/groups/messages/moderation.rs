@@ -1,0 +1,180 @@
+//! Reports to the admins, and muted members.
+
+use shardfeed_node::Reason;
+
+use super::*;
+
+fn set_muted(fixture: &mut Fixture, admin: NodeIndex, target: NodeIndex, reason: Option<&str>) {
+    let (group_id, user_id) = (fixture.group_id, fixture.get_user_id(target));
+    run_operation(fixture, admin, |app| {
+        app.set_member_muted(group_id, user_id, reason)
+    });
+}
+
+fn list_reasons(fixture: &mut Fixture, node: NodeIndex) -> Vec<String> {
+    let reports = fixture.call(node, App::list_reports);
+    assert_eq!(
+        fixture.call(node, App::get_chat).report_count,
+        reports.len()
+    );
+    reports.into_iter().map(|report| report.reason).collect()
+}
+
+#[test]
+fn offline_report_opens_on_each_device_of_the_admins_and_on_no_other() {
+    let mut fixture = Fixture::new(1);
+    let laptop = fixture.link_device(FOUNDER, LEFT_RELAY);
+    let admin = fixture.add_admin(LEFT_RELAY);
+    let [author, reporter] = [LEFT_RELAY, RIGHT_RELAY].map(|relay| fixture.add_member(relay));
+    let entry_id = publish_content(&mut fixture, author, json!({"text": "cheap loans"}));
+    fixture.start_partition();
+    run_operation(&mut fixture, reporter, |app| {
+        app.report_message(entry_id, "fraud")
+    });
+    fixture.end_partition();
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.network.restart_node_after_rebuild(admin).unwrap();
+    for node in [FOUNDER, laptop, admin] {
+        assert_eq!(list_reasons(&mut fixture, node), ["fraud"], "{node:?}");
+    }
+    let report = fixture.call(admin, App::list_reports).remove(0);
+    assert_eq!(report.reporter, fixture.get_user_id(reporter));
+    assert_eq!(report.message.text.as_deref(), Some("cheap loans"));
+    let error = fixture.try_call(author, App::list_reports).unwrap_err();
+    assert_eq!(error.reason(), Some(Reason::NotAdmin));
+    let chat = fixture.call(author, App::get_chat);
+    assert_eq!((chat.report_count, chat.unread_count), (0, 0));
+
+    // The author's device stores the record, and now passes the check of its role, but has no key.
+    fixture.call_with_user(FOUNDER, App::appoint_admin, author);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    assert!(list_reasons(&mut fixture, author).is_empty());
+
+    fixture.call(admin, |app, group_id| {
+        app.close_report(group_id, report.report_id)
+    });
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    for node in [FOUNDER, laptop, admin] {
+        assert!(list_reasons(&mut fixture, node).is_empty());
+    }
+}
+
+#[test]
+fn reports_of_one_member_displace_none_of_another() {
+    let mut fixture = Fixture::new(2);
+    let [reporter, flooder] = [LEFT_RELAY, RIGHT_RELAY].map(|relay| fixture.add_member(relay));
+    let entry_id = publish_content(&mut fixture, flooder, json!({"text": "cheap loans"}));
+    run_operation(&mut fixture, reporter, |app| {
+        app.report_message(entry_id, "fraud")
+    });
+    run_operation(&mut fixture, flooder, |app| {
+        (0..250).try_for_each(|_| app.report_message(entry_id, "noise"))
+    });
+    assert_eq!(
+        list_reasons(&mut fixture, FOUNDER),
+        [&["noise"; 10][..], &["fraud"]].concat()
+    );
+}
+
+#[test]
+fn muted_member_is_told_why_and_writes_again_once_any_admin_ends_the_mute() {
+    let mut fixture = Fixture::new(3);
+    let admin = fixture.add_admin(LEFT_RELAY);
+    let member = fixture.add_member(RIGHT_RELAY);
+    let laptop = fixture.link_device(member, LEFT_RELAY);
+    let message_id = publish_content(&mut fixture, member, json!({"text": "before"}));
+    let poll_id = create_poll(&mut fixture);
+    set_muted(&mut fixture, FOUNDER, member, Some("广告"));
+    let store = fixture.network.stop_node(laptop);
+    fixture.network.start_node(laptop, store).unwrap();
+    for node in [member, laptop] {
+        let view = fixture.get_view(node).unwrap();
+        assert_eq!(
+            (view.can_post, view.mute_reason.as_deref()),
+            (false, Some("广告"))
+        );
+        let entry = NewEntry::new(Audience::Group(fixture.group_id), &json!({"text": "muted"}));
+        let errors = [
+            fixture
+                .try_call(node, |app, _| app.publish_entry(&entry))
+                .unwrap_err(),
+            fixture
+                .try_call(node, |app, _| app.edit_message(message_id, "muted"))
+                .unwrap_err(),
+        ];
+        assert_eq!(
+            errors.map(|error| error.reason()),
+            [Some(Reason::MemberMuted); 2]
+        );
+    }
+    run_operation(&mut fixture, member, |app| app.set_vote(poll_id, &[0]));
+    assert_eq!(count_votes(&mut fixture, FOUNDER, poll_id), [1, 0, 0]);
+    let members = fixture.call(admin, App::list_members).into_iter();
+    assert_eq!(
+        Vec::from_iter(members.filter_map(|member| member.mute_reason)),
+        ["广告"]
+    );
+    let [member_id, admin_id] = [member, admin].map(|node| fixture.get_user_id(node));
+    for (node, user_id, reason) in [(member, member_id, None), (FOUNDER, admin_id, Some(""))] {
+        let result = fixture.try_call(node, |app, group_id| {
+            app.set_member_muted(group_id, user_id, reason)
+        });
+        assert_eq!(result.unwrap_err().kind(), ErrorKind::Forbidden);
+    }
+
+    set_muted(&mut fixture, admin, member, None);
+    assert_eq!(fixture.get_view(laptop).unwrap().mute_reason, None);
+    fixture.send_message(member, "after");
+    fixture.wait_for_texts(FOUNDER, &["before", "When?", "after"]);
+}
+
+#[test]
+fn message_and_edit_that_ignore_a_mute_are_stored_without_effect_until_it_ends() {
+    let mut fixture = Fixture::new(4);
+    let member = fixture.add_member(RIGHT_RELAY);
+    let message_id = publish_content(&mut fixture, member, json!({"text": "before"}));
+    fixture.start_partition();
+    set_muted(&mut fixture, FOUNDER, member, Some(""));
+    run_operation(&mut fixture, member, |app| {
+        app.edit_message(message_id, "edited")
+    });
+    fixture.send_message(member, "late");
+    fixture.end_partition();
+    let newcomer = fixture.add_member(LEFT_RELAY);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    for node in [FOUNDER, newcomer] {
+        fixture.wait_for_texts(node, &["before"]);
+        assert_eq!(
+            get_details(&mut fixture, node, message_id).edited_text,
+            None
+        );
+    }
+    set_muted(&mut fixture, FOUNDER, member, None);
+    for node in [FOUNDER, newcomer, member] {
+        fixture.wait_for_texts(node, &["before", "late"]);
+    }
+}
+
+#[test]
+fn mute_outlasts_a_departure_and_ends_with_an_appointment() {
+    let mut fixture = Fixture::new(5);
+    let member = fixture.add_member(RIGHT_RELAY);
+    set_muted(&mut fixture, FOUNDER, member, Some("spam"));
+    fixture.call(member, App::leave_group);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.call_with_user(FOUNDER, App::invite_member, member);
+    fixture.accept_invitation(member);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    assert_eq!(
+        fixture.get_view(member).unwrap().mute_reason.as_deref(),
+        Some("spam")
+    );
+    fixture.call_with_user(FOUNDER, App::appoint_admin, member);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    publish_content(&mut fixture, member, json!({"text": "as an admin"}));
+    fixture.call_with_user(FOUNDER, App::demote_admin, member);
+    let newcomer = fixture.add_member(LEFT_RELAY);
+    fixture.wait_for_texts(newcomer, &["as an admin"]);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    assert!(fixture.get_view(member).unwrap().can_post);
+}
