@@ -475,6 +475,14 @@ At `6a649cf`, every earlier failed seed passed except 3052418. With the last row
 Question: does a power loss keep every confirmed write and file in store 5? SIGKILL keeps the page cache, so one machine cannot tell, and the last
 such run predates four store formats and had no files. Three machines of two cores run the check. A fourth ignores every fsync of a file under `blobs/`, and must fail.
 
+| At `2cd83d44`, in the test profile | Power losses | Of those, after new writes | Acknowledged entries | Files | Result |
+|---|--:|--:|--:|--:|---|
+| Three machines | 33 | 26 | 35,439 | 916 | No violation; slowest delivery 14.9 s |
+| Without fsync of files | 11 | 1 | | | The first node that was asked served none of its files, of which it had uploaded 18 |
+
+The other power losses hit a verification. The fourth machine never printed its verdict, because each missing file costs a search of 7 s, so the result is from its history file.
+The checker now stops at the first missing file.
+
 ## Latest runs
 
 | Command | Extent | Result |

@@ -129,6 +129,38 @@ Two things appear only with 8,000 devices, which need about 7,000 processor seco
 while 4,000 devices return to it with compressed text? And did the replay of live updates and the reserve for small fills, which emptied the late deliveries of
 `valley-storm-800`, do so in `valley-storm`? One run each on the same 25 machines answers both; the first has a profiler on the relays' machines.
 
+### Result
+
+At `3e04dfa6`, with seed 77031. The relays' machines were not those of the run before, and processors differ by up to a factor of two.
+
+| | Compressed text, with the profiler | `valley-storm` |
+|---|--:|--:|
+| p50; p99 | 51 s; 90 s, set by one slow device host | long 114 s; 122 s, short 104 s; 112 s |
+| Bound | 22 s | 46 s joint |
+| Live p99 during the catch-up; slowest join | 49 s; 25 s | 88 s; 68 s |
+| Deliveries later than 60 s | 2,026 | 4,644 |
+| The busier engine thread, computing | 69% | 76% |
+| Processor time of the busier relay | 122 s | 174 s, after 128 s in the run before |
+
+**The storm got worse, although its scaled version had improved.** At this size the relay's engine thread is the limit, and 800 devices do not load it.
+
+| The engine thread during the catch-up with text | Share |
+|---|--:|
+| Router: messages from neighbours | 20% |
+| Router: evaluating channels, which walks all ports of each | 20% |
+| Choosing and encrypting the next records | 16% |
+| Admitting links | 12% |
+| Sessions' responses | 6% |
+| `malloc` itself, within the above | 5% |
+
+## After commits left the engine thread, and the first flood
+
+### Question
+
+Commits now run beside forwarding, most devices fail over through a neighbour, and villages fetch fewer second copies. The first two act on the relay's thread and its inbound link, which only 8,000 devices
+saturate. What do they gain in `valley-storm` and with compressed text, and which live entries make the tail? And does `valley-flood` finish at 8,000 devices, within which memory? It has never run at that size.
+Its stores need 24 machines for devices and 7 for relays, by extrapolation from 300 devices.
+
 ## The first fixes, alone
 
 The fixes of removal and storage before the redesign did not slow a catch-up. Three alternating runs each of 0.4.0 with the corrected loader and of `6a41506c`, with the three scenarios at the same time on 32 cores:

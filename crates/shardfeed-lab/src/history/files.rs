@@ -93,9 +93,11 @@ impl RecordingClient<'_> {
         let files = self.history.lock_checker().list_own_files(self.node);
         let mut blob_ids = Vec::new();
         for file in files {
-            if self.read_file(&file)? {
-                blob_ids.push(file.blob_id);
+            // Each missing file would cost a whole search, and the checker reports the first.
+            if !self.read_file(&file)? {
+                break;
             }
+            blob_ids.push(file.blob_id);
         }
         let node = self.node;
         (self.history).append_record(Record::OwnFiles { node, blob_ids })
