@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::fetch::add_labels;
 use super::log::HeldChunk;
-use super::message::{BatchFormat, Demand, ParentMessage, Update, UpdateKind};
+use super::message::{BatchFormat, Demand, ParentMessage, Update, UpdateKind, parse_labels};
 use super::port::{Delivery, Port, PortId, PortKind, Refill};
 use super::{Channel, Host};
 use crate::router::limits::MAX_HOP_COUNT;
@@ -53,8 +53,11 @@ fn needs_offer(port: &Port, host: &impl Host) -> bool {
     is_on_offer(port, host) && port.fetch_bytes.unwrap_or(0) == 0
 }
 
-fn needs_chunk(port: &Port, chunk: &HeldChunk) -> bool {
-    chunk.source != Some(port.id) && !port.held_labels.covers_chunk(chunk)
+fn needs_chunk(port: &Port, chunk: &HeldChunk, has_parent_fill: bool) -> bool {
+    // With a fill from the parent, the port may skip the later chunk.
+    chunk.source != Some(port.id)
+        && (!chunk.is_superseded || has_parent_fill)
+        && !port.held_labels.covers_chunk(chunk)
 }
 
 /// Sends `update` to `port`, with its labels only if the port forwards.
@@ -102,6 +105,9 @@ impl Channel {
             // Its author has changed relays, or this relay its parent.
             if host.is_relay() && self.log.contains_update(update.chunk.sealed) {
                 return;
+            }
+            if host.is_relay() && update.kind == UpdateKind::Backlog {
+                (self.log).supersede_updates(parse_labels(update.chunk.labels));
             }
             (self.log).push_update(HeldChunk::new(source, hop_count, is_fill, update.chunk));
             if let Some(index) = source.and_then(|source| self.find_port(source)) {
@@ -326,7 +332,8 @@ impl Channel {
         let updates = (version.into_iter())
             .flat_map(|version| self.log.iter_after(version).map(|(_, update)| update))
             .filter(|update| !(update.is_fill && has_parent_fill));
-        let missing = (chunks.iter().chain(updates)).filter(|chunk| needs_chunk(port, chunk));
+        let missing = (chunks.iter().chain(updates))
+            .filter(|chunk| needs_chunk(port, chunk, has_parent_fill));
         let byte_count = missing.map(HeldChunk::count_sealed_bytes).sum();
         Some((byte_count, version.is_some()))
     }
@@ -408,7 +415,7 @@ impl Channel {
         let (mut sent_bytes, is_relay) = (0, host.is_relay());
         // Returns whether the port has passed `chunk`.
         let mut send_chunk = |port: &mut Port, chunk: &HeldChunk| {
-            let is_needed = needs_chunk(port, chunk);
+            let is_needed = needs_chunk(port, chunk, port.has_parent_fill);
             if is_needed && sent_bytes >= max_bytes {
                 return false;
             }

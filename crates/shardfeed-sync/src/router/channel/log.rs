@@ -22,6 +22,8 @@ pub(super) struct HeldChunk {
     pub(super) hop_count: u8,
     /// Whether it was exported for a fill, here or at an ancestor.
     pub(super) is_fill: bool,
+    /// Whether a later chunk in the log has all of its labels, and more.
+    pub(super) is_superseded: bool,
     labels: Box<[u8]>,
     sealed: Box<[u8]>,
 }
@@ -32,6 +34,7 @@ impl HeldChunk {
             source,
             hop_count,
             is_fill,
+            is_superseded: false,
             labels: chunk.labels.into(),
             sealed: chunk.sealed.into(),
         }
@@ -134,6 +137,17 @@ impl UpdateLog {
     pub(super) fn push_update(&mut self, update: HeldChunk) {
         self.byte_count += update.count_held_bytes();
         self.updates.push_back(update);
+    }
+
+    /// Marks the updates that a chunk with `labels` is about to repeat. Another relay's fill includes the
+    /// uploads that this one has passed on.
+    pub(super) fn supersede_updates(&mut self, labels: &[Label]) {
+        let mut later = LabelSet::default();
+        later.insert_labels(labels);
+        for update in self.updates.iter_mut().filter(|update| !update.is_fill) {
+            update.is_superseded |=
+                update.get_labels().len() < labels.len() && later.covers_chunk(update);
+        }
     }
 
     /// Adds a version for a change that came without an update.

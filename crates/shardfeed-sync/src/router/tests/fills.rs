@@ -183,6 +183,29 @@ fn a_port_that_was_served_elsewhere_is_sent_nothing() {
 }
 
 #[test]
+fn an_upload_that_the_fill_of_another_relay_includes_is_sent_once() {
+    for seed in 0..10 {
+        let (mut network, relay, remote_member) = create_valley(seed, 10);
+        network.add_entries(remote_member, 0, &[1000]);
+        let [author, member] = [(); 2].map(|()| network.add_member(&[], &[0]));
+        network.publish_entry(author, 0, 1000);
+        set_deferred(&mut network, member, true);
+        network.run_for(seconds(5));
+        for node in [member, author] {
+            network.connect_nodes(node, relay);
+        }
+        network.run_for(seconds(2));
+        set_deferred(&mut network, member, false);
+        network.run_for(seconds(2));
+        assert!(network.is_converged(0), "seed {seed}");
+        assert_eq!(
+            network.nodes[member].received_entry_count, 11,
+            "seed {seed}"
+        );
+    }
+}
+
+#[test]
 fn a_forwarder_holds_an_update_while_a_connected_subscriber_lacks_it() {
     for is_leaving in [false, true] {
         let (mut network, relay, remote_member) = create_valley(1, 0);
