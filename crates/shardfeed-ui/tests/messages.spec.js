@@ -163,7 +163,8 @@ test("joins fold into one line, and eight short messages fit on the screen", asy
   const lan = await openScreen(cluster, member, `#/groups/${group_id}`);
   await expect(lan.locator(".event summary")).toHaveText(/和另外 2 人加入了群聊/);
   await expect(lan.locator(".event")).toHaveCount(1);
-  await admin.publishTexts({ group_id }, createTexts("收到", 8));
+  for (const node of [admin, ...others, admin])
+    await node.publishTexts({ group_id }, createTexts("收到", 2));
   await expect(lan.getByRole("article")).toHaveCount(8);
   for (const message of await lan.getByRole("article").all())
     await expect(message).toBeInViewport({ ratio: 1 });

@@ -23,6 +23,7 @@ const AUDIO_TYPES = [
   "audio/wav",
   "audio/webm",
 ];
+const VIDEO_TYPES = ["video/3gpp", "video/mp4", "video/quicktime", "video/webm"];
 /** The types that browsers and operating systems report in place of the registered ones. */
 const TYPE_ALIASES = new Map([
   ["audio/aac-adts", "audio/aac"],
@@ -130,7 +131,13 @@ export function describeContent(entry) {
 function formatKind({ media_type }) {
   const kind = media_type.split("/")[0];
   return translate(
-    kind === "image" ? "summaryPicture" : kind === "audio" ? "summaryVoice" : "summaryFile",
+    kind === "image"
+      ? "summaryPicture"
+      : kind === "audio"
+        ? "summaryVoice"
+        : kind === "video"
+          ? "summaryVideo"
+          : "summaryFile",
   );
 }
 
@@ -168,4 +175,9 @@ function hasPictureType({ media_type }) {
 /** @param {Attachment} attachment */
 export function isAudio({ media_type }) {
   return AUDIO_TYPES.includes(media_type);
+}
+
+/** @param {Attachment} attachment */
+export function isVideo({ media_type }) {
+  return VIDEO_TYPES.includes(media_type);
 }

@@ -34,6 +34,7 @@ import { CommunityView } from "./views/community.js";
 import { ConversationView } from "./views/conversation.js";
 import { DevicesView, handleAccountChange } from "./views/devices.js";
 import { EnrolView } from "./views/enrolment.js";
+import { GalleryView } from "./views/gallery.js";
 import { HostedGroupsView } from "./views/hosted-groups.js";
 import { MembersView } from "./views/members.js";
 import { NetworkView } from "./views/network.js";
@@ -42,6 +43,7 @@ import { BlocksView, FollowsView, PeopleView } from "./views/people.js";
 import { ProfileView } from "./views/profile.js";
 import { RecoveryView } from "./views/recovery.js";
 import { RelaysView } from "./views/relays.js";
+import { ReportsView } from "./views/reports.js";
 import { SearchView } from "./views/search.js";
 import { SettingsView } from "./views/settings.js";
 import { StorageView } from "./views/storage.js";
@@ -66,6 +68,7 @@ const ROUTES = new Map(
     devices: [DevicesView, "settings"],
     enrol: [EnrolView, "settings"],
     follows: [FollowsView, "people"],
+    "gallery/ID": [GalleryView, "chats"],
     "groups/ID": [ConversationView, "chats"],
     "members/ID": [MembersView, "chats"],
     network: [NetworkView, "settings"],
@@ -74,7 +77,9 @@ const ROUTES = new Map(
     "posts/ID": [ThreadView, "timeline"],
     recovery: [RecoveryView, "settings"],
     relays: [RelaysView, "settings"],
+    "reports/ID": [ReportsView, "chats"],
     search: [SearchView, "timeline"],
+    "search/ID": [SearchView, "chats"],
     settings: [SettingsView, "settings"],
     storage: [StorageView, "settings"],
     tokens: [TokensView, "settings"],

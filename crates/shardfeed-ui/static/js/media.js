@@ -1,5 +1,17 @@
 /** Prepares pictures for thin links, and names media files. */
 
+import { InputError } from "./errors.js";
+
+/** Each member of the user's groups stores a profile photo, so it is encoded to fit this size. */
+const PROFILE_PHOTO_BYTES = 2048;
+/** The sides and qualities that are tried for it, in order. */
+const PROFILE_PHOTO_STEPS = [
+  [96, 0.7],
+  [96, 0.5],
+  [80, 0.5],
+  [64, 0.5],
+  [48, 0.4],
+];
 /** The longer side of a sent picture. */
 const MAX_PICTURE_PIXELS = 1440;
 /** A picture with a greater ratio of sides, such as a screenshot, is limited by its shorter side. */
@@ -139,6 +151,30 @@ async function encodeSmallVersion(image) {
   const blob = await canvas.convertToBlob({ type: "image/jpeg", quality: SMALL_VERSION_QUALITY });
   const file = new File([blob], "preview.jpg", { type: blob.type });
   return { file, details: { is_preview: true } };
+}
+
+/**
+ * Returns the central square of a picture as a small file in Base64.
+ * @param {File} file
+ */
+export async function encodeProfilePhoto(file) {
+  const image = await createImageBitmap(file).catch(() => null);
+  if (!image) throw new InputError("errorPhoto");
+  const side = Math.min(image.width, image.height);
+  const [left, top] = [(image.width - side) >> 1, (image.height - side) >> 1];
+  const square = await createImageBitmap(image, left, top, side, side);
+  image.close();
+  let blob = new Blob();
+  for (const [pixels, quality] of PROFILE_PHOTO_STEPS) {
+    const { canvas } = drawScaledImage(square, pixels);
+    blob = await canvas.convertToBlob({ type: "image/webp", quality });
+    // Safari encodes no WebP.
+    if (blob.type !== "image/webp")
+      blob = await canvas.convertToBlob({ type: "image/jpeg", quality });
+    if (blob.size <= PROFILE_PHOTO_BYTES) break;
+  }
+  square.close();
+  return btoa(String.fromCharCode(...new Uint8Array(await blob.arrayBuffer())));
 }
 
 /**

@@ -52,7 +52,7 @@ export function skipOpenedStartLink() {
 
 /** Whether the user opened the current screen from one that shows a private chat. */
 export function isOpenedFromChat() {
-  return /^#\/(chats|groups|members|search)/.test(history.state?.previousHash ?? "");
+  return /^#\/(chats|groups|members|reports|search)/.test(history.state?.previousHash ?? "");
 }
 
 /** A tab has one state. A screen with an id has one per visit, so a chat opens at what is new. */

@@ -42,7 +42,7 @@ export function useAnnouncementBar(group, showOriginal) {
   const confirmMessage = () => sendChange("PUT", getMessagePath(message, "confirmation"));
   const showAnnouncement = () =>
     openDialog(translate("announcement"), (close) => [
-      renderUserName(message.author, message.author_name),
+      renderUserName(message.author, message.author_name, message.group_id ?? undefined),
       renderBody(message, true),
       is_confirmed && renderHint(`✓ ${translate("announcementConfirmed")}`),
       canConfirm &&

@@ -5,12 +5,20 @@ import { summarizeEntry } from "../content.js";
 import { getChatScope, getDraft, useDraft } from "../drafts.js";
 import { InputError, reportError } from "../errors.js";
 import { translate } from "../i18n.js";
+import { getLabelScope } from "../labels.js";
+import { matchesName } from "../name-search.js";
 import { refreshQueries, status, useQuery } from "../session.js";
 import { html, useState } from "../ui.js";
 import { Composer } from "./composer.js";
-import { renderButton, renderCheckbox, renderField, renderIconButton } from "./controls.js";
+import {
+  renderButton,
+  renderCheckbox,
+  renderField,
+  renderIconButton,
+  renderSearchField,
+} from "./controls.js";
 import { openDialog, showFormDialog, showMenu } from "./dialog.js";
-import { formatUser, renderAvatar, renderUserName } from "./user.js";
+import { InlineUser, renderUser } from "./user.js";
 
 const MAX_POLL_OPTION_COUNT = 20;
 const MAX_LISTED_MEMBER_COUNT = 50;
@@ -33,7 +41,7 @@ export function quoteMessage(chat, entry) {
 
 /**
  * @param {Group} chat
- * @param {{user_id: string, name: string | null}} user `name` becomes part of the message.
+ * @param {{user_id: string, name: string | null}} user `name` becomes part of the message, so it is no remark.
  */
 export function mentionUser(chat, { user_id, name }) {
   const [draft, label] = [getDraft(getChatScope(chat)), `@${name ?? user_id.slice(0, 8)}`];
@@ -73,20 +81,17 @@ function buildReferenceFields({ quotedId, mentions: labels, text }) {
   };
 }
 
-/** @param {{users: {user_id: string, name: string | null}[], selectUser: (user: any) => void}} props */
-function MemberPicker({ users, selectUser }) {
+/** @typedef {Pick<Member, "user_id" | "name"> & Partial<Member>} Candidate */
+
+/** @param {{users: Candidate[], groupId: string, selectUser: (user: Candidate) => void}} props */
+function MemberPicker({ users, groupId, selectUser }) {
   const [text, setText] = useState("");
-  const matches = users.filter(({ name }) => (name ?? "").toLowerCase().includes(text));
-  /** @param {{currentTarget: HTMLInputElement}} event */
-  const handleInput = (event) => setText(event.currentTarget.value.trim().toLowerCase());
+  const matches = users.filter((user) => matchesName(text, user.name, user.nickname, user.remark));
   return html`
-    <input type="search" aria-label=${translate("filterByName")} placeholder=${translate("filterByName")} onInput=${handleInput} />
+    ${renderSearchField(translate("searchMembers"), text, setText)}
     ${matches.slice(0, MAX_LISTED_MEMBER_COUNT).map((user) => {
       const { user_id, name } = user;
-      const label =
-        user_id === EVERYONE
-          ? `@${name}`
-          : [renderAvatar(user_id, name), renderUserName(user_id, name)];
+      const label = user_id === EVERYONE ? `@${name}` : renderUser(user_id, name, "", groupId);
       return renderButton(label, () => selectUser(user), "choice");
     })}`;
 }
@@ -101,12 +106,12 @@ async function showMentionDialog(chat) {
     ...items.filter((member) => member.role !== "mirror" && member.user_id !== status.user_id),
   ];
   openDialog(translate("mention"), (close) => {
-    const selectUser = (/** @type {Member} */ user) => {
+    const selectUser = (/** @type {Candidate} */ { user_id, nickname, name }) => {
       close();
-      mentionUser(chat, user);
+      mentionUser(chat, { user_id, name: nickname ?? name });
     };
     return [
-      html`<${MemberPicker} users=${users} selectUser=${selectUser} />`,
+      html`<${MemberPicker} users=${users} groupId=${group_id} selectUser=${selectUser} />`,
       renderButton(translate("cancel"), close, "borderless"),
     ];
   });
@@ -168,7 +173,7 @@ export function ChatComposer({ chat, handleSent }) {
       showMentionDialog(chat).catch(reportError);
   };
   return html`
-    ${draft.quotedId && html`<${DraftQuote} key=${draft.quotedId} entryId=${draft.quotedId} remove=${() => draft.setQuotedId(null)} />`}
+    ${draft.quotedId && html`<${DraftQuote} key=${draft.quotedId} chat=${chat} entryId=${draft.quotedId} remove=${() => draft.setQuotedId(null)} />`}
     <${Composer} scope=${draft.scope} groupId=${chat.group_id} placeholder=${translate("writeMessage")} submitLabel=${translate("send")}
       extraContent=${() => buildReferenceFields(draft)}
       tools=${renderIconButton("add", translate("chatTools"), showTools)} handleTyping=${offerMention} handleSent=${handleSent} />`;
@@ -176,13 +181,13 @@ export function ChatComposer({ chat, handleSent }) {
 
 /**
  * A draft holds only the id of its quote, so it follows an edit or a deletion.
- * @param {{entryId: string, remove: () => unknown}} props
+ * @param {{chat: Group, entryId: string, remove: () => unknown}} props
  */
-function DraftQuote({ entryId, remove }) {
+function DraftQuote({ chat, entryId, remove }) {
   /** @type {Entry | null | undefined} */
   const entry = useQuery(() => fetchJson(`/v1/entries/${entryId}`).catch(ignoreNotFound));
   const summary = entry
-    ? html`${formatUser({ user_id: entry.author, name: entry.author_name })}: <bdi>${summarizeEntry(entry)}</bdi>`
+    ? html`<${InlineUser} userId=${entry.author} name=${entry.author_name} groupId=${getLabelScope(chat)} />: <bdi>${summarizeEntry(entry)}</bdi>`
     : entry === null && translate("quote_hidden");
   return html`
     <div class="row quoting">

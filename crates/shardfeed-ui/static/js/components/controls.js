@@ -96,9 +96,9 @@ export function renderIconLink(icon, label, href) {
 }
 
 /**
- * An icon button that opens the file picker.
+ * A button that opens the file picker.
  * @param {object} props Others become attributes of the input.
- * @param {import("./icons.js").IconName} props.icon
+ * @param {import("./icons.js").IconName} [props.icon] Replaces the label.
  * @param {string} props.label
  * @param {(files: File[]) => Promise<unknown>} props.handleFiles
  */
@@ -110,8 +110,9 @@ export function FileButton({ icon, label, handleFiles, ...attributes }) {
     currentTarget.value = "";
     if (files.length > 0) handleFiles(files).catch(reportError);
   };
+  const openPicker = () => input.current?.click();
   return html`
-    ${renderIconButton(icon, label, () => input.current?.click())}
+    ${icon ? renderIconButton(icon, label, openPicker) : renderButton(label, openPicker, "primary")}
     <input ref=${input} type="file" hidden onChange=${readFiles} ...${attributes} />`;
 }
 
@@ -154,6 +155,18 @@ export function renderField(label, name, attributes = {}) {
     <label class="grow">${label}
       <input name=${name} required pattern=".*\\S.*" autocomplete="off" ...${attributes} />
     </label>`;
+}
+
+/**
+ * A field that filters a list while the user types.
+ * @param {string} label
+ * @param {string} text
+ * @param {(text: string) => void} setText
+ */
+export function renderSearchField(label, text, setText) {
+  /** @param {{currentTarget: HTMLInputElement}} event */
+  const handleInput = (event) => setText(event.currentTarget.value);
+  return html`<input type="search" aria-label=${label} placeholder=${label} value=${text} onInput=${handleInput} />`;
 }
 
 /**

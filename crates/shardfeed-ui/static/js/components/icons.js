@@ -10,6 +10,7 @@ const PATHS = {
   close: "M6 6l12 12M18 6 6 18",
   delete: "M5 7h14M10 7V4h4v3M7 7l1 13h8l1-13",
   download: "M12 4v11M7 11l5 5 5-5M5 20h14",
+  forward: "M9 5l7 7-7 7",
   like: "M12 20l-7-7.5A4.5 4.5 0 0 1 12 7a4.5 4.5 0 0 1 7 5.5z",
   microphone: "M9 6a3 3 0 0 1 6 0v5a3 3 0 0 1-6 0zM5 11a7 7 0 0 0 14 0M12 18v3",
   more: "M5 12h.5M12 12h.5M19 12h.5",

@@ -4,6 +4,7 @@ import { fetchList } from "../api.js";
 import { readAttachments, readText, summarizeQuote } from "../content.js";
 import { showToast } from "../errors.js";
 import { formatTimestamp, translate } from "../i18n.js";
+import { getLabelScope } from "../labels.js";
 import { sendChange, status } from "../session.js";
 import { html } from "../ui.js";
 import { addTitle, formatTitle } from "../views/chats.js";
@@ -12,8 +13,9 @@ import { copyText } from "./codes.js";
 import { Button, renderButton, renderHint, renderIconButton } from "./controls.js";
 import { openDialog, renderMenuItems, showFormDialog } from "./dialog.js";
 import { renderBody, renderDelivery } from "./entry.js";
+import { createHideCommand, createMuteCommand, createReportCommand } from "./moderation.js";
 import { getMessagePath, renderPoll, renderSignUp, showResponses } from "./responses.js";
-import { formatUser, renderAvatar, renderUserName } from "./user.js";
+import { InlineUser, renderChatAvatar, renderUserAvatar, renderUserName } from "./user.js";
 
 const EMOJIS = ["👍", "❤️", "😄", "🙏", "😮", "😢"];
 /** A message shows this many different reactions. Its list of responses has all. */
@@ -34,11 +36,11 @@ export function renderMessage(entry, group, showOriginal) {
   const profileHash = `#/users/${author}`;
   return html`
     <div class="row message-row ${isOwn ? "own" : ""}">
-      ${hasSender && html`<a href=${profileHash} tabindex="-1" aria-hidden="true">${renderAvatar(author, author_name)}</a>`}
+      ${hasSender && html`<a href=${profileHash} tabindex="-1" aria-hidden="true">${renderUserAvatar(author, author_name, group.group_id)}</a>`}
       <article class="card message stack ${isPlain ? "plain" : ""} ${isMentioned ? "mentioned" : ""}">
         ${hasSender && html`<a class="row wrap sender" href=${profileHash}>${renderUserName(author, author_name, group.group_id)}</a>`}
         ${content.is_forwarded === true && renderHint(translate("forwarded"))}
-        ${quote && renderQuote(quote, showOriginal)}
+        ${quote && renderQuote(quote, group, showOriginal)}
         ${renderBody(entry)}
         ${poll && renderPoll(entry, poll, canRespond(group))}
         ${sign_up && renderSignUp(entry, sign_up, canRespond(group))}
@@ -63,12 +65,13 @@ export function canRespond({ state, is_hidden, is_partner_blocked }) {
 
 /**
  * @param {Quote} quote
+ * @param {Group} group
  * @param {(entryId: string) => void} showOriginal
  */
-function renderQuote(quote, showOriginal) {
+export function renderQuote(quote, group, showOriginal) {
   if (quote.state !== "shown")
     return html`<p class="quote muted">${translate(`quote_${quote.state}`)}</p>`;
-  const name = formatUser({ user_id: quote.author ?? "", name: quote.author_name });
+  const name = html`<${InlineUser} userId=${quote.author} name=${quote.author_name} groupId=${getLabelScope(group)} />`;
   const label = html`<span>${name}: <bdi>${summarizeQuote(quote)}</bdi></span>`;
   return renderButton(label, () => showOriginal(quote.entry_id), "quote muted");
 }
@@ -115,7 +118,7 @@ async function showForwardDialog(entry) {
   openDialog(translate("forwardTo"), (close) => [
     chats.map((chat) =>
       renderButton(
-        html`${renderAvatar(chat.direct_user_id ?? chat.group_id, chat.title)}<bdi class="truncate">${formatTitle(chat)}</bdi>`,
+        html`${renderChatAvatar(chat)}<bdi class="truncate">${formatTitle(chat)}</bdi>`,
         () =>
           showFormDialog(
             translate("forward"),
@@ -177,12 +180,9 @@ function listCommands(entry, group) {
       consequence: translate("recallHint"),
       action: () => sendChange("POST", getMessagePath(entry, "recall")),
     },
-    isAdmin &&
-      !isOwn && {
-        label: translate("hideMessage"),
-        consequence: translate("hideMessageHint"),
-        action: () => sendChange("PUT", `${groupPath}/hidden/entries/${entry_id}`),
-      },
+    !isAdmin && !isOwn && !group.direct_user_id && canRespond(group) && createReportCommand(entry),
+    isAdmin && !isOwn && createMuteCommand(group, { user_id: author, name: author_name }),
+    isAdmin && !isOwn && createHideCommand(group, entry_id),
     isAdmin &&
       !isOwn && {
         label: translate("hideAuthor"),

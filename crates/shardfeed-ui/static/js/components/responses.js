@@ -87,11 +87,14 @@ function describeResponse({ emoji, option_indexes, note, is_confirmed }, { poll 
   return texts.length > 0 ? texts.join(" · ") : null;
 }
 
-/** @param {{user_id: string, name: string | null, detail?: string | null}[]} rows */
-function renderUserRows(rows) {
+/**
+ * @param {{user_id: string, name: string | null, detail?: string | null}[]} rows
+ * @param {Entry} entry
+ */
+function renderUserRows(rows, { group_id }) {
   const items = rows.map(
     ({ user_id, name, detail }) =>
-      html`<li key=${user_id}>${renderUserName(user_id, name)}${detail && html`<p dir="auto">${detail}</p>`}</li>`,
+      html`<li key=${user_id}>${renderUserName(user_id, name, group_id ?? undefined)}${detail && html`<p dir="auto">${detail}</p>`}</li>`,
   );
   return rows.length > 0
     ? html`<ol class="responses">${items}</ol>`
@@ -118,9 +121,9 @@ function ResponseList({ entry, kind }) {
   });
   return (
     lists && [
-      renderUserRows(lists.rows),
+      renderUserRows(lists.rows, entry),
       lists.pendingMembers &&
-        html`<h3>${translate("notConfirmed")}</h3>${renderUserRows(lists.pendingMembers)}`,
+        html`<h3>${translate("notConfirmed")}</h3>${renderUserRows(lists.pendingMembers, entry)}`,
     ]
   );
 }

@@ -7,7 +7,7 @@ import { isBrowserDevice, isNodeReachable, isNodeUnresponsive, status } from "..
 import { html, useLayoutEffect, useMemo, useRef } from "../ui.js";
 import { UserBadges } from "./badges.js";
 import { renderIconButton } from "./controls.js";
-import { renderUserId } from "./user.js";
+import { AmbiguousId } from "./user.js";
 
 /** The entry count at which the current catch-up began. @type {number | undefined} */
 let entryCountBeforeSync;
@@ -44,7 +44,7 @@ export function Screen({
       <div class="row">
         ${parentHash && renderIconButton("back", translate("back"), () => goBack(parentHash))}
         <h1 class="grow truncate" dir="auto">${title}</h1>
-        ${renderUserId(userId)}${renderSyncIndicator()}${actions}
+        ${userId && html`<${AmbiguousId} userId=${userId} name=${title} />`}${renderSyncIndicator()}${actions}
       </div>
       ${userId && html`<${UserBadges} userId=${userId} name=${title} />`}
       ${warning && html`<a class="notice" href=${warning.href}>${translate(warning.key)}</a>`}

@@ -1,8 +1,9 @@
-/** Avatars and names. Names are not unique, so the start of the user id is always shown too. */
+/** Avatars and names. The start of the user id follows a name that could be another user's. */
 
 import { fetchJson, sendJson } from "../api.js";
 import { reportError } from "../errors.js";
 import { translate } from "../i18n.js";
+import { getLabel, isAmbiguous, selectName, useLabel } from "../labels.js";
 import { html, useEffect, useState } from "../ui.js";
 import { fetchProfile, fetchUsers, findUserId } from "../users.js";
 import { UserBadges } from "./badges.js";
@@ -20,38 +21,96 @@ export function renderAvatar(id, name) {
   return html`<span class="avatar" aria-hidden="true" style=${style}>${initial.toUpperCase()}</span>`;
 }
 
-/** @param {string | null | undefined} userId */
+/** @param {string} userId */
 export function renderUserId(userId) {
-  return userId && html`<code class="user-id">${userId.slice(0, 8)}</code>`;
+  return html`<code class="user-id">${userId.slice(0, 8)}</code>`;
 }
 
-/** @param {{user_id: string, name: string | null}} user */
-export function formatUser({ user_id, name }) {
-  // The isolates keep a right-to-left name from reordering the sentence around it.
-  return `\u2068${name ?? translate("unnamedUser")}\u2069 (${user_id.slice(0, 8)})`;
+/** @typedef {{userId: string, name: string | null, groupId?: string}} UserProps `groupId` selects the nickname. */
+
+/** @param {UserProps} props */
+function UserAvatar({ userId, name, groupId }) {
+  const label = useLabel(userId, groupId);
+  return label?.photo
+    ? html`<img class="avatar" src=${label.photo} alt="" />`
+    : renderAvatar(userId, selectName(label, name));
 }
 
 /**
  * @param {string} userId
  * @param {string | null} name
- * @param {string} [groupId] Marks the admins of this group.
+ * @param {string} [groupId]
  */
-export function renderUserName(userId, name, groupId) {
+export function renderUserAvatar(userId, name, groupId) {
+  return html`<${UserAvatar} userId=${userId} name=${name} groupId=${groupId} />`;
+}
+
+/** @param {Group & {title: string}} chat */
+export function renderChatAvatar({ direct_user_id, group_id, title }) {
+  return direct_user_id ? renderUserAvatar(direct_user_id, title) : renderAvatar(group_id, title);
+}
+
+/** Shows the start of the id if the name is ambiguous. @param {UserProps} props */
+export function AmbiguousId({ userId, name, groupId }) {
+  const label = useLabel(userId, groupId);
+  return label && isAmbiguous(label, name) && renderUserId(userId);
+}
+
+/**
+ * Returns the name as text. It has the id unless a fetched label says that it is unambiguous.
+ * @param {{user_id: string, name: string | null}} user
+ * @param {string} [groupId]
+ */
+export function formatUser({ user_id, name }, groupId) {
+  const label = getLabel(user_id, groupId);
+  return formatName(user_id, selectName(label, name), !label || isAmbiguous(label, name));
+}
+
+/**
+ * @param {string} userId
+ * @param {string | null} name
+ * @param {boolean} hasId
+ */
+export function formatName(userId, name, hasId) {
+  // The isolates keep a right-to-left name from reordering the sentence around it.
+  const text = `\u2068${name ?? translate("unnamedUser")}\u2069`;
+  return hasId ? `${text} (${userId.slice(0, 8)})` : text;
+}
+
+/** The name within a line of text. @param {UserProps} props */
+export function InlineUser({ userId, name, groupId }) {
+  const label = useLabel(userId, groupId);
+  return formatName(userId, selectName(label, name), !!label && isAmbiguous(label, name));
+}
+
+/** @param {UserProps} props */
+function UserName({ userId, name, groupId }) {
+  const label = useLabel(userId, groupId);
   return html`
     <div class="row name">
-      <strong class="truncate" dir="auto">${name ?? translate("unnamedUser")}</strong>
-      ${renderUserId(userId)}
+      <strong class="truncate" dir="auto">${selectName(label, name) ?? translate("unnamedUser")}</strong>
+      ${label && isAmbiguous(label, name) && renderUserId(userId)}
     </div>
-    <${UserBadges} userId=${userId} name=${name} groupId=${groupId} />`;
+    <${UserBadges} userId=${userId} name=${label?.nickname ?? name} groupId=${groupId} />`;
+}
+
+/**
+ * @param {string} userId
+ * @param {string | null} name
+ * @param {string} [groupId] Selects the nickname, and marks the admins of this group.
+ */
+export function renderUserName(userId, name, groupId) {
+  return html`<${UserName} userId=${userId} name=${name} groupId=${groupId} />`;
 }
 
 /**
  * @param {string} userId
  * @param {string | null} name
  * @param {Child} detail
+ * @param {string} [groupId]
  */
-function renderUser(userId, name, detail) {
-  return html`${renderAvatar(userId, name)}<div class="grow">${renderUserName(userId, name)}${detail && renderHint(detail)}</div>`;
+export function renderUser(userId, name, detail, groupId) {
+  return html`${renderUserAvatar(userId, name, groupId)}<div class="grow">${renderUserName(userId, name, groupId)}${detail && renderHint(detail)}</div>`;
 }
 
 /**
@@ -59,9 +118,10 @@ function renderUser(userId, name, detail) {
  * @param {string} userId
  * @param {string | null} name
  * @param {Child} detail
+ * @param {string} [groupId]
  */
-export function renderUserLink(userId, name, detail = "") {
-  return html`<a class="row grow" href="#/users/${userId}">${renderUser(userId, name, detail)}</a>`;
+export function renderUserLink(userId, name, detail = "", groupId) {
+  return html`<a class="row grow" href="#/users/${userId}">${renderUser(userId, name, detail, groupId)}</a>`;
 }
 
 /**

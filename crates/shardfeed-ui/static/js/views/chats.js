@@ -9,25 +9,27 @@ import {
   renderHint,
   renderIconButton,
   renderIconLink,
+  renderSearchField,
 } from "../components/controls.js";
 import { renderCommand, showFormDialog, showMenu } from "../components/dialog.js";
 import { renderIcon } from "../components/icons.js";
 import { renderList, useList } from "../components/list.js";
 import { Screen } from "../components/screen.js";
 import {
+  AmbiguousId,
   formatUser,
-  renderAvatar,
-  renderUserId,
+  renderChatAvatar,
   renderUserLink,
   showUserDialog,
 } from "../components/user.js";
 import { summarizeEntry } from "../content.js";
 import { getChatScope, getDraftText } from "../drafts.js";
 import { formatTimestamp, translate } from "../i18n.js";
+import { fetchLabel, getLabel, selectName } from "../labels.js";
+import { matchesName } from "../name-search.js";
 import { getViewState, prepareNavigation } from "../navigation.js";
 import { sendChange, status } from "../session.js";
 import { html, useState } from "../ui.js";
-import { fetchProfile } from "../users.js";
 import { renderAlertOffer } from "./alerts.js";
 import { ChannelLinks } from "./channels.js";
 import { enrol, hasCardCode, PendingEnrolment } from "./enrolment.js";
@@ -50,13 +52,14 @@ export async function addTitle(group) {
       ...group,
       title: group.name || `${translate("unnamedGroup")} ${group.group_id.slice(0, 8)}`,
     };
-  const name =
-    (await fetchProfile(direct_user_id)).name ?? (inviter === direct_user_id ? inviter_name : null);
+  const label = await fetchLabel(direct_user_id);
+  const name = selectName(label, null) ?? (inviter === direct_user_id ? inviter_name : null);
   return { ...group, title: name ?? translate("unnamedUser") };
 }
 
 /**
- * Returns the title as text, for a direct conversation with the start of the other user's id.
+ * Returns the title as text, for a direct conversation with the start of the other user's id if
+ * the name is ambiguous.
  * @param {Group & {title: string}} group
  */
 export function formatTitle({ title, direct_user_id }) {
@@ -123,13 +126,13 @@ export function renderInvitationButtons({ group_id }) {
 }
 
 /**
- * Counts the unread messages, requests and invitations of the chats that are neither muted nor a stranger's.
+ * Counts the unread messages, requests, reports and invitations of the chats that are neither muted nor a stranger's.
  * @param {Partial<Chat>[]} chats
  */
 export function countBadgeItems(chats) {
   const countItems = (
-    /** @type {Partial<Chat>} */ { state, unread_count = 0, request_count = 0 },
-  ) => unread_count + request_count + Number(state === "invited");
+    /** @type {Partial<Chat>} */ { state, unread_count = 0, request_count = 0, report_count = 0 },
+  ) => unread_count + request_count + report_count + Number(state === "invited");
   return chats
     .filter((chat) => !chat.is_muted && !chat.is_from_stranger)
     .reduce((sum, chat) => sum + countItems(chat), 0);
@@ -145,11 +148,6 @@ export function countBadgeItems(chats) {
  * @property {(Chat & {title: string})[]} strangerChats
  */
 
-/** @param {string} text */
-function foldName(text) {
-  return text.normalize("NFKC").toLowerCase().trim();
-}
-
 /**
  * A filter also finds archived chats.
  * @param {number} itemCount
@@ -157,7 +155,7 @@ function foldName(text) {
  * @param {ListState} state
  */
 async function fetchChats(itemCount, isArchive, state) {
-  const [name, isUnreadOnly] = [foldName(state.nameFilter), state.isUnreadOnly];
+  const [name, isUnreadOnly] = [state.nameFilter.trim(), state.isUnreadOnly];
   /** @type {[Page<Chat>, AlertList]} */
   const [{ items: allChats }, { alerts }] = await Promise.all([
     fetchList("/v1/chats", "chats"),
@@ -170,22 +168,28 @@ async function fetchChats(itemCount, isArchive, state) {
     allChats.filter((chat) => chat.is_from_stranger).map(addTitle),
   );
   const needsAnswer = (/** @type {Chat} */ chat) =>
-    Number(chat.state === "invited" || chat.request_count > 0);
+    Number(chat.state === "invited" || chat.request_count + chat.report_count > 0);
   let items = knownChats.filter((chat) =>
     isUnreadOnly
       ? chat.unread_count > 0 || needsAnswer(chat)
       : name || chat.is_archived === isArchive,
   );
   if (name)
-    items = (await Promise.all(items.map(addTitle))).filter(({ title }) =>
-      foldName(title).includes(name),
+    items = (await Promise.all(items.map(addTitle))).filter(({ title, direct_user_id }) =>
+      matchesName(name, title, direct_user_id && getLabel(direct_user_id)?.name),
     );
   items.sort((left, right) => needsAnswer(right) - needsAnswer(left));
   const hasMention = (/** @type {Chat} */ chat) =>
     chat.unread_count > 0 &&
     alerts.some(({ kind, group_id }) => kind === "mention" && group_id === chat.group_id);
-  const page = items.slice(0, itemCount).map((chat) => ({ ...chat, hasMention: hasMention(chat) }));
-  return { items: await Promise.all(page.map(addTitle)), hasMore: items.length > itemCount };
+  const page = items.slice(0, itemCount).map(async (chat) => {
+    const [titled, sender] = await Promise.all([
+      addTitle(chat),
+      chat.last_message && fetchLabel(chat.last_message.author),
+    ]);
+    return { ...titled, hasMention: hasMention(chat), senderRemark: sender?.remark };
+  });
+  return { items: await Promise.all(page), hasMore: items.length > itemCount };
 }
 
 /** @param {boolean} isArchive */
@@ -220,11 +224,9 @@ function useChatList(isArchive) {
  * @param {(change: Partial<ListState>) => void} updateState
  */
 function renderFilters({ nameFilter, isUnreadOnly }, updateState) {
-  /** @param {{currentTarget: HTMLInputElement}} event */
-  const handleInput = (event) => updateState({ nameFilter: event.currentTarget.value });
   return html`
     <div class="row chat-filters">
-      <input class="grow" type="search" aria-label=${translate("filterByName")} placeholder=${translate("filterByName")} value=${nameFilter} onInput=${handleInput} />
+      ${renderSearchField(translate("filterByName"), nameFilter, (nameFilter) => updateState({ nameFilter }))}
       <button type="button" class="fixed" aria-pressed=${isUnreadOnly} onClick=${() => updateState({ isUnreadOnly: !isUnreadOnly })}>${translate("unreadOnly")}</button>
     </div>`;
 }
@@ -305,7 +307,7 @@ export function ChatsView() {
     <//>`;
 }
 
-/** @param {Chat} chat */
+/** @param {Chat & {senderRemark?: string | null}} chat */
 function summarizeChat(chat) {
   const { last_message: message, direct_user_id, waiting_for } = chat;
   const draft = getDraftText(getChatScope(chat));
@@ -318,7 +320,7 @@ function summarizeChat(chat) {
   const name =
     message.author === status.user_id
       ? translate("you")
-      : !direct_user_id && (message.author_name ?? translate("unnamedUser"));
+      : !direct_user_id && (chat.senderRemark ?? message.author_name ?? translate("unnamedUser"));
   return html`${name && html`<bdi>${name}</bdi>: `}${summarizeEntry(message)}`;
 }
 
@@ -362,11 +364,11 @@ function renderChatLink(chat) {
   const { group_id, title, direct_user_id, unread_count, request_count, last_message } = chat;
   return html`
     <a class="card row" href="#/groups/${group_id}">
-      ${renderAvatar(direct_user_id ?? group_id, title)}
+      ${renderChatAvatar(chat)}
       <div class="grow">
         <div class="row">
           <strong class="grow truncate" dir="auto">${title}</strong>
-          ${renderUserId(direct_user_id)}
+          ${direct_user_id && html`<${AmbiguousId} userId=${direct_user_id} name=${title} />`}
           ${last_message && html`<span class="muted fixed">${formatTimestamp(last_message.timestamp)}</span>`}
         </div>
         ${direct_user_id && html`<${UserBadges} userId=${direct_user_id} name=${title} />`}
@@ -375,6 +377,7 @@ function renderChatLink(chat) {
           <p class="grow muted truncate">${describeInactiveChat(chat) ?? summarizeChat(chat)}</p>
           ${status.catch_up?.incomplete_group_ids.includes(group_id) && html`<span class="tag syncing">${translate("chatIncomplete")}</span>`}
           ${request_count > 0 && html`<span class="badge">${translate("requestBadge", { count: request_count })}</span>`}
+          ${chat.report_count > 0 && html`<span class="badge">${translate("reportCount", { count: chat.report_count })}</span>`}
           ${chat.is_pinned && renderFlag("pinned", translate("chatPinned"))}
           ${chat.is_muted && renderFlag("muted", translate("chatMuted"))}
           ${unread_count > 0 && html`<span class=${chat.is_muted ? "badge quiet" : "badge"}>${unread_count}</span>`}

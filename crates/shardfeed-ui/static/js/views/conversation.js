@@ -16,9 +16,10 @@ import { renderList, useTimeline } from "../components/list.js";
 import { renderMessage } from "../components/message.js";
 import { useReadTracking } from "../components/reading.js";
 import { getDeviceState, Screen } from "../components/screen.js";
-import { formatUser } from "../components/user.js";
+import { formatName, formatUser } from "../components/user.js";
 import { getChatScope, getDraft } from "../drafts.js";
 import { findTranslation, translate } from "../i18n.js";
+import { fetchLabel, getLabelScope } from "../labels.js";
 import { getScrollKeeper, getViewState, prepareNavigation } from "../navigation.js";
 import { sendChange, status, useQuery } from "../session.js";
 import { html, useEffect, useMemo, useState } from "../ui.js";
@@ -68,24 +69,24 @@ export function ConversationView({ id, secondId }) {
 
 /**
  * Lists the joins, departures and other changes of the group with their texts, oldest first.
- * @param {string} groupId
- * @param {Map<string, Profile>} profiles The profiles that earlier calls fetched.
+ * @param {Group} chat
+ * @param {Set<string>} fetchedIds The users whose labels earlier calls fetched.
  */
-async function fetchEvents(groupId, profiles) {
+async function fetchEvents(chat, fetchedIds) {
+  const [groupId, scope] = [chat.group_id, getLabelScope(chat)];
   /** @type {Page<GroupEvent> | null} */
   const page = await fetchList(`/v1/groups/${groupId}/events`, "events", {}, MAX_EVENT_COUNT).catch(
     ignoreNotFound,
   );
   const events = page?.items.reverse() ?? [];
   const userIds = new Set(events.flatMap(({ user_id, author }) => [user_id, author]));
-  const missingIds = [...userIds].filter((userId) => !profiles.has(userId));
-  for (const profile of await Promise.all(missingIds.map(fetchProfile)))
-    profiles.set(profile.user_id, profile);
-  const formatId = (/** @type {string} */ user_id) =>
-    formatUser(profiles.get(user_id) ?? { user_id, name: null });
+  const missingIds = [...userIds].filter((userId) => !fetchedIds.has(userId));
+  for (const label of await Promise.all(missingIds.map((userId) => fetchLabel(userId, scope))))
+    if (label?.name) fetchedIds.add(label.user_id);
+  const formatId = (/** @type {string} */ user_id) => formatUser({ user_id, name: null }, scope);
   return events.map((event) => {
     const { kind, user_id, author, name } = event;
-    const previous = formatUser({ user_id, name: event.previous_name });
+    const previous = formatName(user_id, event.previous_name, true);
     const values = {
       user: formatId(user_id),
       author: formatId(author),
@@ -102,14 +103,14 @@ async function fetchEvents(groupId, profiles) {
 
 /**
  * Returns the result of `fetchEvents`, or `undefined` until the first attempt has ended.
- * @param {string} groupId
+ * @param {Group} chat
  */
-function useEvents(groupId) {
-  /** @type {{profiles: Map<string, Profile>, events?: DescribedEvent[]}} */
-  const state = getViewState("events", { profiles: new Map() });
+function useEvents(chat) {
+  /** @type {{fetchedIds: Set<string>, events?: DescribedEvent[]}} */
+  const state = getViewState("events", { fetchedIds: new Set() });
   useQuery(async () => {
     state.events =
-      (await fetchEvents(groupId, state.profiles).catch(console.warn)) ?? state.events ?? [];
+      (await fetchEvents(chat, state.fetchedIds).catch(console.warn)) ?? state.events ?? [];
   });
   return state.events;
 }
@@ -153,7 +154,7 @@ function Conversation({ chat, targetId }) {
   const { group_id, first_unread_entry_id: firstUnreadId, unread_count } = chat;
   const keeper = useMemo(getScrollKeeper, []);
   const visit = getViewState("visit", { isStarted: false, dividerId: firstUnreadId });
-  const events = useEvents(group_id);
+  const events = useEvents(chat);
   const timeline = useTimeline({ group_id }, targetId ?? firstUnreadId);
   // Without the lines of the events, more messages would fit on the screen and count as read.
   const messages = events ? timeline : { ...timeline, items: undefined };
@@ -263,6 +264,11 @@ function WaitingNotice({ chat, items }) {
         ? !chat.is_partner_blocked && renderNotice(translate("latePartnerMessages"), membersLink)
         : role === "admin" &&
           renderNotice(translate("undecidedNotice", { count: undecided_count }), membersLink)),
+    chat.report_count > 0 &&
+      renderNotice(
+        translate("reportCount", { count: chat.report_count }),
+        renderLink(translate("view"), `#/reports/${group_id}`),
+      ),
     request_count > 0 &&
       renderNotice(translate("joinRequests", { count: request_count }), membersLink),
   ];
@@ -375,6 +381,11 @@ function renderFooter(chat, composer) {
   const deviceState = getDeviceState();
   if (deviceState === "removed" || deviceState === "suspended")
     return renderHint(translate(`error_device_${deviceState}`));
+  if (chat.mute_reason !== null)
+    return renderNotice([
+      translate("error_member_muted"),
+      chat.mute_reason && ` ${translate("mutedBecause", { reason: chat.mute_reason })}`,
+    ]);
   if (!chat.can_post) return renderHint(translate("error_only_admins_post"));
   return composer;
 }

@@ -8,20 +8,29 @@ import {
   renderField,
   renderHint,
   renderIconButton,
+  renderLink,
+  renderSearchField,
 } from "../components/controls.js";
 import { renderCommand, showFormDialog, showMenu } from "../components/dialog.js";
 import { renderList, useList } from "../components/list.js";
+import { canRespond } from "../components/message.js";
+import { createMuteCommand } from "../components/moderation.js";
 import { Screen } from "../components/screen.js";
 import { formatUser, renderUserLink, showUserDialog } from "../components/user.js";
 import { translate } from "../i18n.js";
+import { fetchLabel, getLabelScope } from "../labels.js";
+import { matchesName } from "../name-search.js";
+import { getViewState } from "../navigation.js";
 import { sendChange, status, useQuery } from "../session.js";
 import { html, useEffect, useState } from "../ui.js";
 import { addNames, fetchUsers } from "../users.js";
+import { showChatSpace } from "./chat-space.js";
 import { addTitle, describeInactiveChat, formatTitle } from "./chats.js";
 import { renderRemovalCommands } from "./conversation.js";
 import { showOpenGroupDialog } from "./enrolment.js";
 import { LateMessages } from "./late-messages.js";
 import { formatMirrors, showMirrorDialog } from "./mirrors.js";
+import { showAliasDialog } from "./profile.js";
 
 const ROLE_ORDER = ["mirror", "admin", "member"];
 /** Longer than the interval between the taps of a double tap. */
@@ -38,18 +47,29 @@ export function MembersView({ id }) {
   /** @type {Group & {title: string} | undefined} */
   const group = useQuery(() => fetchJson(path).then(addTitle));
   const [inviteeCount, setInviteeCount] = useState(/** @type {number | null} */ (null));
-  const members = useList("members", async (count) => {
-    /** @type {Page<Member>} */
-    const { items } = await fetchList(`${path}/members`, "members");
+  const [filter, setFilter] = useState("");
+  /** @type {{roster?: Member[], filter?: string}} */
+  const state = getViewState("roster", {});
+  const members = useList(`members ${filter}`, async (count) => {
+    // A changed filter needs no new roster.
+    const isTyping = filter !== state.filter && filter !== "";
+    state.filter = filter;
+    if (!isTyping || !state.roster)
+      state.roster = (await fetchList(`${path}/members`, "members")).items;
+    const items = state.roster;
     items.sort((left, right) => ROLE_ORDER.indexOf(left.role) - ROLE_ORDER.indexOf(right.role));
     setInviteeCount(items.filter((member) => member.is_invited && member.role !== "mirror").length);
-    return { items: await addNames(items.slice(0, count)), hasMore: items.length > count };
+    const matches = items.filter(({ name, nickname, remark }) =>
+      matchesName(filter, name, nickname, remark),
+    );
+    return { items: matches.slice(0, count), hasMore: matches.length > count };
   });
   return html`
     <${Screen} title=${translate("members")} parentHash="#/groups/${id}">
       ${
         group && [
           renderGroupCard(group, inviteeCount),
+          group.state !== "invited" && renderChatLinks(group),
           group.can_invite && html`<${Decisions} path=${path} canModerate=${isAdmin(group)} />`,
           (group.direct_user_id ? !group.is_partner_blocked : isAdmin(group)) &&
             group.undecided_count > 0 &&
@@ -58,7 +78,11 @@ export function MembersView({ id }) {
             html`<${LateMessages} path=${path} isDirect=${!!group.direct_user_id} />`,
           // Without the messages, a device cannot tell members from invitees.
           group.state === "member" &&
+            !group.direct_user_id &&
+            renderSearchField(translate("searchMembers"), filter, setFilter),
+          group.state === "member" &&
             renderList(members, {
+              empty: filter && translate("noMatchingMembers"),
               getKey: (member) => member.user_id,
               renderItem: (member) => renderMember(group, member),
               className: "stack compact",
@@ -139,6 +163,24 @@ function renderGroupCard(group, inviteeCount) {
     </section>`;
 }
 
+/** @param {Group} group */
+async function showNicknameDialog({ group_id }) {
+  const nickname = (await fetchLabel(status.user_id, group_id))?.nickname;
+  showAliasDialog("nickname", `/v1/groups/${group_id}/nickname`, nickname);
+}
+
+/** @param {Group} group */
+function renderChatLinks(group) {
+  const { group_id, direct_user_id } = group;
+  return html`
+    <div class="row wrap toolbar">
+      ${renderLink(translate("searchChat"), `#/search/${group_id}`)}
+      ${renderLink(translate("gallery"), `#/gallery/${group_id}`)}
+      ${!direct_user_id && canRespond(group) && renderButton(translate("nickname"), () => showNicknameDialog(group))}
+      ${renderButton(translate("chatSpace"), () => showChatSpace(group_id))}
+    </div>`;
+}
+
 /**
  * @param {Group} group
  * @param {Member} member
@@ -149,7 +191,7 @@ function renderMember(group, member) {
   const isMirror = role === "mirror";
   const name =
     member.name ?? (isMirror ? `${translate("relay")} ${formatMirrors([user_id])}` : null);
-  const user = formatUser({ user_id, name });
+  const user = formatUser({ user_id, name }, getLabelScope(group));
   const isOwn = user_id === status.user_id;
   const canChangeRole = !group.direct_user_id && !isMirror;
   const commands = [
@@ -172,6 +214,7 @@ function renderMember(group, member) {
         consequence: translate(is_poster ? "removePosterHint" : "addPosterHint", { user }),
         action: () => sendChange(is_poster ? "DELETE" : "PUT", `${path}/posters/${user_id}`),
       },
+    canChangeRole && role === "member" && createMuteCommand(group, member),
     !isOwn &&
       (isMirror || !group.direct_user_id) && {
         label: translate("remove"),
@@ -179,7 +222,7 @@ function renderMember(group, member) {
         action: () => sendChange("DELETE", `${path}/members/${user_id}`),
       },
   ];
-  const detail = mirror_state
+  const roleText = mirror_state
     ? translate(`mirror_${mirror_state}`)
     : translate(
         is_invited
@@ -188,9 +231,14 @@ function renderMember(group, member) {
             ? "role_poster"
             : `role_${role}`,
       );
+  const hasAdminMark = role === "admin" && !is_invited && !group.direct_user_id;
+  const detail =
+    member.mute_reason === null
+      ? !hasAdminMark && roleText
+      : translate("memberMuted", { reason: member.mute_reason });
   return html`
-    <div class="card row">
-      ${renderUserLink(user_id, name, detail)}
+    <div class="card row member">
+      ${renderUserLink(user_id, name, detail, getLabelScope(group))}
       ${isAdmin(group) && commands.some(Boolean) && renderIconButton("more", translate("more"), () => showMenu(user, commands))}
     </div>`;
 }

@@ -3,7 +3,7 @@
 import { fetchList } from "../api.js";
 import { renderList, useList } from "../components/list.js";
 import { Screen } from "../components/screen.js";
-import { renderAvatar, renderUserName } from "../components/user.js";
+import { renderUserAvatar, renderUserName } from "../components/user.js";
 import { summarizeEntry } from "../content.js";
 import { reportError } from "../errors.js";
 import { formatTimestamp, translate } from "../i18n.js";
@@ -32,7 +32,7 @@ export function NotificationsView() {
   /** @param {UserNotification} item */
   const renderItem = (item) => html`
     <a class="card row align-start ${newKeys.has(getKey(item)) ? "unread" : ""}" href=${item.entry_id ? `#/posts/${item.entry_id}` : `#/users/${item.user_id}`}>
-      ${renderAvatar(item.user_id, item.name)}
+      ${renderUserAvatar(item.user_id, item.name)}
       <div class="grow">
         ${renderUserName(item.user_id, item.name)}
         <p class="muted">${translate(`notification_${item.kind}`)} · ${formatTimestamp(item.timestamp)}</p>

@@ -2,8 +2,8 @@
 
 import { sendJson } from "../api.js";
 import { showCodeDialog } from "../components/codes.js";
-import { renderButton, renderField, renderHint } from "../components/controls.js";
-import { renderCommand, showFormDialog } from "../components/dialog.js";
+import { FileButton, renderButton, renderField, renderHint } from "../components/controls.js";
+import { openDialog, renderCommand, showFormDialog } from "../components/dialog.js";
 import { getEntryKey, renderPost } from "../components/entry.js";
 import { renderList, useTimeline } from "../components/list.js";
 import { Screen } from "../components/screen.js";
@@ -11,12 +11,17 @@ import { UserText } from "../components/text.js";
 import { renderUserLink } from "../components/user.js";
 import { reportError } from "../errors.js";
 import { translate } from "../i18n.js";
+import { useLabel } from "../labels.js";
+import { encodeProfilePhoto } from "../media.js";
 import { isOpenedFromChat } from "../navigation.js";
 import { sendChange, status, useQuery } from "../session.js";
 import { html, useEffect, useState } from "../ui.js";
 import { createFollowLink, fetchProfile } from "../users.js";
 import { openDirectConversation } from "./chats.js";
 import { fetchUserIds } from "./people.js";
+
+/** A character takes up to 3 bytes per UTF-16 unit, and a nickname or remark at most 180 bytes. */
+const MAX_ALIAS_LENGTH = 60;
 
 /** @param {string} userId */
 function showLink(userId) {
@@ -82,15 +87,18 @@ export function ProfileView({ id }) {
 /** @param {{userId: string, children: Child}} props */
 export function ProfileCard({ userId, children }) {
   const profile = useQuery(() => fetchProfile(userId));
+  const [label, isOwn] = [useLabel(userId), userId === status.user_id];
+  const showRemarkDialog = () => showAliasDialog("remark", `/v1/remarks/${userId}`, label?.remark);
   return (
     profile &&
     html`
     <div class="card stack">
-      ${renderUserLink(userId, profile.name)}
+      ${renderUserLink(userId, profile.name, label?.remark && profile.name && translate("ownName", { name: profile.name }))}
       ${profile.about && html`<${UserText} text=${profile.about} />`}
       <div class="row wrap">
         ${children}
-        ${userId === status.user_id && renderButton(translate("editProfile"), () => showProfileDialog(profile))}
+        ${isOwn && renderButton(translate("editProfile"), () => showProfileDialog(profile))}
+        ${label && !status.is_relay && (isOwn ? renderButton(translate("profilePhoto"), () => showPhotoDialog(label)) : renderButton(translate("setRemark"), showRemarkDialog))}
         ${renderButton(translate("shareLink"), () => showLink(userId))}
       </div>
     </div>`
@@ -138,4 +146,34 @@ function showProfileDialog(profile) {
       about: about.replaceAll("\r\n", "\n") === (profile.about ?? "") ? undefined : about,
     }),
   );
+}
+
+/**
+ * @param {"nickname" | "remark"} kind
+ * @param {string} path
+ * @param {string | null | undefined} value
+ */
+export function showAliasDialog(kind, path, value) {
+  const attributes = { required: false, maxlength: MAX_ALIAS_LENGTH, defaultValue: value ?? "" };
+  const body = [
+    renderField(translate(kind), "name", attributes),
+    renderHint(translate(`${kind}Hint`)),
+  ];
+  showFormDialog(translate(kind), translate("save"), body, (body) => sendChange("PUT", path, body));
+}
+
+/** @param {UserLabel} label */
+function showPhotoDialog({ photo }) {
+  const path = "/v1/profile/photo";
+  openDialog(translate("profilePhoto"), (close) => {
+    const setPhoto = async (/** @type {File[]} */ [file]) => {
+      await sendChange("PUT", path, { data: await encodeProfilePhoto(file) });
+      close();
+    };
+    return html`
+      ${renderHint(translate("profilePhotoHint"))}
+      <${FileButton} label=${translate("choosePhoto")} accept="image/*" handleFiles=${setPhoto} />
+      ${photo && renderButton(translate("removePhoto"), () => sendChange("DELETE", path).then(close), "danger")}
+      ${renderButton(translate("cancel"), close, "borderless")}`;
+  });
 }

@@ -1,4 +1,4 @@
-/** Search over the posts and messages on this device. */
+/** Search over the posts and messages on this device, or within one chat. */
 
 import { fetchList } from "../api.js";
 import { getEntryKey, renderBody, renderPost } from "../components/entry.js";
@@ -18,7 +18,7 @@ function renderResult(entry) {
   }
   return html`
     <article class="card post stack">
-      ${renderUserLink(entry.author, entry.author_name, formatTimestamp(entry.timestamp))}
+      ${renderUserLink(entry.author, entry.author_name, formatTimestamp(entry.timestamp), entry.group_id ?? undefined)}
       ${renderBody(entry)}
       <footer class="row">
         <a class="button borderless" href="#/groups/${entry.group_id}/${entry.entry_id}">${translate("openConversation")}</a>
@@ -29,16 +29,17 @@ function renderResult(entry) {
 /**
  * Lists each matching person once, then the posts and messages by time, newest first.
  * @param {string} text
+ * @param {string | null} group_id
  * @param {number} itemCount
  * @returns {Promise<Page<Entry>>}
  */
-async function fetchResults(text, itemCount) {
+async function fetchResults(text, group_id, itemCount) {
   if (!text) return { items: [], hasMore: false };
   /** @type {Page<Entry>} */
   const { items, hasMore } = await fetchList(
     "/v1/search",
     "entries",
-    { q: text, order: "newest" },
+    { q: text, group_id, order: "newest" },
     itemCount,
   );
   const profiles = items.filter((entry) => entry.purpose === "profile").reverse();
@@ -50,19 +51,20 @@ async function fetchResults(text, itemCount) {
   };
 }
 
-export function SearchView() {
+/** @param {{id: string | null}} props `id` is the only chat to search. */
+export function SearchView({ id }) {
   const state = getViewState("search", { text: "" });
   const [text, setText] = useState(state.text);
-  const results = useList(`results/${text}`, (count) => fetchResults(text, count));
+  const results = useList(`results/${text}`, (count) => fetchResults(text, id, count));
   /** @param {SubmitEvent & {currentTarget: HTMLFormElement}} event */
   const runSearch = (event) => {
     event.preventDefault();
     state.text = String(new FormData(event.currentTarget).get("text")).trim();
     setText(state.text);
   };
-  const label = translate("searchHint");
+  const label = translate(id ? "searchChat" : "searchHint");
   return html`
-    <${Screen} title=${translate("search")} parentHash="#/">
+    <${Screen} title=${translate("search")} parentHash=${id ? `#/groups/${id}` : "#/"}>
       <form class="row" onSubmit=${runSearch}>
         <input name="text" type="search" maxlength="200" placeholder=${label} aria-label=${label} defaultValue=${text} />
         <button class="primary">${translate("search")}</button>

@@ -15,6 +15,7 @@ import { formatBytes, translate } from "../i18n.js";
 import { isNetworkKnown, prefetchStatus } from "../prefetch.js";
 import { sendChange, status, useQuery } from "../session.js";
 import { html } from "../ui.js";
+import { ChatSpaceCard } from "./chat-space.js";
 
 /** A device's default limit, which no phone reaches. */
 const UNLIMITED_BYTES = 2 ** 40;
@@ -103,5 +104,5 @@ function renderPrefetchCard(prefetch) {
 }
 
 export function StorageView() {
-  return html`<${Screen} title=${translate("storage")} parentHash="#/settings"><${StorageCard} />${prefetchStatus && renderPrefetchCard(prefetchStatus)}<//>`;
+  return html`<${Screen} title=${translate("storage")} parentHash="#/settings"><${StorageCard} />${!status.is_relay && html`<${ChatSpaceCard} />`}${prefetchStatus && renderPrefetchCard(prefetchStatus)}<//>`;
 }
