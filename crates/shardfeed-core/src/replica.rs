@@ -12,6 +12,8 @@ use crate::{DeviceId, Hash, LogId, PeerKey, Subscription, Topic, UserId};
 
 /// One page of a timeline has entries of at most this many logs.
 pub const RECENT_LOG_COUNT: usize = 20;
+/// The bytes of a log id in a [live run](ExcerptPlan::is_live), and in the input of a chunk's label.
+pub const LIVE_PREFIX_LENGTH: usize = 8;
 
 /// One element of a topic's replicated state. For one `log_id`, a greater `sequence` supersedes a
 /// smaller one.
@@ -190,6 +192,9 @@ pub struct ExcerptPlan {
     pub since_ms: u64,
     /// The last excerpt that was sent of each log.
     pub sent: BTreeMap<LogId, RangeInclusive<u64>>,
+    /// Whether the runs are *live runs*: detached, so that a receiver with a gap stores them as an excerpt,
+    /// and with [`LIVE_PREFIX_LENGTH`] bytes of the log id, so that it can name the gap of an unknown log.
+    pub is_live: bool,
 }
 
 impl Default for ExcerptPlan {
@@ -199,6 +204,7 @@ impl Default for ExcerptPlan {
             recent_log_count: 1,
             since_ms: 0,
             sent: BTreeMap::new(),
+            is_live: false,
         }
     }
 }
@@ -375,6 +381,12 @@ pub trait Replica {
 
     /// Lists what the replica lacks before each run of `batch` whose log it knows.
     fn list_gaps(&mut self, _topic: &Topic, _batch: &[u8]) -> Result<Vec<Gap>, ReplicaError> {
+        Ok(Vec::new())
+    }
+
+    /// Lists the gaps before the [live runs](ExcerptPlan::is_live) of `batch` that have one. That of an unknown
+    /// log starts at 0. Only the first [`LIVE_PREFIX_LENGTH`] bytes of each log id are set.
+    fn list_live_gaps(&mut self, _topic: &Topic, _batch: &[u8]) -> Result<Vec<Gap>, ReplicaError> {
         Ok(Vec::new())
     }
 

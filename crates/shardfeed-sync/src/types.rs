@@ -8,6 +8,12 @@ use shardfeed_core::{Hash, PeerKey};
 /// The largest message on a link or circuit.
 pub const MAX_MESSAGE_BYTES: usize = 256 * 1024;
 
+/// How long a node keeps what it has passed on, for neighbours that join late. It covers the wait of a new
+/// link's declarations, and the spread of the members' arrivals after a change of key.
+pub(crate) const RETENTION_PERIOD: Duration = Duration::from_secs(20);
+/// About how long a device takes to notice a closed link and to complete its next handshake with a busy relay.
+pub(crate) const CONNECT_DURATION: Duration = Duration::from_secs(4);
+
 /// A connection to a neighbour. A node never reuses an id while it runs.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LinkId(pub u64);

@@ -5,6 +5,7 @@ use std::borrow::Cow;
 use shardfeed_core::codec::DecodeError;
 use shardfeed_core::crypto::compute_hash;
 use shardfeed_core::log::{Run, RunEntry, Tombstone};
+use shardfeed_core::replica::LIVE_PREFIX_LENGTH;
 use shardfeed_core::tree::Record;
 
 use super::deletion_proofs::list_required_tombstones;
@@ -73,9 +74,14 @@ impl Exporter<'_> {
         let follows_run_in_batch = !self.written_logs.insert(run.log_id);
         if self.export.explicit || follows_run_in_batch || log.fork_sequence.is_some() {
             self.writer.write_explicit_run(run);
+        } else if self.export.excerpts.is_live {
+            match log.has_application_entries() && run.first_sequence > 1 {
+                true => (self.writer).write_detached_run(run, LIVE_PREFIX_LENGTH, &log.author),
+                false => (self.writer).write_numbered_run(run, LIVE_PREFIX_LENGTH, &log.author),
+            }
         } else {
             let prefix_length = self.store.find_unique_prefix_length(log)?;
-            // A live entry shows its receiver the gap before it, and a repeated chunk is known as such.
+            // A pushed entry shows its receiver the gap before it, and a repeated chunk is known as such.
             let is_alone = self.export.pending.len() == 1 && self.writer.is_empty();
             if log.kind == LogKind::Group && (is_alone || run.first_sequence < head_sequence) {
                 (self.writer).write_numbered_run(run, prefix_length, &log.author);

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use shardfeed_core::Topic;
 use shardfeed_core::batch::{BatchRecord, CompactRun, SequenceHint, decode_batch_with_key};
 use shardfeed_core::log::{MAX_SEQUENCE, Run, verify_runs};
-use shardfeed_core::replica::{Gap, Origin, ReplicaError};
+use shardfeed_core::replica::{Gap, LIVE_PREFIX_LENGTH, Origin, ReplicaError};
+use shardfeed_core::{LogId, Topic};
 
 use super::Insertion;
 use super::import::{BatchState, ImportError, Importer};
@@ -103,6 +103,30 @@ pub(super) fn list_gaps(
             log_id: log.head.log_id,
             sequences: log.head.sequence + 1..first_sequence,
         }));
+    }
+    Ok(gaps)
+}
+
+/// See [`Replica::list_live_gaps`](shardfeed_core::replica::Replica::list_live_gaps).
+pub(super) fn list_live_gaps(
+    store: &Store,
+    topic: &Topic,
+    batch: &[u8],
+) -> Result<Vec<Gap>, ReplicaError> {
+    let records = decode_batch_with_key(batch, store.get_epoch_key(topic));
+    let mut gaps = Vec::new();
+    for record in records.map_err(ImportError::from)? {
+        if let BatchRecord::CompactRun(run) = record
+            && let SequenceHint::Exact(first_sequence) = run.first_sequence
+            && run.log_prefix.len() == LIVE_PREFIX_LENGTH
+        {
+            let mut log_id = LogId([0; _]);
+            log_id.0[..LIVE_PREFIX_LENGTH].copy_from_slice(&run.log_prefix);
+            let logs = store.find_logs_by_prefix(topic, &run.log_prefix)?;
+            let log = logs.into_iter().find(is_leaf);
+            let sequences = log.map_or(0, |log| log.head.sequence + 1)..first_sequence;
+            gaps.extend((!sequences.is_empty()).then_some(Gap { log_id, sequences }));
+        }
     }
     Ok(gaps)
 }

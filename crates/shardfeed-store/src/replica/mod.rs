@@ -256,6 +256,10 @@ impl Replica for Store {
         import_runs::list_gaps(self, topic, batch)
     }
 
+    fn list_live_gaps(&mut self, topic: &Topic, batch: &[u8]) -> Result<Vec<Gap>, ReplicaError> {
+        import_runs::list_live_gaps(self, topic, batch)
+    }
+
     fn import_batch(
         &mut self,
         subscription: &Subscription,

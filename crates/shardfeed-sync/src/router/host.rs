@@ -172,6 +172,9 @@ impl ChannelHost<'_> {
                 };
                 RouterEvent::Update { channel, update }
             }
+            ParentMessage::Replay(replay) => {
+                return self.create_event(ParentMessage::Update(replay.update));
+            }
             ParentMessage::InStep(_) => RouterEvent::InStep { channel },
             ParentMessage::Offer(byte_count) => RouterEvent::Offer {
                 channel,

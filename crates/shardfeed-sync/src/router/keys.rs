@@ -7,6 +7,7 @@ use curve25519_dalek::traits::VartimeMultiscalarMul;
 use serde::{Deserialize, Serialize};
 use shardfeed_core::codec::{Reader, encode_value, write_bytes};
 use shardfeed_core::crypto::{compute_hash, open_deterministic, seal_deterministic};
+use shardfeed_core::replica::LIVE_PREFIX_LENGTH;
 use shardfeed_core::{Hash, LogId, Secret, SeededRng, Subscription};
 
 use super::channel::{Digest, Label};
@@ -93,7 +94,7 @@ impl ChannelKey {
     /// Concatenates the labels of `heads`, which are log ids with sequences.
     pub(super) fn compute_labels(&self, heads: &[(LogId, u64)]) -> Vec<u8> {
         let compute_label = |(log_id, sequence): &(LogId, u64)| -> Label {
-            let input = [&log_id.0[..], &sequence.to_le_bytes()].concat();
+            let input = [&log_id.0[..LIVE_PREFIX_LENGTH], &sequence.to_le_bytes()].concat();
             truncate_hash(self.0.compute_mac("channel label", &input))
         };
         heads.iter().flat_map(compute_label).collect()

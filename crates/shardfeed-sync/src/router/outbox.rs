@@ -21,18 +21,21 @@ const MAX_LIVE_MESSAGE_COUNT: usize = 32;
 pub(super) enum Class {
     /// A user is waiting.
     Urgent,
+    /// A relay's backlog in a channel with live updates, which may not attach without it.
+    Active,
     /// A backlog that many other subscribers wait for.
     Shared,
     Backlog,
 }
 
 impl Class {
-    const BULK_WEIGHTS: [(Self, u16); 2] = [(Self::Shared, 8), (Self::Backlog, 1)];
+    const BULK_WEIGHTS: [(Self, u16); 3] =
+        [(Self::Active, 64), (Self::Shared, 8), (Self::Backlog, 1)];
 
     pub(super) fn get_priority(self) -> Priority {
         match self {
             Self::Urgent => Priority::Interactive,
-            Self::Shared | Self::Backlog => Priority::CatchUp,
+            Self::Active | Self::Shared | Self::Backlog => Priority::CatchUp,
         }
     }
 }
@@ -65,7 +68,7 @@ impl LinkQueues {
     fn get_turns_mut(&mut self, class: Class) -> &mut Scheduler<Class, Flow> {
         match class {
             Class::Urgent => &mut self.urgent_turns,
-            Class::Shared | Class::Backlog => &mut self.bulk_turns,
+            Class::Active | Class::Shared | Class::Backlog => &mut self.bulk_turns,
         }
     }
 

@@ -68,6 +68,13 @@ impl Router {
                     return self.handle_public_update(link, id, *update);
                 }
             }
+            ChildMessage::Replay(replay) => {
+                if !admit_bytes(neighbour, now, replay.update.chunk.count_bytes())
+                    || self.channels[id].name.as_subscription().is_some()
+                {
+                    return;
+                }
+            }
             ChildMessage::Fetch {
                 held_labels: labels,
                 ..

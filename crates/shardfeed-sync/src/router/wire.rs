@@ -178,6 +178,14 @@ impl<'a> Frame<'a> {
                 message: ParentMessage::FillUpdate(_),
                 ..
             } => ByteCause::Deltas,
+            Self::Up {
+                message: ChildMessage::Replay(_),
+                ..
+            }
+            | Self::Down {
+                message: ParentMessage::Replay(_),
+                ..
+            } => ByteCause::Pushes,
             Self::Open { .. } | Self::Circuit { .. } => ByteCause::Circuits,
             _ => ByteCause::RouterControl,
         }

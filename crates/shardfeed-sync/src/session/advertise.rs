@@ -28,6 +28,8 @@ pub(super) struct Advertisements {
     pub(super) needs_ordering: bool,
     /// The topics of backlog that wait for the pacer.
     delayed: TargetMap<()>,
+    /// The live changes from before the binding of their topics.
+    replays: Vec<(Target, TopicChange)>,
     /// For each advertised topic, the ack count that confirms it and the position it described.
     receipts: BTreeMap<Topic, (u64, u64)>,
     acknowledged_count: u64,
@@ -86,7 +88,7 @@ impl Advertisements {
 pub(super) struct CommittedChange<'a> {
     change: &'a TopicChange,
     /// Whether the change is a new write rather than backlog.
-    is_live: bool,
+    pub(super) is_live: bool,
     pushes: BTreeMap<Selection, Option<(Hash, Vec<u8>)>>,
 }
 
@@ -175,21 +177,50 @@ impl Session {
         if !is_offered || (was_pending && !self.pulls.contains_target(target)) {
             return Ok(true);
         }
-        if committed.is_live
+        let is_pushed = committed.is_live
             && !is_circuit
-            && committed.change.heads.len() <= node.tuning.max_push_log_count
+            && self.push_change(node, replica, &shared, committed)?;
+        if !is_pushed && (!was_pending || self.pulls.is_blocked(target)) {
+            self.advertisements.queue_topic(target, false);
+        }
+        Ok(true)
+    }
+
+    /// Returns `false` if the change is too large, or the peer could not take it soon.
+    fn push_change(
+        &mut self,
+        node: &NodeState,
+        replica: &mut dyn Replica,
+        shared: &SharedTopic,
+        committed: &mut CommittedChange<'_>,
+    ) -> Result<bool> {
+        if committed.change.heads.len() <= node.tuning.max_push_log_count
             && self.outbox.has_live_capacity()
-            && !self.received_refusals.contains_topic(&topic)
+            && !self
+                .received_refusals
+                .contains_topic(&committed.change.topic)
             && let Some((fingerprint, batch)) = committed.get_push(replica, &shared.subscription)?
         {
             let state = self.convert_fingerprint(fingerprint);
             self.outbox
-                .queue_topic_frame(target, TopicFrame::Push { state, batch });
-            self.record_advertisement(node, replica, &shared);
-        } else if !was_pending || self.pulls.is_blocked(target) {
-            self.advertisements.queue_topic(target, false);
+                .queue_topic_frame(shared.target, TopicFrame::Push { state, batch });
+            self.record_advertisement(node, replica, shared);
+            return Ok(true);
         }
-        Ok(true)
+        Ok(false)
+    }
+
+    /// Queues a push of what `topic`, which has just been bound to `target`, has missed on an access link.
+    pub(super) fn queue_replay(&mut self, node: &NodeState, target: Target, topic: Topic) {
+        let heads = (node.recent_changes).list_missed_heads(node.now, self.opened_at, &topic);
+        if self.kind.is_access() && !heads.is_empty() {
+            let change = TopicChange {
+                topic,
+                origin: Origin::Local,
+                heads,
+            };
+            self.advertisements.replays.push((target, change));
+        }
     }
 
     /// An empty relay pulls in the order of the advertisements, and the latest changes are the ones
@@ -211,6 +242,14 @@ impl Session {
         node: &NodeState,
         replica: &mut dyn Replica,
     ) -> Result<bool> {
+        for (target, change) in std::mem::take(&mut self.advertisements.replays) {
+            if let Some(shared) = self.resolve_target(target)
+                && Some(replica.get_topic_position(&change.topic)?) > self.cursor
+            {
+                let mut committed = CommittedChange::new(&change, true);
+                self.push_change(node, replica, &shared, &mut committed)?;
+            }
+        }
         if std::mem::take(&mut self.advertisements.needs_ordering) {
             self.order_by_position(replica)?;
         }

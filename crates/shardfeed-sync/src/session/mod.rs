@@ -27,6 +27,7 @@ mod prefetch;
 mod pull;
 mod recency;
 mod refusal;
+mod replay;
 mod replicator;
 mod response_cache;
 mod root_checks;

@@ -412,6 +412,9 @@ impl Session {
         for (id, binding) in unbound {
             match binding {
                 Some(binding) => {
+                    if let Binding::Topic(subscription) = &binding {
+                        self.queue_replay(node, Target::Slot(id), subscription.topic);
+                    }
                     self.bind_slot(node, id, binding)?;
                     if !node.refusals.is_empty()
                         && let Some(shared) = self.resolve_target(Target::Slot(id))

@@ -15,6 +15,7 @@ use super::negotiate::Binding;
 use super::prefetch::Prefetches;
 use super::recency::FirstFetch;
 use super::refusal::LocalRefusals;
+use super::replay::RecentChanges;
 use super::response_cache::ResponseCache;
 use super::state::SessionKind;
 use super::table::Tag;
@@ -73,6 +74,8 @@ pub(super) struct NodeState {
     pub(super) committed_position: u64,
     /// The topics that received a live entry since the last commit.
     pub(super) live_topics: BTreeSet<Topic>,
+    /// On a device, only its own writes.
+    pub(super) recent_changes: RecentChanges,
     pub(super) events: VecDeque<ReplicatorEvent>,
     pub(super) counters: SyncCounters,
     pub(super) access_bytes: BytesByCause,
@@ -105,6 +108,7 @@ impl NodeState {
             prefetches: Prefetches::default(),
             committed_position: 0,
             live_topics: BTreeSet::new(),
+            recent_changes: RecentChanges::default(),
             events: VecDeque::new(),
             counters: SyncCounters::default(),
             access_bytes: BytesByCause::default(),

@@ -18,6 +18,8 @@ pub(super) const MAX_PUBLISHED_BYTES: usize = 512 * 1024;
 pub(super) struct Encoding {
     /// Whether the receivers hold the read key, if this node does.
     pub(super) is_packed: bool,
+    /// Whether the runs are [live runs](shardfeed_core::replica::ExcerptPlan::is_live).
+    pub(super) is_live: bool,
     pub(super) batch_bytes: usize,
     pub(super) max_bytes: usize,
 }
@@ -32,6 +34,7 @@ impl Encoding {
     ) -> Result<Option<Vec<ExportedChunk>>, ReplicaError> {
         let mut export = replica.start_export(subscription, requests, false)?;
         export.is_packed = self.is_packed && replica.has_read_key(&subscription.topic);
+        export.excerpts.is_live = self.is_live;
         let (mut chunks, mut byte_count) = (Vec::new(), 0);
         while let Some(chunk) = replica.export_chunk(&mut export, self.batch_bytes)? {
             byte_count += chunk.batch.len();

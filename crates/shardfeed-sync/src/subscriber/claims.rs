@@ -13,6 +13,7 @@ use crate::session::SessionId;
 
 const REPLY_ENCODING: Encoding = Encoding {
     is_packed: true,
+    is_live: false,
     batch_bytes: 64 * 1024,
     max_bytes: MAX_SHARED_BYTES,
 };

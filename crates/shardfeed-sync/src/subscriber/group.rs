@@ -42,8 +42,6 @@ struct Fetch {
     part_position: Option<u64>,
     /// Whether this is the history of a group that the user has joined. Another of their devices may fetch it.
     is_join: bool,
-    /// Whether a live update waits for entries that only this fetch brings.
-    is_expedited: bool,
 }
 
 pub(super) struct GroupSubscriber {
@@ -224,25 +222,10 @@ impl GroupSubscriber {
         }
     }
 
-    /// Fetches the backlog before that of other channels, because a preview does not attach.
-    pub(super) fn expedite_fetch(&mut self, context: &mut Context<'_>) {
-        if let Some(fetch) = &mut self.fetch {
-            fetch.is_expedited = true;
-            self.update_claim_class(context);
-        }
-    }
-
     /// Plans the part again if its claim has not been granted.
     pub(super) fn review_claim(&mut self, context: &mut Context<'_>) {
         if (self.fetch.as_ref()).is_some_and(|fetch| fetch.claim == Some(Claim::Requested)) {
             self.advance_fetch(context);
-        }
-    }
-
-    fn update_claim_class(&self, context: &mut Context<'_>) {
-        if let Some(fetch) = &self.fetch {
-            let Part { class, .. } = self.plan_part(context, fetch);
-            context.router.set_claim_class(self.channel, class);
         }
     }
 
@@ -255,7 +238,6 @@ impl GroupSubscriber {
             remaining_bytes: fetch.remaining_bytes,
             is_urgent: fetch.is_join || self.is_urgent(),
             needs_newest_entry: fetch.part_position.is_none() && self.needs_newest_entry(context),
-            is_expedited: fetch.is_expedited,
         };
         backlog.plan_part(context.router.is_metered())
     }
@@ -370,6 +352,7 @@ impl GroupSubscriber {
     pub(super) fn republish_writes(&self, context: &mut Context<'_>) -> bool {
         const ENCODING: Encoding = Encoding {
             is_packed: false,
+            is_live: false,
             batch_bytes: UPLOAD_CHUNK_BYTES,
             max_bytes: MAX_PUBLISHED_BYTES,
         };

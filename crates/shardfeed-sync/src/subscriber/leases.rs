@@ -110,7 +110,6 @@ impl Subscribers {
             remaining_bytes: byte_count,
             is_urgent: (self.groups.get(&channel)).is_some_and(|group| group.is_urgent()),
             needs_newest_entry,
-            is_expedited: false,
         };
         let mut lease = FetchLease {
             backlog,

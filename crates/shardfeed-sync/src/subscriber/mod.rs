@@ -225,7 +225,6 @@ impl Subscribers {
                 }
                 self.unattached
                     .retry_batches(context, channel, subscription);
-                self.request_gaps(context, channel);
             }
             (Topic::Group(_), None) => {
                 let group = GroupSubscriber::open(context, channel, subscription, state)?;
@@ -322,6 +321,7 @@ impl Subscribers {
         }
         let encoding = Encoding {
             is_packed: false,
+            is_live: !is_public && change.origin == Origin::Local,
             batch_bytes: MAX_LIVE_BYTES,
             max_bytes: if is_public {
                 MAX_LIVE_BYTES
@@ -383,32 +383,27 @@ impl Subscribers {
         let result = (context.replicator)
             .import_batch(context.store, subscription, batch, origin)
             .inspect_err(|error| tracing::warn!(%error, "dropping an update"));
-        let is_stored = !batch.is_empty()
-            && (result.as_ref())
-                .is_ok_and(|outcome| outcome.unlinked_count + outcome.refused_count == 0);
+        let is_valid = !batch.is_empty() && result.is_ok();
         let outcome = result.unwrap_or_default();
         tracing::debug!(?link, ?kind, topic = ?subscription.topic, batch_bytes = batch.len(), ?outcome, "imported an update");
         self.counters.duplicate_update_record_count += outcome.duplicate_count as u64;
+        let mut group = self.groups.get_mut(&channel);
+        let (topic, is_unlinked) = (&subscription.topic, outcome.unlinked_count > 0);
+        let is_unattached = group.is_some()
+            && (self.unattached).record_batch(context, channel, topic, batch, origin, is_unlinked);
         if *kind != UpdateKind::Preview {
-            let is_stored = is_stored
-                || outcome.unlinked_count > 0
-                    && outcome.refused_count == 0
-                    && (self.groups.get_mut(&channel))
-                        .is_some_and(|group| !group.admit_loss(context.now));
+            let is_stored = is_valid
+                && outcome.refused_count == 0
+                && (!is_unattached
+                    || group
+                        .as_mut()
+                        .is_some_and(|group| !group.admit_loss(context.now)));
             self.deferred
                 .push((channel, Deferred::Acknowledge { is_stored }));
         }
-        let Some(group) = self.groups.get_mut(&channel) else {
+        let Some(group) = group else {
             return;
         };
-        if outcome.unlinked_count > 0 {
-            let unattached = &mut self.unattached;
-            let is_log_known =
-                unattached.insert_batch(context, channel, subscription, batch, origin);
-            if *kind == UpdateKind::Preview && !is_log_known {
-                group.expedite_fetch(context);
-            }
-        }
         if *kind == UpdateKind::Backlog {
             group.add_backlog_bytes(batch.len());
             let repeated_bytes = outcome.estimate_repeated_bytes(batch.len());
@@ -425,13 +420,7 @@ impl Subscribers {
                 self.unattached
                     .retry_batches(context, channel, subscription);
             }
-            self.request_gaps(context, channel);
-        }
-    }
-
-    fn request_gaps(&mut self, context: &mut Context<'_>, channel: ChannelId) {
-        if self.is_fetching(channel) {
-            self.unattached.request_gaps(context, channel);
+            self.unattached.request_gaps(context, channel, false);
         }
     }
 
@@ -499,7 +488,7 @@ impl Subscribers {
                 (Deferred::Offer { byte_count }, Some(group)) => {
                     group.handle_offer(context, byte_count);
                     self.meter.set_backlog(now, channel, byte_count);
-                    self.request_gaps(context, channel);
+                    self.unattached.request_gaps(context, channel, true);
                 }
                 (Deferred::Grant, Some(group)) => group.handle_grant(context),
                 (Deferred::Delivery { stored_bytes }, Some(group)) => {
@@ -508,6 +497,7 @@ impl Subscribers {
                 (Deferred::FetchEnd { remaining_bytes }, Some(group)) => {
                     group.handle_fetch_end(context, remaining_bytes);
                     self.meter.set_backlog(now, channel, remaining_bytes);
+                    self.unattached.request_gaps(context, channel, true);
                 }
                 (Deferred::Pulled, Some(group)) => group.update_open_request(context),
                 (Deferred::Synced, Some(group)) => group.handle_synced(context),

@@ -27,8 +27,6 @@ pub(super) struct Backlog {
     pub(super) is_urgent: bool,
     /// Whether its newest entry is to precede the other entries of all topics.
     pub(super) needs_newest_entry: bool,
-    /// Whether a live entry waits for it.
-    pub(super) is_expedited: bool,
 }
 
 /// The next fetch of a backlog.
@@ -51,8 +49,6 @@ impl Backlog {
             (DemandClass::Urgent, false)
         } else if is_metered && self.needs_newest_entry {
             (DemandClass::Newest, byte_count > CHUNK_BYTES)
-        } else if self.is_expedited && byte_count == self.remaining_bytes {
-            (DemandClass::Newest, false)
         } else {
             (DemandClass::Backlog, false)
         };

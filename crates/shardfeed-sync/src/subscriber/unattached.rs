@@ -1,10 +1,13 @@
 //! Batches that arrived before the entries that they follow. They are imported again when those arrive.
+//!
+//! A live entry is shown at once as an excerpt if its log is known. Its predecessors are requested by their
+//! labels when it arrives, and again with each offer, which shows that the parent has got more of the backlog.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use shardfeed_core::replica::{Gap, Origin};
-use shardfeed_core::{Instant, Subscription};
+use shardfeed_core::{Instant, Subscription, Topic};
 
 use super::Context;
 use crate::router::ChannelId;
@@ -22,19 +25,49 @@ struct UnattachedBatch {
     batch: Vec<u8>,
     origin: Origin,
     arrived_at: Instant,
-    /// As they were at the last attempt.
-    gaps: Vec<Gap>,
-    is_gap_requested: bool,
+    /// While it has unlinked records, its gaps at the last attempt.
+    gaps: Option<Vec<Gap>>,
+    /// The gaps before its live entries that are worth a request.
+    live_gaps: Vec<Gap>,
+    is_requested: bool,
 }
 
 impl UnattachedBatch {
-    /// Returns the gap before a live entry, if it is short. A batch with more runs has answered such a request.
-    fn find_short_gap(&self) -> Option<&Gap> {
-        let [gap] = &self.gaps[..] else {
-            return None;
-        };
-        let length = gap.sequences.end.saturating_sub(gap.sequences.start);
-        (self.origin != Origin::BACKLOG && (1..=MAX_GAP_LENGTH).contains(&length)).then_some(gap)
+    fn is_pending(&self) -> bool {
+        self.gaps.is_some() || !self.live_gaps.is_empty()
+    }
+
+    /// Sets `live_gaps`, and returns whether there is any, including long ones.
+    fn update_live_gaps(&mut self, context: &mut Context<'_>, topic: &Topic) -> bool {
+        let gaps = (context.store.list_live_gaps(topic, &self.batch)).unwrap_or_default();
+        let has_gap = !gaps.is_empty();
+        self.live_gaps = Vec::from_iter(gaps.into_iter().filter_map(|mut gap| {
+            // The first chunk of an unknown log has its announcement, which the excerpt needs.
+            if gap.sequences.start == 0 {
+                gap.sequences.end = gap.sequences.end.min(MAX_GAP_LENGTH);
+            }
+            (gap.sequences.end - gap.sequences.start <= MAX_GAP_LENGTH).then_some(gap)
+        }));
+        has_gap
+    }
+
+    /// Imports the batch again if one of its logs has changed so that it may attach.
+    fn retry_import(&mut self, context: &mut Context<'_>, subscription: &Subscription) {
+        let is_live = !self.live_gaps.is_empty();
+        if let Some(previous_gaps) = self.gaps.take() {
+            let gaps = context.store.list_gaps(&subscription.topic, &self.batch);
+            let gaps = gaps.unwrap_or_default();
+            let may_attach = gaps != previous_gaps
+                && (is_live || gaps.iter().any(|gap| gap.sequences.is_empty()));
+            let is_unlinked = !may_attach
+                || (context.replicator)
+                    .import_batch(context.store, subscription, &self.batch, self.origin)
+                    .is_ok_and(|outcome| outcome.unlinked_count > 0);
+            self.gaps = is_unlinked.then_some(gaps);
+        }
+        if is_live {
+            self.update_live_gaps(context, &subscription.topic);
+        }
     }
 }
 
@@ -46,35 +79,39 @@ pub(super) struct UnattachedBatches {
 }
 
 impl UnattachedBatches {
-    /// Keeps `batch`, and returns whether this node knows one of its logs.
-    pub(super) fn insert_batch(
+    /// Takes a `batch` that has been imported, and returns whether any of it lies beyond the heads.
+    pub(super) fn record_batch(
         &mut self,
         context: &mut Context<'_>,
         channel: ChannelId,
-        subscription: &Subscription,
+        topic: &Topic,
         batch: &[u8],
         origin: Origin,
+        is_unlinked: bool,
     ) -> bool {
-        let Ok(gaps) = context.store.list_gaps(&subscription.topic, batch) else {
+        if !is_unlinked && origin == Origin::BACKLOG {
             return false;
-        };
-        let is_log_known = !gaps.is_empty();
-        let unattached = UnattachedBatch {
+        }
+        let mut unattached = UnattachedBatch {
             channel,
             batch: batch.to_vec(),
             origin,
             arrived_at: context.now,
-            gaps,
-            is_gap_requested: false,
+            gaps: (is_unlinked.then(|| context.store.list_gaps(topic, batch).ok())).flatten(),
+            live_gaps: Vec::new(),
+            is_requested: false,
         };
-        self.byte_count += batch.len();
-        self.batches.push_back(unattached);
+        let has_gap = origin != Origin::BACKLOG && unattached.update_live_gaps(context, topic);
+        if unattached.is_pending() {
+            self.byte_count += batch.len();
+            self.batches.push_back(unattached);
+        }
         while (self.byte_count > MAX_BYTES || self.batches.len() > MAX_BATCH_COUNT)
             && let Some(oldest) = self.batches.pop_front()
         {
             self.byte_count -= oldest.batch.len();
         }
-        is_log_known
+        is_unlinked || has_gap
     }
 
     /// Imports the batches of `channel` whose logs have changed since their last attempt.
@@ -85,28 +122,33 @@ impl UnattachedBatches {
         subscription: &Subscription,
     ) {
         self.retain_batches(channel, |unattached| {
-            let (batch, origin) = (&unattached.batch, &unattached.origin);
-            let gaps = (context.store.list_gaps(&subscription.topic, batch)).unwrap_or_default();
-            let may_attach =
-                gaps != unattached.gaps && gaps.iter().any(|gap| gap.sequences.is_empty());
-            unattached.gaps = gaps;
-            !may_attach
-                || (context.replicator)
-                    .import_batch(context.store, subscription, batch, *origin)
-                    .is_ok_and(|outcome| outcome.unlinked_count > 0)
+            unattached.retry_import(context, subscription);
+            unattached.is_pending()
         });
     }
 
-    /// Requests each short gap of `channel` once. The parent must have offered its backlog.
-    pub(super) fn request_gaps(&mut self, context: &mut Context<'_>, channel: ChannelId) {
-        let mut seen_logs = BTreeSet::new();
+    /// Requests the gaps before the live entries of `channel`: the new ones, or all with `is_repeated`. A
+    /// request includes the live entry, because a fill that is exported later joins it with its predecessors.
+    pub(super) fn request_gaps(
+        &mut self,
+        context: &mut Context<'_>,
+        channel: ChannelId,
+        is_repeated: bool,
+    ) {
+        // By log, the first sequence that no earlier batch has covered.
+        let mut next_sequences = BTreeMap::new();
         for unattached in (self.batches.iter_mut()).filter(|batch| batch.channel == channel) {
-            if let Some(Gap { log_id, sequences }) = unattached.find_short_gap().cloned()
-                && seen_logs.insert(log_id)
-                && !std::mem::replace(&mut unattached.is_gap_requested, true)
-            {
-                let missing = Vec::from_iter(sequences.map(|sequence| (log_id, sequence)));
-                context.router.request_gap(context.now, channel, &missing);
+            let is_due = !std::mem::replace(&mut unattached.is_requested, true) || is_repeated;
+            for Gap { log_id, sequences } in &unattached.live_gaps {
+                let next_sequence = next_sequences.entry(*log_id).or_insert(0);
+                let sequences = sequences.start.max(*next_sequence)..=sequences.end;
+                if !sequences.is_empty() {
+                    *next_sequence = sequences.end() + 1;
+                    if is_due {
+                        let missing = Vec::from_iter(sequences.map(|sequence| (*log_id, sequence)));
+                        context.router.request_gap(context.now, channel, &missing);
+                    }
+                }
             }
         }
     }

@@ -350,6 +350,8 @@ fn mirror_encodes_a_backlog_once_and_again_after_a_deletion() {
     assert!(catch_up(fixture, second, &["history", &long_text, "kept"]).0);
     // This pull has a summary instead of a cursor.
     fixture.send_message(writer, "own");
+    // A write just before the handshake would be pushed first, and so drop the cached response.
+    fixture.network.run_for(DELIVERY_TIMEOUT);
     assert!(catch_up(fixture, writer, &["history", &long_text, "kept", "own"]).0);
 
     let entries = fixture.list_entries(FOUNDER);

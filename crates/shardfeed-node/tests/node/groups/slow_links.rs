@@ -1,5 +1,6 @@
 //! Backlogs that a slow path carries within the delivery timeout only if they cross it once.
 
+mod live_entries;
 mod long_backlogs;
 mod mass_return;
 mod priorities;

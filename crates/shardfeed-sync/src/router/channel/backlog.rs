@@ -10,18 +10,16 @@ use super::delivery::TURN_BYTES;
 use super::message::{Update, UpdateKind};
 use super::repair::MAX_SMALL_PORT_COUNT;
 use super::{Channel, Host, PortId};
+use crate::types::RETENTION_PERIOD;
 
 /// A backlog has passed after this time without a large update.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
-/// Any subscriber can send a backlog, so repairs wait at most this long in each [`HOLD_INTERVAL`].
-const MAX_HOLD_DURATION: Duration = Duration::from_secs(20);
-const HOLD_INTERVAL: Duration = Duration::from_secs(120);
-/// A backlog is retained for this long after its last large update, or after the end of the hold.
-const RETENTION_DURATION: Duration = Duration::from_secs(20);
+/// Any subscriber can send a backlog, so repairs wait for at most one [`RETENTION_PERIOD`] in this many.
+const PERIODS_PER_HOLD: u32 = 6;
 
 #[derive(Default)]
 pub(super) struct BacklogHold {
-    /// Whether this node has left the channel. Its key may have changed because of an exclusion.
+    /// Whether this node has left the channel.
     pub(super) has_left: bool,
     /// When the current interval began, and when its last large update arrived.
     times: Option<(Instant, Instant)>,
@@ -31,21 +29,21 @@ impl BacklogHold {
     pub(super) fn record_update(&mut self, now: Instant, update: &Update<'_>) {
         if update.kind == UpdateKind::Backlog && update.chunk.sealed.len() >= TURN_BYTES / 2 {
             let started_at = (self.times.map(|(started_at, _)| started_at))
-                .filter(|started_at| now < *started_at + HOLD_INTERVAL);
+                .filter(|started_at| now < *started_at + PERIODS_PER_HOLD * RETENTION_PERIOD);
             self.times = Some((started_at.unwrap_or(now), now));
         }
     }
 
     fn get_retention_deadline(&self, now: Instant) -> Option<Instant> {
         let (started_at, updated_at) = self.times?;
-        Some(updated_at.min(started_at + MAX_HOLD_DURATION) + RETENTION_DURATION)
+        Some(updated_at.min(started_at + RETENTION_PERIOD) + RETENTION_PERIOD)
             .filter(|deadline| now < *deadline && !self.has_left)
     }
 
     /// Returns until when circuits wait, if that is after `now`.
     fn get_deadline(&self, now: Instant) -> Option<Instant> {
         let (started_at, updated_at) = self.times?;
-        Some((updated_at + IDLE_TIMEOUT).min(started_at + MAX_HOLD_DURATION))
+        Some((updated_at + IDLE_TIMEOUT).min(started_at + RETENTION_PERIOD))
             .filter(|deadline| now < *deadline)
     }
 }

@@ -31,9 +31,11 @@ pub(super) fn admit_update(
             || host.admit_forwarded_bytes(sealed.len()))
 }
 
-pub(super) fn select_class(port: &Port) -> Class {
+pub(super) fn select_class(port: &Port, has_live_updates: bool) -> Class {
     if port.is_urgent() {
         Class::Urgent
+    } else if has_live_updates && port.kind == PortKind::Backhaul {
+        Class::Active
     } else if port.report.weight >= MIN_SHARED_WEIGHT || port.kind == PortKind::Backhaul {
         Class::Shared
     } else {
@@ -130,7 +132,7 @@ impl Channel {
             hop_count,
             ..update
         };
-        self.recent_updates.record_update(source, update, host);
+        (self.recent_updates).record_update(host.get_time(), source, hop_count, update.chunk);
         self.forward_live_to_parent(source, previous, update, host);
         for index in 0..self.ports.len() {
             let port = &mut self.ports[index];
@@ -201,7 +203,13 @@ impl Channel {
                 }
                 continue;
             }
-            let is_urgent = select_class(port) == Class::Urgent;
+            let class = select_class(port, !self.recent_updates.is_empty());
+            let is_urgent = class == Class::Urgent;
+            if let (Class::Active, PortId::Link(link), Delivery::Queued { is_urgent: false }) =
+                (class, port.id, port.delivery)
+            {
+                host.request_turn(link, class);
+            }
             let is_waiting = match (port.delivery, port.report.demand) {
                 // Its session would bring the subscribers behind it one batch at a time, each as a new fill.
                 _ if port.kind == PortKind::Shared && !(is_retaining && port.is_forwarder()) => {
@@ -235,7 +243,7 @@ impl Channel {
                         let message = ParentMessage::Offer(byte_count as u32);
                         host.send_to_port(port.id, port.alias, Priority::Interactive, message);
                     }
-                    host.request_turn(link, select_class(port));
+                    host.request_turn(link, class);
                     self.ports[index].delivery = Delivery::Queued { is_urgent };
                 }
                 _ if byte_count == 0 || port.id == PortId::Local => {

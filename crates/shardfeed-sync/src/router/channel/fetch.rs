@@ -1,7 +1,7 @@
 //! Fetches: a subscriber asks for a part of its backlog, and names what it holds. A relay answers, and a
 //! phone passes the request on to its parent.
 
-use super::delivery::{TURN_BYTES, admit_update, select_class, send_update};
+use super::delivery::{admit_update, select_class, send_update};
 use super::log::LabelSet;
 use super::message::{ChildMessage, Label, Update, UpdateKind, parse_labels};
 use super::port::{Delivery, Port, PortKind};
@@ -10,6 +10,8 @@ use crate::Priority;
 
 /// Further labels of a `FetchGap` are ignored.
 const MAX_GAP_LABELS: usize = 64;
+/// The limit on the answer to one. It covers the gaps that a subscriber requests, at a usual entry size.
+const MAX_GAP_BYTES: usize = 16 * 1024;
 /// Bounds the work for one `FetchGap`. A gap in later chunks waits for the `Fetch`.
 const MAX_SEARCHED_LABELS: usize = 32 * 1024;
 
@@ -73,7 +75,7 @@ impl Channel {
             (Delivery::Queued { .. }, _) => {}
             // The grant has counted as load since it was sent, and the next evaluation may be far off.
             (Delivery::Offered, Some(link)) if max_bytes > 0 && host.is_congested() => {
-                let class = select_class(port);
+                let class = select_class(port, false);
                 host.request_turn(link, class);
                 let is_urgent = port.is_urgent();
                 port.delivery = Delivery::Queued { is_urgent };
@@ -123,7 +125,8 @@ impl Channel {
         }
     }
 
-    /// Sends a port up to one turn of the chunks with one of `labels`, ahead of its backlog.
+    /// Sends a port previews of the chunks with one of `labels`, ahead of its backlog. The last label
+    /// is that of the live entry, which a fill may have joined with its predecessors.
     pub(super) fn handle_gap_fetch(&mut self, index: usize, labels: &[u8], host: &mut impl Host) {
         let labels = parse_labels(labels);
         let labels = &labels[..labels.len().min(MAX_GAP_LABELS)];
@@ -137,37 +140,6 @@ impl Channel {
             }
             return;
         }
-        let missing_labels = self.send_gap_chunks(index, labels, host);
-        if !self.has_whole_backlog(index, host) {
-            let pending = self.pending_gaps.entry(self.ports[index].id).or_default();
-            pending.extend(missing_labels);
-            pending.truncate(MAX_GAP_LABELS);
-        }
-    }
-
-    /// Whether all chunks that the port at `index` lacks have arrived.
-    fn has_whole_backlog(&self, index: usize, host: &impl Host) -> bool {
-        let port = &self.ports[index];
-        (self.fills.find_for_port(port)).map_or(port.version.is_some(), |fill| fill.is_complete())
-            && !self.is_outdated(self.log.get_version(), host)
-    }
-
-    /// Answers the rest of each `FetchGap` that came before the end of its port's backlog.
-    pub(super) fn answer_pending_gaps(&mut self, host: &mut impl Host) {
-        for (id, labels) in std::mem::take(&mut self.pending_gaps) {
-            match self.find_port(id) {
-                Some(index) if self.has_whole_backlog(index, host) => {
-                    self.send_gap_chunks(index, &labels, host);
-                }
-                Some(_) => drop(self.pending_gaps.insert(id, labels)),
-                None => {}
-            }
-        }
-    }
-
-    /// Sends previews of the chunks with one of `labels`, and returns the labels that no chunk has.
-    fn send_gap_chunks(&self, index: usize, labels: &[Label], host: &mut impl Host) -> Vec<Label> {
-        let mut missing_labels = labels.to_vec();
         let port = &self.ports[index];
         let fill = self.fills.find_for_port(port);
         let version = fill.map(|fill| fill.version).or(port.version);
@@ -185,6 +157,8 @@ impl Channel {
                     .get_labels()
                     .iter()
                     .any(|label| missing.contains(label))
+                    && !(chunk.get_labels() == &labels[labels.len() - 1..]
+                        && self.recent_updates.contains_update(chunk.as_chunk().sealed))
             })
         {
             let update = Update {
@@ -192,15 +166,13 @@ impl Channel {
                 hop_count: chunk.hop_count,
                 chunk: chunk.as_chunk(),
             };
-            missing_labels.retain(|label| !chunk.get_labels().contains(label));
             sent_bytes += chunk.count_sealed_bytes();
-            if sent_bytes < TURN_BYTES
+            if sent_bytes < MAX_GAP_BYTES
                 && (port.id.as_link()).is_none_or(|link| host.has_live_capacity(link))
                 && admit_update(chunk.source, Some(port.id), update.chunk.sealed, host)
             {
                 send_update(port, Priority::Interactive, update, false, host);
             }
         }
-        missing_labels
     }
 }

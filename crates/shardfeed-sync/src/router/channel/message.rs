@@ -161,6 +161,15 @@ pub(in crate::router) struct Update<'a> {
     pub(in crate::router) chunk: Chunk<'a>,
 }
 
+/// A live update for a neighbour that joined the channel after it had passed. It counts as a preview.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(in crate::router) struct Replay<'a> {
+    /// The time since it was published.
+    pub(in crate::router) age_ms: u32,
+    #[serde(borrow)]
+    pub(in crate::router) update: Update<'a>,
+}
+
 /// How a source has answered a request for a fill.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FillOutcome {
@@ -221,6 +230,7 @@ pub(in crate::router) enum ChildMessage<'a> {
         sealed: &'a [u8],
     },
     Fill(#[serde(borrow)] FillMessage<'a>),
+    Replay(#[serde(borrow)] Replay<'a>),
 }
 
 /// A message from a parent to its child.
@@ -241,4 +251,5 @@ pub(in crate::router) enum ParentMessage<'a> {
     Fill(#[serde(borrow)] FillMessage<'a>),
     /// A backlog update that comes from a fill, and so is new only to subscribers with an old base.
     FillUpdate(#[serde(borrow)] Update<'a>),
+    Replay(#[serde(borrow)] Replay<'a>),
 }

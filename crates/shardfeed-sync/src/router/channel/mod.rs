@@ -21,7 +21,6 @@ mod replay;
 mod stalls;
 mod summary;
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use shardfeed_core::{Instant, SeededRng};
@@ -162,8 +161,6 @@ pub(super) struct Channel {
     backlog_at: Instant,
     /// The sum over the ports.
     held_label_count: usize,
-    /// The labels that ports have requested with `FetchGap`, and whose chunks may still arrive.
-    pending_gaps: BTreeMap<PortId, Vec<Label>>,
     log: UpdateLog,
     recent_updates: RecentUpdates,
     fills: Fills,
@@ -235,7 +232,7 @@ impl Channel {
                 .insert(index, Port::new(now, id, alias, kind, report));
             self.port_keys.insert(index, id.get_key());
             (self.last_inserted_at, self.has_new_port) = (now, true);
-            self.recent_updates.record_port(now, id);
+            self.recent_updates.record_port(id);
             if self.ports.len() == 1 {
                 self.select_founder(now);
             }
@@ -273,7 +270,11 @@ impl Channel {
             self.ports.remove(index);
             self.port_keys.remove(index);
             self.fills.remove_peer(Some(id));
-            self.backlog_hold.has_left |= id == PortId::Local;
+            if id == PortId::Local {
+                // Its key may have changed because of an exclusion.
+                (self.backlog_hold.has_left, self.recent_updates) =
+                    (true, RecentUpdates::default());
+            }
         }
         if self.ports.is_empty() {
             *self = Self::default();
@@ -312,6 +313,7 @@ impl Channel {
                 self.handle_summary(index, base, sealed, host)
             }
             ChildMessage::Fill(message) => self.handle_fill_message(Some(id), message, host),
+            ChildMessage::Replay(replay) => self.forward_replay(Some(id), replay, host),
         }
     }
 
@@ -415,7 +417,6 @@ impl Channel {
         self.review_audit();
         self.update_summary_query(host);
         self.update_fills(host);
-        self.answer_pending_gaps(host);
         self.start_repairs(host);
         self.start_deliveries(host);
         self.update_parent(host);

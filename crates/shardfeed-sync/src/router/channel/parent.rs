@@ -43,6 +43,8 @@ pub(super) struct Parent {
     pub(super) summary_query: Option<SummaryQuery>,
     pub(super) fetch: ParentFetch,
     supply: Supply,
+    /// Whether it has been sent the live updates from before the declaration.
+    pub(super) has_got_replays: bool,
     pub(super) has_answered: bool,
     /// When this node began to wait for that.
     requested_at: Option<Instant>,
@@ -234,6 +236,7 @@ impl Channel {
                 self.parent.summary_query = Some(SummaryQuery::new(is_retry))
             }
             ParentMessage::Fill(message) => self.handle_fill_message(None, message, host),
+            ParentMessage::Replay(replay) => self.forward_replay(None, replay, host),
         }
     }
 

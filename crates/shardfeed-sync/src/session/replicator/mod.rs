@@ -6,7 +6,7 @@ mod warm_up;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use shardfeed_core::replica::{Replica, TopicChange};
+use shardfeed_core::replica::{Origin, Replica, TopicChange};
 use shardfeed_core::{Hash, Instant, SeededRng, Subscription, Topic};
 
 use super::advertise::CommittedChange;
@@ -241,6 +241,9 @@ impl Replicator {
             self.node.prefetches.remove_topic(&topic);
             self.node.response_cache.remove_topic(&topic);
             let mut committed = CommittedChange::new(change, live_topics.contains(&topic));
+            if change.origin == Origin::Local || committed.is_live && self.node.config.is_relay {
+                self.node.recent_changes.record_change(now, change);
+            }
             for (id, target) in self.list_sessions(topic) {
                 let has_output = self.run_or_report(id, |session, node| {
                     session.handle_change(node, replica, target, &mut committed)

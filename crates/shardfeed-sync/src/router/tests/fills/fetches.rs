@@ -149,21 +149,6 @@ fn a_gap_beyond_the_searched_labels_waits_for_the_fetch() {
 }
 
 #[test]
-fn a_gap_that_is_requested_before_its_chunk_has_reached_the_relay_is_answered_later() {
-    let (mut network, relay, _) = create_valley(1, ENTRY_COUNT);
-    network.backlog_delay = seconds(1);
-    let member = add_idle_member(&mut network, relay, &[0]);
-    network.run_for(seconds(1));
-    network.nodes[member].request_gap(network.now, 7777);
-    network.run_for(seconds(1) / 2);
-    assert_eq!(network.count_entries(member), 1);
-    network.run_for(seconds(3));
-    let node = &network.nodes[member];
-    assert!(node.get_entries(0).unwrap().contains(&7777));
-    assert_eq!(node.received_entry_count, ENTRIES_PER_CHUNK);
-}
-
-#[test]
 fn a_live_entry_that_passes_while_a_device_connects_does_not_wait_for_its_backlog() {
     let (mut network, relay, author) = create_valley(1, ENTRY_COUNT);
     add_idle_member(&mut network, relay, &[0]);
