@@ -206,6 +206,22 @@ impl RemovalProof {
         &self.removal
     }
 
+    /// Lists the devices on whose word the removal rests: its signer and, unless `roster` knows that one
+    /// as an admin, the signers of the appointments.
+    pub fn list_vouchers(&self, group_id: &GroupId, roster: &Roster) -> Vec<Author> {
+        let appointment_count = match roster.was_admin(&self.removal.get_signer()) {
+            true => 0,
+            false => MAX_APPOINTMENT_CHAIN,
+        };
+        // An appointment that the roster holds is valid, whatever has become of its signer.
+        let appointments = (self.appointments.iter().take(appointment_count)).filter(|appointment| {
+            !matches!(appointment.statement, Statement::Appointed(admin) if roster.was_admin(&admin))
+        });
+        (appointments.chain([&self.removal]))
+            .filter_map(|attestation| attestation.verify_signer(group_id).ok())
+            .collect()
+    }
+
     /// Collects the admins of `roster` whose demotion the removal proof proves. A demotion in `graph` is
     /// skipped, because `roster` reflects it and any later appointment.
     fn collect_demoted(

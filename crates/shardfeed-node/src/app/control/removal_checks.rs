@@ -235,8 +235,8 @@ impl App {
         self.update_group_channels(group_id)
     }
 
-    /// Whether `refusal` is an exclusion that a device signed which this roster shows as revoked, and the
-    /// session's peer may be that device. It is a suspension only if a member has accepted it, which the
+    /// Whether `refusal` is an exclusion by a device that this roster shows as revoked, or by its appointee,
+    /// and the session's peer may be one of those. It is a suspension only if a member has accepted it, which the
     /// peer shows by its identity or by a key from after the revocation.
     pub(super) fn may_be_from_revoked_remover(
         &mut self,
@@ -252,8 +252,10 @@ impl App {
         );
         let is_exclusion = removal.statement != Statement::Removed(removal.get_signer());
         Ok(is_exclusion
-            && (removal.verify_signer(&session.group_id))
-                .is_ok_and(|signer| is_device_revoked(roster, &signer))
+            && (removal_proof
+                .list_vouchers(&session.group_id, roster)
+                .iter())
+            .any(|signer| is_device_revoked(roster, signer))
             && !session.peer.is_some_and(|peer| roster.may_hold_keys(&peer))
             && !(roster.get_safe_epochs().iter())
                 .any(|epoch_id| session.proven_epochs.contains(epoch_id)))

@@ -253,12 +253,30 @@ impl MembershipHistory {
             })
     }
 
-    /// Whether `previous` lacks a restriction by a device that it shows as revoked. It would stay in force.
+    /// Whether `previous` lacks a restriction by a device that it shows as revoked, or by a user who may
+    /// have its rights only from such a device. It would stay in force.
     pub(in crate::app) fn has_new_revoked_restriction(&self, previous: &Self) -> bool {
+        let is_revoked = |signer| super::is_device_revoked(&previous.roster, signer);
+        let has_revoked_appointer = self.graph.iter().any(|operation| {
+            matches!(
+                operation.change,
+                Change::Appoint(_)
+                    | Change::Add {
+                        role: Role::Admin,
+                        ..
+                    }
+                    | Change::Admit {
+                        role: Role::Admin,
+                        ..
+                    }
+            ) && is_revoked(operation.get_signer())
+        });
         self.graph.iter().any(|operation| {
+            let signer = operation.get_signer();
             operation.is_restriction()
                 && previous.graph.get(&operation.source.id).is_none()
-                && super::is_device_revoked(&previous.roster, operation.get_signer())
+                && (is_revoked(signer)
+                    || has_revoked_appointer && !self.roster.was_admin(&signer.membership))
         })
     }
 

@@ -348,3 +348,48 @@ fn party_that_a_revoked_device_added_delivers_none_of_its_restrictions() {
         fixture.wait_for_texts(FOUNDER, &["hello"]);
     }
 }
+
+#[test]
+fn admin_that_a_revoked_device_appointed_delivers_no_exclusion() {
+    for (is_listed_first, has_left) in [(false, false), (false, true), (true, false), (true, true)]
+    {
+        let mut fixture = Fixture::new(41);
+        let member = fixture.add_member(LEFT_RELAY);
+        let stolen = fixture.link_device(FOUNDER, RIGHT_RELAY);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        fixture.start_partition();
+        revoke_device(&mut fixture, FOUNDER, stolen);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+
+        let appointee = fixture.add_invitee(stolen, RIGHT_RELAY);
+        fixture.call_with_user(stolen, App::appoint_admin, appointee);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        if is_listed_first {
+            // The members get the appointment while the appointee's other device is offline.
+            let tablet = fixture.link_device(appointee, RIGHT_RELAY);
+            fixture.network.run_for(DELIVERY_TIMEOUT);
+            fixture.network.disconnect(appointee, RIGHT_RELAY);
+            fixture.end_partition();
+            fixture.wait_for_state(tablet, GroupState::Excluded);
+            fixture.network.stop_node(tablet);
+        }
+        fixture.call_with_user(appointee, App::exclude_member, member);
+        if has_left {
+            fixture.call(appointee, App::leave_group);
+            fixture.network.run_for(DELIVERY_TIMEOUT);
+        }
+        match is_listed_first {
+            true => fixture.network.connect(appointee, RIGHT_RELAY),
+            false => fixture.end_partition(),
+        }
+        fixture.network.run_for(2 * DELIVERY_TIMEOUT);
+        assert_eq!(
+            (
+                fixture.get_view(member).unwrap().state,
+                fixture.list_user_ids(FOUNDER).len()
+            ),
+            (GroupState::Member, 2),
+            "is_listed_first {is_listed_first}, has_left {has_left}"
+        );
+    }
+}
