@@ -29,7 +29,11 @@ fn count_marked_files(fixture: &mut Fixture, keeper: NodeIndex, files: &[Attachm
     fixture.network.run_for(DELIVERY_TIMEOUT);
     let is_kept = |file: &Attachment| has_file(fixture, keeper, BlobArea::Replica, file.blob_id);
     let expected = Vec::from_iter(files.iter().map(is_kept));
-    assert_eq!(list_marks(fixture, FOUNDER, files), expected);
+    assert_eq!(
+        list_marks(fixture, FOUNDER, files),
+        expected,
+        "the marks differ from the keeper's files"
+    );
     expected.iter().filter(|is_kept| **is_kept).count()
 }
 
@@ -302,6 +306,37 @@ fn keeper_that_joins_again_after_a_restore_gets_the_file_again() {
         fixture.network.run_for(10 * DELIVERY_TIMEOUT);
         assert_eq!(count_marked_files(fixture, keeper, &files), 1);
     }
+}
+
+/// Restores the only keeper, whose only neighbour is `peer`, to before its invitation. Returns the number
+/// of files that are marked afterwards, which the keeper must hold.
+fn count_marked_files_after_a_restore_through(peer: NodeIndex) -> usize {
+    let fixture = &mut Fixture::new(12);
+    if peer == FOUNDER {
+        fixture.network.disconnect(FOUNDER, LEFT_RELAY);
+    }
+    let keeper = fixture.add_device(peer, IdentitySource::NewUser);
+    let mut backup = copy_store(fixture, keeper);
+    (backup.renew_incarnation(&mut SeededRng::seed_from_u64(1))).unwrap();
+    let invite_code = fixture.call_with_user(FOUNDER, App::invite_member, keeper);
+    fixture.call(keeper, |app, _| app.join_group_by_code(&invite_code));
+    fixture.wait_for_state(keeper, GroupState::Member);
+    let files = attach_photos(fixture, FOUNDER, Visibility::Group, 0..1);
+    fixture.wait_until_stored(FOUNDER, &files[0]);
+    replace_store(fixture, keeper, backup);
+    fixture.network.run_for(10 * DELIVERY_TIMEOUT);
+    count_marked_files(fixture, keeper, &files)
+}
+
+#[test]
+fn keeper_that_is_restored_to_before_its_invitation_gets_the_file_again_through_its_relay() {
+    assert_eq!(count_marked_files_after_a_restore_through(LEFT_RELAY), 1);
+}
+
+#[test]
+#[should_panic(expected = "the marks differ from the keeper's files")]
+fn keeper_that_is_restored_to_before_its_invitation_loses_its_confirmation_without_a_relay() {
+    count_marked_files_after_a_restore_through(FOUNDER);
 }
 
 #[test]
