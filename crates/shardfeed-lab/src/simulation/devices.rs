@@ -3,8 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
-use shardfeed_core::DeviceId;
+use shardfeed_core::tree::{DeviceStatus, Record, RootEntry, RootOperation, compute_root_id};
+use shardfeed_core::{DeviceId, Topic, UserId};
 use shardfeed_node::app::identity::DeviceState;
+use shardfeed_store::{Store, UNKNOWN_LINKER_ID};
 
 use super::model::{Actor, Model};
 use super::script::{NodeId, UserIndex};
@@ -21,6 +23,17 @@ pub(super) struct DeviceRemoval {
     /// Whether another primary may lack it and repeat it. That one may also lack some of the target's posts.
     pub(super) may_be_repeated: bool,
     pub(super) holders: BTreeSet<NodeId>,
+}
+
+/// Reads the chain of the root of `user_id` that `store` holds.
+fn read_root_entries(store: &Store, user_id: UserId) -> Result<Vec<RootEntry>> {
+    let Some(log) = store.get_log(&Topic::User(user_id), &compute_root_id(&user_id))? else {
+        return Ok(Vec::new());
+    };
+    let rows = store.read_entries(log.key, 1..=log.head.sequence)?;
+    (rows.iter())
+        .map(|row| Ok(RootEntry::from_bytes(&row.payload)?))
+        .collect()
 }
 
 impl Model {
@@ -136,6 +149,41 @@ impl Model {
         (self.former_primaries.iter())
             .filter(|device_id| nodes().any(|node| node.device_ids.contains(device_id)))
             .count()
+    }
+
+    /// Lists the devices of `user` whose linker the root `entries` cannot show. They neither link such a device
+    /// nor are signed by it. They adopt it from a certificate by another recovered or claimed primary, and
+    /// no second adoption confirms a linker.
+    fn list_devices_without_linker(&self, user: UserIndex, entries: &[RootEntry]) -> Vec<DeviceId> {
+        // The user of a reinstalled relay is named by no node, and has one device.
+        let Some(first_id) = self.nodes.get(&user).map(|node| node.device_ids[0]) else {
+            return Vec::new();
+        };
+        let (mut linked_ids, mut named_linkers) = (BTreeSet::new(), BTreeMap::<_, Vec<_>>::new());
+        for entry in entries {
+            linked_ids.insert(entry.delegation.primary);
+            match &entry.operation {
+                RootOperation::EnrollDevice(device_id, _) => _ = linked_ids.insert(*device_id),
+                RootOperation::AdoptDevice {
+                    enroller_id,
+                    record,
+                } => {
+                    let linkers = named_linkers.entry(record.device_id).or_default();
+                    if linkers.is_empty() || record.status == DeviceStatus::Live {
+                        linkers.push(*enroller_id);
+                    }
+                }
+                _ => {}
+            }
+        }
+        named_linkers.retain(|device_id, linkers| {
+            // Until it claims the role again, the first device certifies only devices that it has linked.
+            let is_certified_by_linker = linkers[0] == *device_id
+                || linkers[0] == first_id && !self.primary_claims.contains(&first_id);
+            let is_confirmed = linkers.len() > 1 && linkers.last() != Some(&UNKNOWN_LINKER_ID);
+            !linked_ids.contains(device_id) && !is_certified_by_linker && !is_confirmed
+        });
+        Vec::from_iter(named_linkers.into_keys())
     }
 
     fn list_device_removals(&self, target: DeviceId) -> impl Iterator<Item = &DeviceRemoval> {
@@ -281,8 +329,9 @@ impl Simulation<'_> {
         (self.model.former_primaries).extend(primaries.map(|device| device.device_id));
         if is_primary && self.model.count_primaries(actor.user) > 2 {
             let store = self.network.get_store(self.get_index(node));
-            let unknown_links = store.list_unknown_links(&self.model.users[&actor.user].user_id)?;
-            (self.model.devices_without_linker).extend(unknown_links.into_keys());
+            let entries = read_root_entries(store, self.model.users[&actor.user].user_id)?;
+            let device_ids = self.model.list_devices_without_linker(actor.user, &entries);
+            self.model.devices_without_linker.extend(device_ids);
             self.model.cut_disputed_retirees();
         }
         let states = BTreeMap::from_iter(
