@@ -417,7 +417,7 @@ Later changes to the checks:
 | The user enters the phrase again | Only on request, on a restarted device that is the group's only member device | The check without it required a stored key, with which a revoked copy reads later secrets. |
 | A message written after an exclusion | Also checked if the user is invited again, or a mirror had yet to join | The product no longer gives it effect there. |
 | That author's own devices show it | Allowed only while it is dismissed or every admin lists it | An author keeps showing what it wrote. |
-| A retired device is revoked | Also with any revoked device, if its linker is unknown after two recoveries | The model lacked this [rule](bugs/concurrent_recoveries_change_a_linker.md); seed 52001148. |
+| A retired device is revoked | Also with any revoked device, if its linker is unknown after two recoveries | The model lacked this [rule](bugs/concurrent_recoveries_change_a_linker.md); seed 52001148. It first read the product's list of such devices, and now derives them from the root's entries. |
 
 Not covered: merged direct conversations, late messages of a user who both left and was excluded, and a revoked device that lies about its state instead of lacking the news.
 

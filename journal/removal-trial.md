@@ -7,10 +7,10 @@ A model that wrote none of this code used the command line and the HTTP API of u
 
 | Kind | Extent |
 |---|---|
-| Scripted cases of removal, leaving, files, records and alerts | About 65, with 3 to 8 processes each |
+| Scripted cases of removal, leaving, files, records and alerts | About 75, with 3 to 8 processes each |
 | Scripted cases of communities | 15, and 16 registers |
 | Variants of one register: encodings, separators, titles, empty rows | 66. None was misread; 5 were refused with the line or the missing header. |
-| Random histories | 40 of 70 steps, with 6 devices and 2 relays |
+| Random histories | 40 of 70 steps, with 6 devices and 2 relays, and 24 more after the first fixes |
 
 A random history cuts links, sends `SIGKILL`, writes, attaches, deletes, edits, reacts, votes, leaves, excludes, invites, revokes, retires, restores backups, keeps late messages and replaces the mirror. Then all connect, and every late
 entry is kept. Members must show the same messages, edits, reactions, votes and roster; no undeleted message or file may be missing; and no removed party may get a last message.
@@ -19,10 +19,10 @@ entry is kept. Members must show the same messages, edits, reactions, votes and 
 
 | Fault | Result |
 |---|---|
-| A revoked admin's device suspends a member through its invitee | [Fixed](bugs/revoked_device_acts_through_its_invitee.md) |
+| A revoked admin's device suspends a member through its invitee or appointee | [Fixed](bugs/revoked_device_acts_through_its_invitee.md) |
 | The file of a kept message is lost or late, in three ways | [Fixed](bugs/late_file_is_lost_or_delayed.md) |
 | Keeping an excluded member's message also applies its unlisted edits. After a new invitation, only its own devices show its late edits and votes. | Fixed: see [records](../docs/protocol/records.md#which-record-applies) |
-| A register is misread without an error: two members per row, an unclosed quote, padded names, `#N/A`, a signature row, a rounded number | See [communities](community.md) |
+| A register is misread without an error: two members per row, an unclosed quote, padded names, `#N/A`, a signature row, a rounded number | Fixed |
 
 Two random histories ended with a revoked device that shows `waiting_for: delivery`. In the one that was read, it had voted after its revocation, which never takes effect.
 

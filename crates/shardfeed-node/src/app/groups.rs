@@ -58,6 +58,8 @@ pub(crate) struct Groups {
     pub(super) listening_group_ids: BTreeSet<GroupId>,
     pub(super) first_sync_deadlines: handover::FirstSyncDeadlines,
     pub(super) secret_deadlines: control::RequestDeadlines,
+    /// When this user may appoint itself in each group whose admins seem not to have joined.
+    pub(super) succession_deadlines: BTreeMap<GroupId, Instant>,
 }
 
 impl App {
@@ -83,6 +85,7 @@ impl App {
         self.start_join_requests()?;
         self.start_pending_invitations()?;
         self.resume_departure_waits()?;
+        self.resume_succession_waits()?;
         self.import_skipped_chat_deletions()?;
         self.finish_postponed_departures()?;
         self.migrate_device_trust()

@@ -367,9 +367,10 @@ impl App {
             }
             // A member postpones handovers during its first sync.
             Handover::None => self.is_handing_over(group_id)?,
-            // A party that was added after the removal may be unknown here, and then gets no offer.
+            // A party that was added after the removal may be unknown here, and then takes no kept file.
             Handover::Ended if self.find_current_peer(session)?.is_none() => {
                 self.is_handing_over(group_id)?
+                    && self.read_group_value(group_id, &DECLINED_RECORD)?
             }
             _ => false,
         };

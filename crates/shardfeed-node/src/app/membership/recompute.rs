@@ -331,6 +331,7 @@ impl App {
     pub(in crate::app) fn set_groups_timer(&mut self) {
         let deadlines = (self.groups.deadlines.values().copied())
             .chain(self.groups.departure_step.map(|(end, _)| end))
+            .chain(self.groups.succession_deadlines.values().copied())
             .chain(self.groups.exclusion_check_deadline);
         if let Some(deadline) = deadlines.min() {
             self.set_timer(Timer::Groups, deadline - self.now);
@@ -344,7 +345,9 @@ impl App {
             .deadlines
             .extract_if(.., |_, deadline| *deadline <= now)
             .collect();
-        let result = (self.advance_departure_waits()).and(self.start_exclusion_checks());
+        let result = (self.advance_departure_waits())
+            .and(self.start_exclusion_checks())
+            .and(self.finish_succession_waits());
         self.set_groups_timer();
         let results: Vec<_> = expired
             .into_iter()

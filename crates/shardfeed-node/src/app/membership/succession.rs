@@ -3,6 +3,8 @@
 //! If no admin remains, the roster appoints the member that was added first. It cannot tell whether
 //! that user has joined, so a resigning admin names the users that have not.
 
+use std::time::Duration;
+
 use shardfeed_core::group::{Change, CutOff, Membership, OperationBody, Role, Statement};
 use shardfeed_core::{GroupId, Topic};
 use shardfeed_store::LogKind;
@@ -13,7 +15,13 @@ use crate::{App, Result};
 shardfeed_store::define_tables! {
     /// Maps a group that the user has left to its pending invitees, until the departure is appended.
     const PENDING_INVITEES: Table<GroupId, Vec<Membership>> = ("pending invitees/v1", Copied, User);
+    /// The groups in which this device waits for `SUCCESSION_DELAY`.
+    const SUCCESSION_WAITS: Table<GroupId, ()> = ("volatile/succession waits", Derived, User);
 }
+
+/// A device that was offline may reach a former admin before any member, and so hold a resignation but not the
+/// successor's log. An appointment on that roster would be senior to those of all later admins.
+const SUCCESSION_DELAY: Duration = Duration::from_secs(10);
 
 /// The most pending invitees that a resignation names, so that it fits in an entry.
 const MAX_PENDING_INVITEES: usize = 256;
@@ -131,13 +139,8 @@ impl App {
         Ok(())
     }
 
-    /// Appoints this user if no admin has joined and it is the most senior member that has. Returns
-    /// whether it did.
-    pub(super) fn claim_succession(
-        &mut self,
-        group_id: GroupId,
-        history: &MembershipHistory,
-    ) -> Result<bool> {
+    /// Whether no admin has joined, and this user is the most senior member that has.
+    fn is_successor(&self, group_id: GroupId, history: &MembershipHistory) -> Result<bool> {
         let (record, roster) = (self.get_stored_group(group_id)?, &history.roster);
         if record.role != Role::Member {
             return Ok(false);
@@ -149,10 +152,57 @@ impl App {
                 return Ok(false);
             }
         }
-        let own = record.membership;
-        if self.find_successor(group_id, history)? != Some(own) {
+        Ok(self.find_successor(group_id, history)? == Some(record.membership))
+    }
+
+    pub(in crate::app) fn resume_succession_waits(&mut self) -> Result<()> {
+        for (group_id, ()) in self.store.list_rows(SUCCESSION_WAITS)? {
+            (self.groups.succession_deadlines).insert(group_id, self.now + SUCCESSION_DELAY);
+            self.set_groups_timer();
+        }
+        Ok(())
+    }
+
+    /// Ends the waits that are due, and appoints this user where it is still the successor.
+    pub(super) fn finish_succession_waits(&mut self) -> Result<()> {
+        let (now, mut result) = (self.now, Ok(()));
+        let deadlines = self.groups.succession_deadlines.iter();
+        let due_ids = deadlines.filter_map(|(id, deadline)| (*deadline <= now).then_some(*id));
+        for group_id in Vec::from_iter(due_ids) {
+            if self.groups.registry.contains(&group_id) {
+                result = result.and(self.handle_pending_invitees(group_id));
+            }
+            result = result.and(self.end_succession_wait(group_id));
+        }
+        result
+    }
+
+    fn end_succession_wait(&mut self, group_id: GroupId) -> Result<()> {
+        if self.groups.succession_deadlines.remove(&group_id).is_some() {
+            self.store.delete_row(SUCCESSION_WAITS, &group_id)?;
+        }
+        Ok(())
+    }
+
+    /// Appoints this user once it has been the successor for [`SUCCESSION_DELAY`]. Returns whether it did.
+    pub(super) fn claim_succession(
+        &mut self,
+        group_id: GroupId,
+        history: &MembershipHistory,
+    ) -> Result<bool> {
+        if !self.is_successor(group_id, history)? {
+            return self.end_succession_wait(group_id).map(|()| false);
+        }
+        let Some(&deadline) = self.groups.succession_deadlines.get(&group_id) else {
+            self.store.put_row(SUCCESSION_WAITS, &group_id, &())?;
+            (self.groups.succession_deadlines).insert(group_id, self.now + SUCCESSION_DELAY);
+            self.set_groups_timer();
+            return Ok(false);
+        };
+        if deadline > self.now {
             return Ok(false);
         }
+        let own = self.get_stored_group(group_id)?.membership;
         let body = OperationBody::Attest {
             attestation: Box::new(self.sign_statement(group_id, Statement::Appointed(own))?),
             cut_offs: Vec::new(),
