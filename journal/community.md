@@ -8,7 +8,7 @@ offline, optional, and without a new roster operation or rule of removal.
 
 ## Design
 
-A community is an ordinary user. Its devices are the *office*. The formats are in `docs/protocol/community.md`. Parts marked *planned* are not built.
+A community is an ordinary user. Its devices are the *office*. The formats are in `docs/protocol/community.md`.
 
 ### Logs
 
@@ -16,8 +16,9 @@ A community is an ordinary user. Its devices are the *office*. The formats are i
 |---|---|---|---|
 | `community.records` | Office | Charter, officers, relays, villages, batches, holders of overused cards, withdrawals | Members, relays, admins who opted in |
 | `community.village.ID` | Office | The village's group offers, sealed under the key on its cards | That village |
-| `community.channel`, `community.channel.ID` (planned) | Each officer, as itself | Official posts for all, or for one village | Members, from the officers whose scope covers them |
-| `community.urgent`, `community.urgent.ID` (planned) | Each officer, as itself | Urgent notices | The same |
+| `community.channel` | Each officer, as itself | Official posts, each with its village | Members, from the officers whose scope covers them |
+| `community.urgent` | Each officer, as itself | Urgent notices | The same |
+| `community.requests` | An admin | A signal that its inbox was full and has been read | Those who wait for that admin |
 
 The records grow with batches and exceptions, not with members: 60,000 cards are one record. Each subject is a register with a Lamport version, and
 withdrawals are a set that only grows. The state is a fold of the sorted records, so arrival order and clocks do not matter. Channels need no
@@ -34,12 +35,19 @@ a card without a name and with a limit above 1. The office stores no code and si
 The seed gives a key pair, which signs the user id once. The *credential* is the terms, that public key, a salted hash of the name, the issuer's signature and
 that binding: 238 bytes. The seed is then dropped. All of a user's devices get the credential as a setting, so a stolen device cannot enrol anyone else.
 
-*Planned, for relays:* a device sends the credential and an `AuthorityProof` over the link's handshake hash. The relay, which stores the records like any public log,
-checks two signatures and the proof, and needs no list of ids. It remembers the user for that peer key, so a reconnection sends nothing, and checks
-the remembered credentials again when the records change. Officers, listed relays and the office need only the proof. A closed relay serves the community's own
-topic to anyone, because a new member needs it, and refuses storage, search and inbox messages with a reason. It forwards for everyone: a refusal limits storage only.
-A relay must store a member's topic whichever phone delivers it, so a member also writes its credential to a public log that only relays select, or the
-relays pass it on; the first makes the village public to anyone who knows the user id, so the second is preferred.
+### Membership at a relay
+
+A relay challenges an unknown peer key once. The device answers with its credential and an `AuthorityProof`, and the relay remembers the user for that key, so
+a reconnection sends no proof. Members go on the relay's existing admission list, so the store has no second policy. Officers, listed relays and the office need only the proof.
+A closed relay serves the community's topic to anyone, because a new member needs it, and forwards for everyone: a refusal limits storage, search and inbox messages.
+
+A relay must store a member's topic whichever phone delivers it, so relays pass credentials on by cursor. A public log of the credential would have shown
+the village to anyone who knows the user id. The relay enforces a card's use limit itself; otherwise one leaked poster would open it to everybody while the office is offline.
+
+### Reports of relays
+
+Each relay signs its status, and relays and officers' devices pass on the newest per relay. The first design used the office's inbox, where periodic reports would
+have evicted the reports of card uses. A retirement is a record; "safe to unplug" is derived from the retiring relay's reports.
 
 ### Joining
 
@@ -60,11 +68,16 @@ excluded if another admin had admitted it. Approving moves a card to the new use
 A member writes its credential, name and salt to each of its groups, in the annotation that already carries its chosen name. Only officers' names are public. A reader
 trusts only its own community's attestations. A chosen name is flagged if its UTS 39 skeleton equals that of a name attested for someone else, unless it is attested for this user too: villages have namesakes.
 
-### Urgent notices (planned)
+### Channels and urgent notices
 
-An entry of `community.urgent[.ID]` has a text of at most 500 bytes, an expiry, and for an all-clear the id of the notice that it ends. The log holds nothing else, so
-its gapless prefix stays small. The engine schedules that purpose before every backlog, by purpose and only for listed officers. It is an ordinary public log, so phones and bundles carry it. The app labels a notice by its issue
-time and expiry and never hides it; no rule of validity uses the clock.
+An officer has two logs for all villages, with the village in the content. A log per village would have given the office 600. Each entry names the officer's *term*, and the
+record that ends a term names the heads of those logs, so earlier notices stay and later ones have no effect, without a clock. A fork hides no warning: both branches are shown and flagged.
+
+A notice is pushed on the link itself, outside any session. A priority inside the session does not help a phone that has just reconnected, whose session
+has not opened yet, or whose stream already holds the backlog. The log is also an ordinary public log, so sessions and bundles carry it. The app labels a notice by its issue
+time and expiry and never hides it. Read marks are per device: a warning that was confirmed on a tablet at home must still interrupt the phone.
+
+Notifications carry only the mark of an imitation. They are plain text, in which a name could contain a copy of any other mark.
 
 ### Faults
 
@@ -72,9 +85,9 @@ time and expiry and never hides it; no rule of validity uses the clock.
 |---|---|
 | A log of records forks | It is flagged. On its branches only removals and withdrawals count, so a fork grants nothing and restores nobody. The office goes on in a new log, and must repeat what it granted there. |
 | An office device is revoked | Its records count up to the revocation's cut-off. Posts beyond it stay visible where they arrived first; the first version read records like that, and a test showed a thief's appointment surviving. A batch after it is unknown: its cards admit nobody, and nobody is excluded for it. |
-| That device was stolen | The thief has the secrets of earlier batches and can use their cards, or sign other names for their serials. A used card then shows as contested; unused ones must be withdrawn. The village keys show group names only. *Planned:* one record that closes a batch to the holders known so far. |
+| That device was stolen | The thief has the secrets of earlier batches and can use their cards, or sign other names for their serials. A used card then shows as contested; unused ones must be withdrawn. The village keys show group names only. No record closes a batch. |
 | The office recovers from its phrase | Batch secrets come back with the settings, so cards work and new reports open. The register comes back only from a backup. A card can still be withdrawn by its printed number. |
-| An officer is removed | The mark goes at once. *Planned:* the record names the heads of its channel logs; later entries are stored without effect, and earlier notices stay. |
+| An officer is removed | The mark goes at once. The record names the heads of its channel logs; later entries are stored without effect, and earlier notices stay. |
 | The admin who opted in is removed, or its device revoked | The opt-in ends. Members who came by card can still be withdrawn. |
 | An admin excludes a member by hand | No card readmits it. Its request is listed like any other. |
 
@@ -108,10 +121,14 @@ Measured with the optimized development build, on a 32-core machine whose load a
 | `card print` for all of them | 125 s, for 300 pages and 418 MB. Each QR code has 65 × 65 modules with a relay's full address. |
 | 500 members who scan evenly within a minute, on the simulated network with one relay and one admin online | The slowest is a member 2.5 s after its scan. Simulated time omits the CPU, and the links are not limited. |
 | The credential | 238 bytes; with a first device's authority proof, under 1,000 |
+| One reconnection on the simulated network | 500 bytes without a community, 806 with one |
+| A notice behind 3 MB of backlog on 128 kbit/s, simulated, issued before the phone reconnects | 1.1 s; 32.5 s without the push |
+| The same, issued during the catch-up | 2.0 to 2.5 s; 2.4 s without the push |
 
 The test with 500 members takes 155 CPU-seconds, so it is ignored by default: `cargo test --workspace --test node five_hundred_members_who_scan -- --ignored --nocapture`.
 
-Of 58 variants of a register, as people and spreadsheets save it, none was misread. A row of totals was refused, and is now skipped.
+Of 58 variants of a register, as people and spreadsheets save it, none was misread. A second round found some that were: an unclosed quotation mark, two
+members in a row, a formula's error as a name and a rounded member number are now refused. Totals and signatures are skipped.
 A row without a name is refused with its line and not skipped, because a member would otherwise silently get no card.
 
 ## What went wrong
@@ -120,3 +137,5 @@ A row without a name is refused with its line and not skipped, because a member 
 - A device recorded a relay as added one commit before the engine saved it. A crash in between would have left it without a relay.
 - A request waited for the root of the admin who had opted in, so a phone that reached only another admin never sent it. It now waits for 30 s.
 - Each repetition of a report was sealed anew, so a few members would have filled the inbox of an offline office. One day's repetitions are now one envelope.
+- Requests beyond the 256 that an inbox holds waited for their repetition, up to 30 minutes. Repeating more often would load every relay while the admin is away, so the admin signals its return instead.
+- A bundle listed its exporter's topic before the community's records. A member who had never been online skipped an officer's warning, because it did not yet know the officer.
