@@ -297,7 +297,7 @@ test("connection errors and a full relay are explained in Chinese, and a removal
     await node.callApi("POST", "/v1/peers", { address });
   }
   const page = await cluster.openApp(node, "zh-CN");
-  await expect(page.locator("header .notice")).toContainText("只接受名单上的账号");
+  await expect(page.locator("header .notice")).toContainText("只接受社员和名单上的账号");
   await followLinks(page, "被拒收");
   await expect(page.locator(".item", { hasText: stopped.endpoint.listen })).toContainText(
     "没有运行 Shardfeed",
