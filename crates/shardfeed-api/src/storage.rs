@@ -125,7 +125,7 @@ async fn set_storage_limits(
 
 /// Check the whole store.
 ///
-/// The node pauses while it checks the database, and then verifies the attached files. Damage fails the
+/// The node keeps running while it checks the database and then the attached files. Damage fails the
 /// call, and the node rebuilds the database or requests those files from peers.
 #[utoipa::path(post, path = "/v1/storage/check", tag = "storage", responses((status = OK, body = Empty)))]
 async fn check_store(State(node): State<Node>) -> ApiResult<Empty> {

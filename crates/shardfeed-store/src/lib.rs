@@ -41,7 +41,10 @@ mod wal;
 
 pub use attributes::{AttributeOwner, KeyValue};
 pub use authors::AuthorUsage;
-pub use backup::{Snapshot, extract_backup, extract_edited_backup, list_damaged_stores};
+pub use backup::{
+    CheckStart, IntegrityCheck, Snapshot, extract_backup, extract_edited_backup,
+    list_damaged_stores,
+};
 pub use blobs::{
     BlobArea, BlobPath, BlobStorage, BlobStore, BlobTransfer, BlobUpload, DEFAULT_BLOB_CACHE_BYTES,
     DatabaseStorage, MIN_BLOB_BYTES,

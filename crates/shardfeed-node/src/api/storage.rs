@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use shardfeed_core::{BlobId, UserId};
-use shardfeed_store::{BlobArea, Snapshot, StoreError};
+use shardfeed_store::{BlobArea, CheckStart, Snapshot, StoreError};
 
 use crate::app::feed::{AdmissionList, BlockList, PageRequest, StorageLimits, StorageStatus};
 use crate::app::identity::erase_stored_phrases;
@@ -112,10 +112,10 @@ impl Node {
         self.call(move |app| app.set_storage_limits(limits)).await
     }
 
-    /// Checks the whole database, during which the node does nothing else, and then the attached
-    /// files. If it finds damage, it fails, and the node rebuilds the database or requests those files.
+    /// Checks the whole database and then the attached files, while the node keeps running.
+    /// If it finds damage, it fails, and the node rebuilds the database or requests those files.
     pub async fn check_store(&self) -> Result<()> {
-        self.call(|app| Ok(app.store.check_integrity()?)).await?;
+        self.check_database().await?;
         let blob_ids = self.find_damaged_files().await?;
         if blob_ids.is_empty() {
             return Ok(());
@@ -131,6 +131,29 @@ impl Node {
             operation: "verify the attached files".into(),
             source: io::Error::new(io::ErrorKind::InvalidData, message),
         })
+    }
+
+    /// It pauses the node only during a backup, on a full disk, or without a data directory.
+    async fn check_database(&self) -> Result<()> {
+        let start_check = |app: &mut App| Ok(app.store.start_integrity_check()?);
+        let check = loop {
+            match self.call(start_check).await? {
+                CheckStart::Started(check) => break check,
+                CheckStart::Pending => sleep(SNAPSHOT_RETRY_INTERVAL).await,
+                CheckStart::Unavailable => {
+                    return self.call(|app| Ok(app.store.check_integrity()?)).await;
+                }
+            }
+        };
+        let result = run_blocking(move || check.run())
+            .await
+            .ok_or(Error::Stopped)?;
+        let result = result.ok_or_else(|| {
+            Error::Conflict("the node cancelled the check; its log has the reason".into())
+        })?;
+        // This step also resumes the checkpoints.
+        self.call(move |app| Ok(result.inspect_err(|error| app.store.report_check_failure(error))?))
+            .await
     }
 
     /// Verifies every durable file that an entry attaches, while the node keeps running.

@@ -3,6 +3,7 @@
 //! In WAL mode only a checkpoint writes to the database file. A snapshot suspends automatic
 //! checkpoints, so another thread can copy that file while the store keeps committing.
 
+mod check;
 mod output;
 mod pages;
 mod retained;
@@ -12,6 +13,7 @@ pub(crate) mod upgrade;
 
 use rusqlite::config::DbConfig;
 
+pub use self::check::{CheckStart, IntegrityCheck};
 pub(crate) use self::output::INCOMPLETE_MARKER_NAME;
 pub use self::output::{extract_backup, extract_edited_backup};
 pub use self::retained::list_damaged_stores;

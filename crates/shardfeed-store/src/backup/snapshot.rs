@@ -28,7 +28,9 @@ pub(crate) struct SnapshotState {
     pub(crate) database_file: Option<Arc<File>>,
     /// The number of snapshots that were dropped or cancelled.
     generation: u64,
-    has_snapshot: bool,
+    pub(super) has_snapshot: bool,
+    /// Whether it belongs to an [`IntegrityCheck`](super::IntegrityCheck) instead of a backup.
+    pub(super) is_check: bool,
     /// The number of reads from the snapshot.
     read_count: u64,
     pub(super) pages: Option<SnapshotPages>,
@@ -76,13 +78,33 @@ impl LockedDirectory {
 
 /// One snapshot's access to the [`SnapshotState`]. Reading it yields the database file.
 #[derive(Clone)]
-struct SnapshotHandle {
-    directory: Arc<LockedDirectory>,
+pub(super) struct SnapshotHandle {
+    pub(super) directory: Arc<LockedDirectory>,
     generation: u64,
 }
 
 impl SnapshotHandle {
-    fn lock_state(&self) -> io::Result<MutexGuard<'_, SnapshotState>> {
+    /// Keeps the database file of `directory` unchanged, with the further state that `initialize` sets.
+    pub(super) fn start_snapshot(
+        directory: &Arc<LockedDirectory>,
+        initialize: impl FnOnce(&mut SnapshotState),
+    ) -> Self {
+        let mut state = directory.lock_snapshot_state();
+        (state.has_snapshot, state.needs_database) = (true, true);
+        initialize(&mut state);
+        Self {
+            directory: directory.clone(),
+            generation: state.generation,
+        }
+    }
+
+    pub(super) fn release_snapshot(&self) {
+        if let Ok(mut state) = self.lock_state() {
+            state.release_snapshot(&self.directory.path);
+        }
+    }
+
+    pub(super) fn lock_state(&self) -> io::Result<MutexGuard<'_, SnapshotState>> {
         Some(self.directory.lock_snapshot_state())
             .filter(|state| state.generation == self.generation)
             .ok_or_else(|| {
@@ -196,14 +218,10 @@ impl Store {
             .iter()
             .filter(|path| !self.blobs.is_intact(**path));
         let damaged_paths = damaged_paths.copied().collect();
-        let mut state = directory.lock_snapshot_state();
-        (state.has_snapshot, state.needs_database) = (true, true);
-        state.blob_ids = blob_paths.iter().map(|(_, blob_id)| *blob_id).collect();
-        (state.pages, state.can_save_pages) = (Some(pages), !includes_wal);
-        let handle = SnapshotHandle {
-            directory: directory.clone(),
-            generation: state.generation,
-        };
+        let handle = SnapshotHandle::start_snapshot(&directory, |state| {
+            state.blob_ids = blob_paths.iter().map(|(_, blob_id)| *blob_id).collect();
+            (state.pages, state.can_save_pages) = (Some(pages), !includes_wal);
+        });
         let database = BackupFile::new(DATABASE_FILE_NAME, handle.clone(), database_bytes);
         Ok(Some(Snapshot {
             header: database.encode_header(),
@@ -217,7 +235,9 @@ impl Store {
 
     /// Returns a value that changes whenever the snapshot is read or replaced, or `None` without one.
     pub fn get_snapshot_progress(&self) -> Option<(u64, u64)> {
-        let state = self.directory.as_ref()?.lock_snapshot_state();
+        let mut state = self.directory.as_ref()?.lock_snapshot_state();
+        // A check waits for no client, so it never stalls.
+        state.read_count += u64::from(state.is_check);
         state
             .has_snapshot
             .then_some((state.generation, state.read_count))
@@ -325,9 +345,7 @@ impl Read for Snapshot {
 
 impl Drop for Snapshot {
     fn drop(&mut self) {
-        if let Ok(mut state) = self.handle.lock_state() {
-            state.release_snapshot(&self.handle.directory.path);
-        }
+        self.handle.release_snapshot();
     }
 }
 

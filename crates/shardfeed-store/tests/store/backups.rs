@@ -4,7 +4,9 @@ use std::io::Read;
 use std::path::Path;
 
 use shardfeed_core::BlobId;
-use shardfeed_store::{BlobArea, Durability, Store, StoreError, Table, TableOwner, extract_backup};
+use shardfeed_store::{
+    BlobArea, CheckStart, Durability, Store, StoreError, Table, TableOwner, extract_backup,
+};
 use tempfile::tempdir;
 
 use crate::fixtures::create_rng;
@@ -22,6 +24,42 @@ fn has_file(directory: &Path, blob_id: BlobId) -> bool {
 
 const TEST_TABLE: Table<Vec<u8>, Vec<u8>> =
     Table::declare("volatile/test", Durability::Derived, TableOwner::User);
+
+#[test]
+fn a_check_runs_beside_commits_and_finds_damage_on_the_disk() {
+    let directory = tempfile::TempDir::with_prefix("a ?#% b").unwrap();
+    let mut store = Store::open(directory.path(), &mut create_rng(1)).unwrap();
+    let write_rows = |store: &mut Store, byte: u8| {
+        for key in 0..40 {
+            (store.put_row(TEST_TABLE, &[key][..], &vec![byte; 200_000])).unwrap();
+            store.commit().unwrap();
+        }
+    };
+    let start_check = |store: &mut Store| loop {
+        match store.start_integrity_check().unwrap() {
+            CheckStart::Started(check) => return check,
+            CheckStart::Pending => drop(store.commit().unwrap()),
+            CheckStart::Unavailable => panic!("the store has a file and no backup"),
+        }
+    };
+    write_rows(&mut store, 1);
+    let check = start_check(&mut store);
+    let path = directory.path().join(shardfeed_store::DATABASE_FILE_NAME);
+    let content = std::fs::read(&path).unwrap();
+    // These exceed the size of the WAL at which a commit runs a checkpoint.
+    write_rows(&mut store, 2);
+    assert!(std::fs::read(&path).unwrap() == content);
+    check.run().unwrap().unwrap();
+
+    let check = start_check(&mut store);
+    let mut content = std::fs::read(&path).unwrap();
+    let offset = (content.windows(1000)).position(|bytes| bytes == [2; 1000]);
+    content[offset.unwrap() + 500] = 3;
+    std::fs::write(&path, content).unwrap();
+    let error = check.run().unwrap().unwrap_err();
+    store.report_check_failure(&error);
+    assert!(matches!(store.commit(), Err(StoreError::Damaged(_))));
+}
 
 #[test]
 fn backup_has_exactly_the_files_of_its_snapshot() {
