@@ -33,6 +33,9 @@ struct Account {
     /// The sum of `sizes`, with [`GROUP_OVERHEAD_BYTES`] for each in `log_bytes`.
     total: GroupSize,
     capacity: GroupCapacity,
+    /// The store's position at the last eviction or load, and the bytes of files that were added since.
+    /// They include every file of a later message.
+    recent_files: Option<(u64, u64)>,
 }
 
 impl Account {
@@ -150,6 +153,7 @@ impl App {
         quotas.sponsor_ids.insert(group_id, sponsor_id);
         let account = quotas.accounts.entry(sponsor_id).or_default();
         account.set_size(group_id, Some(size));
+        account.recent_files = Some((self.store.get_last_position(), 0));
         self.store.set_group_capacity(group_id, account.capacity);
         if account.capacity != GroupCapacity::Available {
             self.push_action(Action::AnnounceRefusal(topic));
@@ -235,10 +239,15 @@ impl App {
             let quotas = &mut self.groups.mirrors.quotas;
             if let Some(sponsor_id) = quotas.get_sponsor_id(group_id) {
                 let account = quotas.accounts.entry(sponsor_id).or_default();
-                let has_new_file = (account.sizes.get(&group_id))
-                    .is_some_and(|previous| previous.file_bytes < size.file_bytes);
+                let added_bytes = (account.sizes.get(&group_id)).map_or(0, |previous| {
+                    size.file_bytes.saturating_sub(previous.file_bytes)
+                });
                 account.set_size(group_id, Some(size));
-                if has_new_file && account.get_used_bytes() > self.config.mirrors.quota_bytes / 2 {
+                if let Some((_, recent_bytes)) = &mut account.recent_files {
+                    *recent_bytes += added_bytes;
+                }
+                if added_bytes > 0 && account.get_used_bytes() > self.config.mirrors.quota_bytes / 2
+                {
                     self.record_history_end(group_id)?;
                 }
                 sponsor_ids.insert(sponsor_id);
@@ -308,12 +317,22 @@ impl App {
         if account.get_used_bytes() + size <= self.config.mirrors.quota_bytes {
             return Ok(true);
         }
+        let fits_with = |newer_bytes: u64| {
+            account.total.log_bytes + newer_bytes + size <= self.get_eviction_target()
+        };
+        // A list of all files can take half a second, and a new message needs none.
+        if let Some((since, recent_bytes)) = account.recent_files
+            && let Some(history_end) = self.get_history_end(group_id)?
+            && self.find_reference_position(reference)? > since.max(history_end)
+            && fits_with(recent_bytes)
+        {
+            return Ok(true);
+        }
         let files = self.list_kept_files(account, Some(reference))?.into_iter();
         let newer = files
             .rev()
             .take_while(|(blob_id, _)| *blob_id != reference.blob_id);
-        let newer_bytes: u64 = newer.map(|(_, byte_count)| byte_count).sum();
-        Ok(account.total.log_bytes + newer_bytes + size <= self.get_eviction_target())
+        Ok(fits_with(newer.map(|(_, byte_count)| byte_count).sum()))
     }
 
     fn get_eviction_target(&self) -> u64 {
@@ -381,6 +400,9 @@ impl App {
             }
             used_bytes = used_bytes.saturating_sub(byte_count);
             self.evict_kept_file(blob_id)?;
+        }
+        if let Some(account) = self.groups.mirrors.quotas.accounts.get_mut(&sponsor_id) {
+            account.recent_files = Some((self.store.get_last_position(), 0));
         }
         self.update_mirror_quotas()
     }

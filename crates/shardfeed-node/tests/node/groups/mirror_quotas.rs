@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use shardfeed_core::Topic;
+use shardfeed_core::replica::Replica;
 use shardfeed_node::App;
 use shardfeed_node::app::feed::StorageLimits;
 use shardfeed_node::app::groups::{GroupState, MirrorState, WaitingFor};
@@ -14,20 +15,20 @@ use super::mirrors::{create_mirrored_group, swap_online_device, wait_for_mirror_
 
 const QUOTA_BYTES: usize = 500_000;
 
+fn create_fixture(seed: u64, mirror: NodeIndex) -> Fixture {
+    let mut fixture = Fixture::new(seed);
+    let config = fixture.network.get_config_mut(mirror);
+    config.app.mirrors.quota_bytes = QUOTA_BYTES as u64;
+    let store = fixture.network.stop_node(mirror);
+    fixture.network.start_node(mirror, store).unwrap();
+    create_mirrored_group(&mut fixture, &[mirror]);
+    wait_for_mirror_state(&mut fixture, mirror, MirrorState::Active);
+    fixture
+}
+
 fn run_with_each_mirror(seed: u64, test: impl Fn(&mut Fixture, NodeIndex)) {
     for mirror in [LEFT_RELAY, RIGHT_RELAY] {
-        let mut fixture = Fixture::new(seed);
-        fixture
-            .network
-            .get_config_mut(mirror)
-            .app
-            .mirrors
-            .quota_bytes = QUOTA_BYTES as u64;
-        let store = fixture.network.stop_node(mirror);
-        fixture.network.start_node(mirror, store).unwrap();
-        create_mirrored_group(&mut fixture, &[mirror]);
-        wait_for_mirror_state(&mut fixture, mirror, MirrorState::Active);
-        test(&mut fixture, mirror);
+        test(&mut create_fixture(seed, mirror), mirror);
     }
 }
 
@@ -54,6 +55,24 @@ fn wait_for_short_texts(fixture: &mut Fixture, node: NodeIndex, sorted_texts: &[
         let texts = fixture.list_texts(node).into_iter();
         Vec::from_iter(texts.filter(|text| text.len() < 100)).join(",")
     });
+}
+
+#[test]
+fn a_new_file_at_the_quota_is_accepted_without_a_list_of_the_kept_files() {
+    let fixture = &mut create_fixture(9, LEFT_RELAY);
+    let mut count_read_rows = |sizes: std::ops::Range<usize>| {
+        let initial_count = fixture.network.get_store(LEFT_RELAY).get_read_row_count();
+        for size in sizes {
+            let file = fixture.attach_file(FOUNDER, Visibility::Group, size);
+            fixture.wait_until_stored(FOUNDER, &file);
+        }
+        fixture.network.get_store(LEFT_RELAY).get_read_row_count() - initial_count
+    };
+    // The quota holds 28 files, and every second one after those causes an eviction. That needs one list
+    // of 150 rows. A second list for the acceptance would raise the mean from 177 rows to 254.
+    count_read_rows(0..30);
+    let row_count = count_read_rows(30..46) / 16;
+    assert!(row_count < 215, "{row_count} rows per file");
 }
 
 #[test]
