@@ -80,6 +80,10 @@ STAGES = {
         )
         for name in ("village-faults", "village-rejoin")
     },
+    "file-crowd": Stage(
+        "cargo test --locked --workspace --test node -- --ignored one_photo_reaches_150_readers",
+        ("rust-tests",),
+    ),
     "format": Stage("cargo fmt --all --check"),
     "clippy": Stage(f"nice {CLIPPY} --workspace --all-targets --all-features -- --deny warnings"),
     "clippy-wasm": Stage(
@@ -118,7 +122,7 @@ SUITES = {
     "lint": (*QUICK_LINTS, "rustdoc", "lint-packages", "mypy"),
     "test": (
         *("rust-tests", "full-disk-tests", "binding-tests", "web-tests", "lan-tests", "500-seeds"),
-        *("android-tests", "mass-enrolment"),
+        *("android-tests", "mass-enrolment", "file-crowd"),
         *("reproductions", "slow-backup", "slow-upgrade", "village-faults", "village-rejoin"),
     ),
 }

@@ -23,6 +23,8 @@ pub struct FilesReport {
     /// The files that each LAN component with a rejoining device has fetched, each counted once. One that was
     /// written on the same LAN need not cross an uplink.
     pub fetched_bytes: u64,
+    /// The same files, counted once for each device that has fetched them.
+    pub unshared_bytes: u64,
     /// What the relays sent to devices.
     pub downlink_bytes: u64,
     /// The files that running devices wrote.
@@ -65,6 +67,7 @@ pub(super) fn summarize_files(plan: &Plan, record: &Record) -> FilesReport {
                 let planned = plan.traffic.get_entry(entry);
                 if planned.source != Some(*node) {
                     report.fetched_bytes += u64::from(size) * u64::from(fetched.insert(file));
+                    report.unshared_bytes += u64::from(size);
                 } else if planned.delivery == Delivery::Published {
                     report.written_bytes += u64::from(size);
                 }

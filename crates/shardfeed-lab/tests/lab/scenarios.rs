@@ -437,7 +437,9 @@ fn devices_prefetch_and_open_the_files_of_every_member() {
     let get_bytes = |name: &str| report["files"][name].as_u64().unwrap();
     let (fetched_bytes, written_bytes) = (get_bytes("fetched_bytes"), get_bytes("written_bytes"));
     assert!(fetched_bytes > 100_000 && written_bytes > 100_000);
-    let expected = fetched_bytes - written_bytes..fetched_bytes * 13 / 10;
+    // Claims time out in real time, so a loaded host shares less. `phones_on_a_lan_fetch_each_photo_once`
+    // bounds the copies per LAN on the simulated network.
+    let expected = fetched_bytes - written_bytes..get_bytes("unshared_bytes") * 13 / 10;
     let downlink_bytes = get_bytes("downlink_bytes");
     assert!(expected.contains(&downlink_bytes), "{}", report["files"]);
 }
