@@ -53,3 +53,15 @@ Text takes 1.39 times as long as without files, against a target of 1.1. Until i
 The extra repeats, pulls and circuits were not traced. In this scenario an opened file is only on its author's phone, and the time includes up to 15 s in which the reader or the author had no relay yet. The rest of that wait was not traced either.
 
 In `valley-300-real` with `files.share=0.15`, where keepers have most files, each LAN took 1.05 copies, text took 83.0 s, and an opened file 8.9 s at the median and 15.4 s at most, which can include the same wait for the relay. Without files, text took 63.3 s, so the ratio is 1.31; files had 7.4 MB of the uplinks until then.
+
+
+## An opened file behind unmetered backlog
+
+A relay accepts about 128 KiB per link before it begins to meter, and an opened file shared the catch-up priority with that. In `valley-300-real` with `files.share=0.15` it took 9.0 s at the median and 16.1 s at p99.
+While it meters, a relay now sends a device the first 128 KiB of an urgent route as interactive. On the simulated network, a photo of 100 kB that is opened 3 s into the return of 8 readers
+through 40 kB/s takes 6.4 s instead of 10.1 s, and 3.9 s from a mirror. The lab has not measured the change: runs at a load average of 300 took 1.7 times as long even without files.
+
+The ratio of 1.3 for text is not explained. In that simulated return, 48 voice notes for each reader delay the text from 274 s to 276 s. In the lab, credit for files was granted only from 72 s on,
+when over 90% of the devices had their text, so the order of grants is not the cause. Two ideas were not measured and not kept: the smallest upload window while a relay meters, and longer claim timeouts for prefetches.
+
+The lab's test of prefetching bounded the copies per LAN at 1.3, which depends on claims that time out in real time. It now bounds the copies per device, and `phones_on_a_lan_fetch_each_photo_once` those per LAN.

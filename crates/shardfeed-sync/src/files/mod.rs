@@ -33,6 +33,8 @@ const RETENTION_TIMEOUT: Duration = Duration::from_secs(3600);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
 /// The responses of an urgent route beyond this many bytes have the priority of any file.
 const MAX_URGENT_BYTES: usize = 512 * 1024;
+/// On a congested uplink, this many of them are interactive. Other priorities have a queue of backlog.
+const MAX_INTERACTIVE_BYTES: usize = 128 * 1024;
 const MAX_HOP_COUNT: u8 = 32;
 const MAX_ROUTES: usize = 16_384;
 /// The most routes that may originate behind one link, which is also its burst of queries.
@@ -61,7 +63,7 @@ pub enum FileOutput {
     Transmit {
         /// The neighbour.
         link: LinkId,
-        /// [`Priority::File`] for a response, or [`Priority::CatchUp`] for an urgent one.
+        /// [`Priority::File`] for a response, or an earlier priority for an urgent one.
         priority: Priority,
         /// The encoded message.
         message: Vec<u8>,
@@ -91,6 +93,8 @@ struct Route {
     is_own: bool,
     /// How many more bytes of responses are urgent.
     urgent_byte_count: usize,
+    /// Whether the route began on a congested uplink.
+    is_congested: bool,
     hop_count: u8,
     is_intercepted: bool,
     pending_request_count: usize,
@@ -98,6 +102,7 @@ struct Route {
 }
 
 struct Neighbour {
+    is_trusted: bool,
     query_tokens: TokenBucket,
     free_route_count: usize,
     /// No route is retained while fewer than this many are free.
@@ -108,6 +113,7 @@ struct Neighbour {
 #[derive(Default)]
 pub struct FileRouter {
     is_relay: bool,
+    is_congested: bool,
     routes: BTreeMap<RouteId, Route>,
     merged: MergedFiles,
     neighbours: BTreeMap<LinkId, Neighbour>,
@@ -121,6 +127,11 @@ impl FileRouter {
         self.is_relay = is_relay;
     }
 
+    /// Sets whether this node is a relay whose uplink is overloaded.
+    pub fn set_congested(&mut self, is_congested: bool) {
+        self.is_congested = is_congested;
+    }
+
     /// Adds a link. `is_trusted` is for pinned relays.
     pub fn handle_link_up(&mut self, link: LinkId, is_trusted: bool) {
         let factor = if is_trusted { TRUSTED_LINK_FACTOR } else { 1 };
@@ -132,6 +143,7 @@ impl FileRouter {
         self.neighbours.insert(
             link,
             Neighbour {
+                is_trusted,
                 query_tokens,
                 free_route_count,
                 reserved_route_count: free_route_count / 2,
@@ -302,7 +314,10 @@ impl FileRouter {
         header: QueryHeader,
         hop_count: u8,
     ) -> &mut Route {
+        let is_on_uplink = matches!(requester, Hop::Link(link)
+            if self.neighbours.get(&link).is_some_and(|neighbour| !neighbour.is_trusted));
         let route = Route {
+            is_congested: self.is_congested && is_on_uplink,
             requester,
             holder: None,
             file_tag: None,
@@ -463,8 +478,12 @@ impl FileRouter {
             _ if kind != Kind::Response => Priority::Interactive,
             // No response overtakes a more urgent one, so the order stays.
             Some(route) if route.urgent_byte_count > 0 => {
+                let sent_bytes = MAX_URGENT_BYTES - route.urgent_byte_count;
                 route.urgent_byte_count = route.urgent_byte_count.saturating_sub(body.len());
-                Priority::CatchUp
+                match route.is_congested && sent_bytes < MAX_INTERACTIVE_BYTES {
+                    true => Priority::Interactive,
+                    false => Priority::CatchUp,
+                }
             }
             _ => Priority::File,
         };

@@ -90,6 +90,8 @@ impl Engine {
         if self.files.routes.router.poll_timeout() == Some(Instant::ZERO) {
             self.close_outdated_scopes();
         }
+        let is_congested = self.app.config.is_relay && self.router.is_metered();
+        self.files.routes.router.set_congested(is_congested);
         log_failure("compare inventories", self.advance_comparisons());
         log_failure("query topic sizes", self.query_topic_sizes());
         loop {

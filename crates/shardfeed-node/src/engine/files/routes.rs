@@ -24,7 +24,8 @@ const BROADCAST_COPIES_PER_SECOND: u64 = 100;
 const BROADCAST_BURST_COPIES: u64 = 10_000;
 
 /// The priorities of urgent responses and of the others.
-const RESPONSE_PRIORITIES: [Priority; 2] = [Priority::CatchUp, Priority::File];
+const RESPONSE_PRIORITIES: [Priority; 3] =
+    [Priority::Interactive, Priority::CatchUp, Priority::File];
 
 /// A query of this node that has yet to be sent.
 pub(super) struct OwnQuery {
@@ -356,7 +357,7 @@ impl Engine {
         // Failing to queue one copy would close the route on every link.
         links
             .into_iter()
-            .filter(|link| self.has_file_queue_capacity(*link, Priority::Interactive))
+            .filter(|link| self.has_file_queue_capacity(*link, false))
             .collect()
     }
 
@@ -426,13 +427,14 @@ impl Engine {
             || self
                 .router
                 .admit_forwarded_bytes(self.app.now, message.len());
-        if !(is_allowed && self.queue_file_message(link, priority, message)) {
+        let has_capacity = self.has_file_queue_capacity(link, route.is_own_response(&message));
+        if !(is_allowed && has_capacity && self.queue_file_message(link, priority, message)) {
             self.files.routes.router.close_route(route);
         }
     }
 
     fn queue_file_message(&mut self, link: LinkId, priority: Priority, message: Vec<u8>) -> bool {
-        if !self.has_file_queue_capacity(link, priority) || self.links.get_link(link).is_none() {
+        if self.links.get_link(link).is_none() {
             return false;
         }
         let result = self.send_after_commit(link, priority, Protocol::File, message);
@@ -451,17 +453,20 @@ impl Engine {
             .unwrap_or(0);
     }
 
-    fn has_file_queue_capacity(&mut self, link: LinkId, priority: Priority) -> bool {
+    fn has_file_queue_capacity(&mut self, link: LinkId, is_response: bool) -> bool {
         let get_queued_bytes = |link| {
-            self.links.get_link(link).map_or(0, |state| match priority {
-                Priority::Interactive => state.get_queued_bytes(priority),
-                _ => count_response_bytes(state),
-            }) + self.held_messages.count_link_bytes(link)
+            self.links
+                .get_link(link)
+                .map_or(0, |state| match is_response {
+                    false => state.get_queued_bytes(Priority::Interactive),
+                    true => count_response_bytes(state),
+                })
+                + self.held_messages.count_link_bytes(link)
         };
         if self.connections.get_peer(link).is_none() {
             return false;
         }
-        if priority == Priority::Interactive {
+        if !is_response {
             return get_queued_bytes(link) < MAX_CONTROL_QUEUE_BYTES;
         }
         if self.files.routes.total_queued_bytes >= MAX_TOTAL_QUEUE_BYTES {

@@ -12,6 +12,7 @@ use shardfeed_node::app::identity::IdentitySource;
 use shardfeed_node::testing::{Network, NodeIndex};
 
 use super::mass_return::ACCESS_LINK;
+use crate::groups::files::Visibility;
 use crate::groups::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY};
 
 const UPLINK_BYTES_PER_SECOND: u64 = 40_000;
@@ -59,6 +60,12 @@ struct Flood {
 impl Flood {
     /// Returns when the readers have connected again after 13 hours.
     fn start(is_mirrored: bool) -> Self {
+        let mut flood = Self::new(is_mirrored);
+        flood.run_outage();
+        flood
+    }
+
+    fn new(is_mirrored: bool) -> Self {
         let mut fixture = Fixture::new(1);
         let readers = [(); READER_COUNT].map(|()| fixture.add_member(LEFT_RELAY));
         let [early_author, late_author] = [(); 2].map(|()| fixture.add_member(LEFT_RELAY));
@@ -87,7 +94,7 @@ impl Flood {
             fixture.group_id
         }));
         fixture.network.run_for(DELIVERY_TIMEOUT);
-        let mut flood = Self {
+        Self {
             fixture,
             rng: SeededRng::seed_from_u64(1),
             group_ids,
@@ -95,9 +102,7 @@ impl Flood {
             readers,
             early_author,
             late_author,
-        };
-        flood.run_outage();
-        flood
+        }
     }
 
     fn send_messages(&mut self, author: NodeIndex, group_ids: &[GroupId], message_count: usize) {
@@ -216,6 +221,28 @@ fn the_first_page_of_the_timeline_precedes_older_posts() {
     };
     let elapsed_s = (1..600).find(has_first_page).unwrap();
     assert!(elapsed_s <= 15, "the first page takes {elapsed_s} s");
+}
+
+#[test]
+fn an_opened_photo_passes_the_backlogs_that_precede_the_metering() {
+    for is_mirrored in [false, true] {
+        let mut flood = Flood::new(is_mirrored);
+        flood.fixture.group_id = flood.group_ids[0];
+        let photo = (flood.fixture).attach_file(FOUNDER, Visibility::Group, 100_000);
+        flood.fixture.network.run_for(DELIVERY_TIMEOUT);
+        flood.run_outage();
+        let Flood {
+            fixture, readers, ..
+        } = &mut flood;
+        let reader = (readers.iter().copied())
+            .find(|reader| fixture.get_file_bytes(*reader) == 0)
+            .unwrap();
+        fixture.network.run_for(Duration::from_secs(3));
+        let started_at = fixture.network.get_elapsed_time();
+        assert!(fixture.download_file(reader, &photo).unwrap() == photo.content);
+        let duration = fixture.network.get_elapsed_time() - started_at;
+        assert!(duration < Duration::from_secs(10), "{duration:?}");
+    }
 }
 
 fn assert_order(is_mirrored: bool) {
