@@ -73,7 +73,7 @@ test("photos form a grid, and the gallery leads back to their message", async ({
   await followLinks(lan, "成员", "图片和视频");
   await expect(lan.locator(".picture")).toHaveCount(6);
   await saveScreenshot(lan, "gallery");
-  await lan.getByRole("button", { name: "查看大图" }).first().click();
+  await lan.getByTitle("查看大图").first().click();
   await expect(enlarged).toHaveJSProperty("naturalWidth", 500);
   await lan.keyboard.press("ArrowRight");
   await expect(enlarged).toHaveJSProperty("naturalWidth", 700);
