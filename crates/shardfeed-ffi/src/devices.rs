@@ -47,6 +47,8 @@ struct LateEntry {
     entry: Entry,
     device_id: DeviceId,
     kind: LateKind,
+    #[uniffi(default = None)]
+    edited_text: Option<String>,
 }
 
 #[uniffi::remote(Record)]

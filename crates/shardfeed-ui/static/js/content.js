@@ -123,7 +123,7 @@ export function describeContent(entry) {
   const files = attachments
     .filter((file) => !previews.includes(file))
     .map((file) => `${formatKind(file)} ${file.name}`);
-  const lines = [readString(entry.content.text), ...files].filter(Boolean);
+  const lines = [readText(entry), ...files].filter(Boolean);
   return lines.join("\n") || JSON.stringify(entry.content).slice(0, 200);
 }
 

@@ -141,6 +141,8 @@ impl App {
                 user_ids.len()
             )));
         }
+        // Both users of a direct conversation have the role of an admin, which means nothing there.
+        let group_id = group_id.filter(|group_id| !self.is_direct_chat(*group_id));
         let history = (group_id.filter(|group_id| self.get_listed_record(*group_id).is_ok()))
             .map(|group_id| self.load_membership_history(group_id))
             .transpose()?;

@@ -83,8 +83,8 @@ impl App {
         }
     }
 
-    /// Describes each of `user_ids`. Names are compared within `group_id`, or else with those of the
-    /// followed users and of the members of all groups.
+    /// Describes each of `user_ids`. Names are compared within `group_id`, or without one and in a direct
+    /// conversation with those of the followed users and of the members of all groups.
     pub fn list_user_labels(
         &mut self,
         user_ids: &[UserId],
@@ -96,6 +96,7 @@ impl App {
                 user_ids.len()
             )));
         }
+        let group_id = group_id.filter(|group_id| !self.is_direct_chat(*group_id));
         let (remarks, mut labels) = (Remarks::load_all(&self.store)?, Vec::new());
         for &user_id in user_ids {
             labels.push(UserLabel {
@@ -134,6 +135,10 @@ impl App {
             });
         }
         Ok(labels)
+    }
+
+    pub(in crate::app) fn is_direct_chat(&self, group_id: GroupId) -> bool {
+        (self.get_stored_group(group_id)).is_ok_and(|record| record.get_partner().is_some())
     }
 
     fn update_contact_index(&mut self) -> Result<()> {

@@ -316,6 +316,7 @@ fn undoing_a_revoked_devices_deletion_restores_the_edited_text() {
     run_operation(&mut fixture, FOUNDER, |app| {
         let late_entries = app.list_late_entries(&Default::default())?.entries;
         assert_eq!(late_entries.len(), 1, "{late_entries:?}");
+        assert_eq!(late_entries[0].edited_text.as_deref(), Some("edited"));
         app.delete_late_entries(&[late_entries[0].entry.entry_id])
     });
     for node in [FOUNDER, member] {

@@ -153,16 +153,20 @@ fn name_is_ambiguous_only_while_another_looks_like_it() {
     let stranger = fixture.add_device(RIGHT_RELAY, IdentitySource::NewUser);
     let [stranger_id, user_id] = [stranger, FOUNDER].map(|node| fixture.get_user_id(node));
     set_name(&mut fixture, stranger, "李梅");
-    run_operation(&mut fixture, stranger, |app| {
-        app.create_direct_group(user_id, None).map(drop)
-    });
-    let label = fixture
-        .call(FOUNDER, |app, _| app.list_user_labels(&[stranger_id], None))
-        .remove(0);
-    assert_eq!(
-        (label.name.as_deref(), label.is_ambiguous),
-        (Some("李梅"), true)
-    );
+    let chat_id = fixture.call(stranger, |app, _| app.create_direct_group(user_id, None));
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.call(FOUNDER, |app, _| app.join_group(chat_id));
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    for group_id in [None, Some(chat_id)] {
+        let (label, badge) = fixture.call(FOUNDER, |app, _| {
+            let label = app.list_user_labels(&[stranger_id], group_id)?.remove(0);
+            Ok((label, app.list_badges(&[stranger_id], group_id)?.remove(0)))
+        });
+        assert_eq!(
+            (label.name.as_deref(), label.is_ambiguous, badge.is_admin),
+            (Some("李梅"), true, false)
+        );
+    }
 }
 
 #[test]
