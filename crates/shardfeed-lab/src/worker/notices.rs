@@ -5,11 +5,11 @@ use std::sync::Arc;
 use anyhow::Context;
 use rand::SeedableRng;
 use shardfeed_core::community::{
-    Batch, BatchSecret, COMMUNITY_PURPOSE, CardId, CardTerms, Officer, Record, VersionedRecord,
-    Village, VillageKey,
+    BatchSecret, COMMUNITY_PURPOSE, CardId, CardTerms, Officer, Record, VersionedRecord, Village,
+    VillageKey,
 };
 use shardfeed_core::replica::{LogRequest, Origin, Replica};
-use shardfeed_core::{Hash, Instant, Secret, SeededRng, Selection, Subscription, Topic, UserId};
+use shardfeed_core::{Instant, Secret, SeededRng, Selection, Subscription, Topic, UserId};
 use shardfeed_node::app::AppConfig;
 use shardfeed_node::app::community::{NewOfficialPost, OfficialPostQuery};
 use shardfeed_node::app::feed::{Audience, PageRequest};
@@ -69,6 +69,8 @@ impl Community {
             .context("no device with a relay is connected at every notice event")?;
         let mut rng = SeededRng::seed_from_u64(plan.scenario.seed);
         let batch_secret = BatchSecret(Secret::generate(&mut rng));
+        // The cards' batch is omitted. With a verified card a device writes its attestation to each of its
+        // groups, which forks the logs whose later entries the corpus has signed in advance.
         let records = [
             Record::Charter {
                 name: "Commons".into(),
@@ -79,14 +81,6 @@ impl Community {
                     name: "Valley".into(),
                     relay_ids: Vec::new(),
                     follow_ids: Vec::new(),
-                },
-            },
-            Record::Batch {
-                batch_id: 1,
-                // Nothing can be sealed to this key, so no member waits for the office's receipt.
-                batch: Batch {
-                    report_key: Hash::default(),
-                    ..batch_secret.describe_batch(u32::MAX)
                 },
             },
             Record::Officer {
