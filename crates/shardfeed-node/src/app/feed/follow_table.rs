@@ -36,6 +36,17 @@ impl FollowTable {
         self.selections.iter()
     }
 
+    /// Lists the users who are followed, or whose logs another module needs.
+    pub(super) fn list_needed_users(&self) -> BTreeSet<UserId> {
+        let user_ids = self.selections.keys().chain(self.purpose_interests.keys());
+        user_ids.copied().collect()
+    }
+
+    /// Whether another module needs logs of `user_id`.
+    pub(super) fn has_purpose_interest(&self, user_id: &UserId) -> bool {
+        self.purpose_interests.contains_key(user_id)
+    }
+
     /// Sets or removes the follow of `user_id`, and returns whether there was one.
     pub(super) fn set(
         &mut self,

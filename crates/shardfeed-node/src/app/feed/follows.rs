@@ -180,7 +180,7 @@ impl App {
 
     pub(super) fn load_follows(&mut self) -> Result<()> {
         self.feed.follows.load_follows(&self.store)?;
-        for user_id in Vec::from_iter(self.feed.follows.iter().map(|(user_id, _)| *user_id)) {
+        for user_id in self.feed.follows.list_needed_users() {
             self.update_user_subscription(user_id);
         }
         Ok(())

@@ -10,7 +10,7 @@ use shardfeed_node::app::alerts::AlertKind;
 use shardfeed_node::app::community::{
     EnrolmentState, NewOfficer, NewOfficialPost, OfficialPost, OfficialPostKind, OfficialPostQuery,
 };
-use shardfeed_node::app::feed::{Audience, NewEntry, POSTS_PURPOSE, PageRequest};
+use shardfeed_node::app::feed::{Audience, NewEntry, POSTS_PURPOSE, PageRequest, StorageLimits};
 use shardfeed_node::testing::{NodeIndex, PathConditions};
 use shardfeed_node::{App, Error, Reason};
 
@@ -174,6 +174,21 @@ fn a_notice_passes_its_authors_own_backlog_and_a_second_relay() {
     fixture.reconnect_node(HEAD);
     let delay = fixture.measure_alert_delay(member, entry_id);
     assert!(delay <= NOTICE_TIMEOUT, "{delay:?}");
+}
+
+#[test]
+fn official_posts_return_after_an_exhausted_budget() {
+    let (mut fixture, member) = Fixture::with_officer(20);
+    fixture.publish_post(HEAD, "开会", false);
+    for (byte_count, expected) in [(1, &[][..]), (1 << 30, &["开会"])] {
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        let limits = StorageLimits {
+            store_bytes_max: Some(byte_count),
+            ..StorageLimits::default()
+        };
+        fixture.call(member, |app| app.set_storage_limits(limits));
+        fixture.wait_for_texts(member, expected);
+    }
 }
 
 #[test]

@@ -268,6 +268,8 @@ fn read_priorities(app: &App) -> Result<impl Fn(&UserId) -> Priority> {
     let admitted_ids = app.store.list_users(UserList::Admitted)?;
     Ok(move |user_id: &UserId| Priority {
         is_admitted: admitted_ids.binary_search(user_id).is_ok(),
-        is_followed: app.is_followed(user_id) || app.store.has_follower(user_id),
+        is_followed: app.is_followed(user_id)
+            || app.feed.follows.has_purpose_interest(user_id)
+            || app.store.has_follower(user_id),
     })
 }
