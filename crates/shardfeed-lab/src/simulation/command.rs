@@ -23,7 +23,7 @@ pub struct SimulateArguments {
     /// The number of consecutive seeds.
     #[arg(long, default_value_t = 1)]
     pub count: u64,
-    /// The faults that seeds choose from, separated by commas. Naming roster-change or device-change
+    /// The faults that seeds choose from, separated by commas. Naming roster-change, device-change or community
     /// N times makes it N times as frequent.
     #[arg(long, value_enum, value_delimiter = ',', ignore_case = true, default_values_t = FaultKind::value_variants().to_vec())]
     pub faults: Vec<FaultKind>,

@@ -149,6 +149,7 @@ impl Simulation<'_> {
         }
         self.check_fork_delivery(&nodes, &members)?;
         self.check_chat_settings(&nodes)?;
+        self.check_community(&nodes)?;
         for (index, entry) in self.model.entries.iter().enumerate() {
             let is_kept =
                 (entry.keeper).is_some_and(|keeper| self.model.is_decision_durable(keeper));

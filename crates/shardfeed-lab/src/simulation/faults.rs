@@ -66,6 +66,8 @@ pub enum FaultKind {
     DeviceChange,
     /// Up to 40 peers of a relay stall, crawl or flood until the end.
     Crowd,
+    /// Users enrol in a community, appoint officers and warn from stale views.
+    Community,
 }
 
 pub(super) struct ActiveFault {
@@ -340,6 +342,7 @@ impl Simulation<'_> {
             | FaultKind::ClockJump
             | FaultKind::RosterChange
             | FaultKind::DeviceChange
+            | FaultKind::Community
             | FaultKind::Crowd => None,
             FaultKind::Pause => {
                 self.network.set_paused(index, true);

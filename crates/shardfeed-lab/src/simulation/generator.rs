@@ -1,6 +1,7 @@
 //! Draws the steps of a seed. It prefers operations that the acting node's view allows, and nodes
 //! that are cut off, so that changes race.
 
+mod community;
 mod crowd;
 mod devices;
 mod records;
@@ -12,6 +13,7 @@ use rand::{RngExt, SeedableRng};
 use shardfeed_core::SeededRng;
 use shardfeed_node::app::groups::GroupState;
 
+use self::community::COMMUNITY_PROBABILITY;
 use super::limits::{LIMITS, Limit};
 use super::script::{GroupIndex, NodeId};
 use super::{FaultKind, Feed, Operation, Simulation, Step};
@@ -27,6 +29,8 @@ pub(super) struct Generator {
     rng: SeededRng,
     /// Draws the records, which are added to the other steps and replace none.
     record_rng: SeededRng,
+    /// Draws the operations of a community in the same way, if the run has one.
+    community_rng: Option<SeededRng>,
     pending: VecDeque<Step>,
     node_count: NodeId,
     /// A subset of the faults, so that rare combinations are not drowned out.
@@ -42,6 +46,14 @@ impl Generator {
     pub(super) fn new(seed: u64, fault_kinds: &[FaultKind]) -> Self {
         let mut rng = SeededRng::seed_from_u64(seed);
         let mut fault_kinds = fault_kinds.to_vec();
+        let mut community_rng = SeededRng::seed_from_u64(seed.rotate_left(32) ^ 1);
+        let community_count =
+            (fault_kinds.extract_if(.., |kind| *kind == FaultKind::Community)).count();
+        let community_probability = match fault_kinds.is_empty() {
+            true => community_count as f64,
+            false => COMMUNITY_PROBABILITY * community_count as f64,
+        };
+        let has_community = community_rng.random_bool(community_probability.min(1.0));
         let mut draw_probability = |kind, values: [f64; 3]| {
             let count = fault_kinds.extract_if(.., |other| *other == kind).count();
             (values[rng.random_range(0..3)] * count as f64).min(1.0)
@@ -62,6 +74,7 @@ impl Generator {
             max_gap_ms: [50, 500, 3000, 6000][rng.random_range(0..4)],
             remaining_count: rng.random_range(20..80),
             record_rng: SeededRng::seed_from_u64(!seed),
+            community_rng: has_community.then_some(community_rng),
             rng,
         };
         generator
@@ -86,6 +99,7 @@ impl Generator {
             };
             self.pending.extend(step);
             self.push_record(simulation);
+            self.push_community_operation(simulation);
             let gap_ms = self.rng.random_range(0..self.max_gap_ms);
             self.pending.push_back(Step::Wait(gap_ms));
         }

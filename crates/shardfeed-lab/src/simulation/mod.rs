@@ -5,6 +5,7 @@
 
 mod alerts;
 mod command;
+mod community;
 mod convergence;
 mod decisions;
 mod devices;

@@ -11,6 +11,7 @@ use shardfeed_node::app::identity::DeviceState;
 use shardfeed_node::testing::NodeIndex;
 
 use super::Feed;
+use super::community::CommunityModel;
 use super::devices::DeviceRemoval;
 use super::membership::GroupModel;
 use super::prefix::{ForkView, Rollback};
@@ -22,6 +23,7 @@ pub(super) struct Model {
     pub(super) edges: Vec<(NodeId, NodeId)>,
     pub(super) users: BTreeMap<UserIndex, UserModel>,
     pub(super) groups: BTreeMap<GroupIndex, GroupModel>,
+    pub(super) community: Option<CommunityModel>,
     pub(super) device_removals: Vec<DeviceRemoval>,
     /// The devices that a node has listed as the primary.
     pub(super) former_primaries: BTreeSet<DeviceId>,

@@ -95,6 +95,10 @@ impl Simulation<'_> {
                 self.remove_device(node, target, wipe_count, DeviceState::Retired)
             }
             Operation::ClaimPrimary => self.claim_primary(node),
+            Operation::CreateCommunity => self.create_community(node),
+            Operation::Enrol => self.enrol_user(node),
+            Operation::SetOfficer { user, is_officer } => self.set_officer(node, user, is_officer),
+            Operation::PublishWarning => self.publish_warning(node),
         }?;
         self.check_safety(node)
     }
@@ -121,7 +125,12 @@ impl Simulation<'_> {
         }
     }
 
-    fn follow_user(&mut self, node: NodeId, user: UserIndex, purposes: Vec<String>) -> Result<()> {
+    pub(super) fn follow_user(
+        &mut self,
+        node: NodeId,
+        user: UserIndex,
+        purposes: Vec<String>,
+    ) -> Result<()> {
         let follower = self.model.nodes[&node].user;
         let Some(followed) = self.model.users.get(&user).filter(|_| user != follower) else {
             return Ok(());

@@ -157,6 +157,14 @@ pub enum Operation {
     DismissLateMessages { group: GroupIndex },
     /// Becomes the primary device with the recovery phrase.
     ClaimPrimary,
+    /// Makes the user the office of the run's community, with a poster.
+    CreateCommunity,
+    /// Enrols with the community's poster.
+    Enrol,
+    /// Appoints or removes `user` as an officer of the whole community.
+    SetOfficer { user: UserIndex, is_officer: bool },
+    /// Warns the whole community, if the node knows its user as the office or an officer.
+    PublishWarning,
 }
 
 /// What a record does to its message.

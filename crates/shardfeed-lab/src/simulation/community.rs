@@ -1,0 +1,145 @@
+//! Enrolments, officers and warnings, and the check that a community's members agree on them.
+
+use std::collections::BTreeSet;
+
+use anyhow::Result;
+use shardfeed_core::Hash;
+use shardfeed_node::App;
+use shardfeed_node::app::community::{NewOfficer, NewOfficialPost, OfficialPostQuery};
+use shardfeed_node::app::feed::{MAX_PAGE_LIMIT, POSTS_PURPOSE, PROFILE_PURPOSE};
+
+use super::script::{NodeId, UserIndex};
+use super::{Simulation, require};
+use crate::node_view::read_pages;
+
+const POSTER_USE_LIMIT: u32 = 100;
+
+/// The one community of a run.
+pub(super) struct CommunityModel {
+    pub(super) office: UserIndex,
+    poster_code: String,
+    /// The office's warnings, each with the node that wrote it.
+    office_warnings: Vec<(NodeId, Hash)>,
+}
+
+/// Whether only a community's operations write `purpose`. The model has none of those entries.
+pub(super) fn is_community_purpose(purpose: &str) -> bool {
+    purpose.starts_with("community.") || purpose == PROFILE_PURPOSE
+}
+
+fn list_warning_ids(app: &mut App) -> shardfeed_node::Result<BTreeSet<Hash>> {
+    let mut entry_ids = BTreeSet::new();
+    read_pages(MAX_PAGE_LIMIT, |page| {
+        let list = app.list_official_posts(&OfficialPostQuery::default(), page)?;
+        entry_ids.extend(list.posts.iter().map(|post| post.entry_id));
+        Ok(list.next)
+    })?;
+    Ok(entry_ids)
+}
+
+impl Simulation<'_> {
+    pub(super) fn create_community(&mut self, node: NodeId) -> Result<()> {
+        if self.model.community.is_some() {
+            return Ok(());
+        }
+        let poster = self.try_call(node, |app| {
+            app.create_community("community")?;
+            let village_id = app.add_village("village")?;
+            app.issue_poster(village_id, POSTER_USE_LIMIT)
+        })?;
+        self.model.community = poster.map(|poster| CommunityModel {
+            office: self.model.nodes[&node].user,
+            poster_code: poster
+                .code
+                .expect("the issuing device has the batch secret"),
+            office_warnings: Vec::new(),
+        });
+        Ok(())
+    }
+
+    pub(super) fn enrol_user(&mut self, node: NodeId) -> Result<()> {
+        let Some(community) = &self.model.community else {
+            return Ok(());
+        };
+        let (office, code) = (community.office, community.poster_code.clone());
+        // An enrolment follows the office unless the device does, and the model must know each follow.
+        let follows = &self.model.users[&self.model.nodes[&node].user].follows;
+        let purposes = (follows.get(&office).cloned()).unwrap_or(vec![POSTS_PURPOSE.into()]);
+        self.follow_user(node, office, purposes)?;
+        if self.model.nodes[&node].followed_users.contains(&office) {
+            self.try_call(node, |app| app.enrol(&code))?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn set_officer(
+        &mut self,
+        node: NodeId,
+        user: UserIndex,
+        is_officer: bool,
+    ) -> Result<()> {
+        if let Some(user_id) = self.model.users.get(&user).map(|user| user.user_id) {
+            let officer = is_officer.then(|| NewOfficer {
+                name: format!("user {user}"),
+                title: "head".into(),
+                village_id: None,
+            });
+            self.try_call(node, |app| app.set_officer(user_id, officer))?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn publish_warning(&mut self, node: NodeId) -> Result<()> {
+        let post = NewOfficialPost {
+            text: format!("warning at {:?}", self.network.get_elapsed_time()),
+            is_urgent: true,
+            ..NewOfficialPost::default()
+        };
+        let entry = self.try_call(node, |app| app.publish_official_post(&post))?;
+        if let (Some(entry), Some(community)) = (entry, &mut self.model.community)
+            && community.office == self.model.nodes[&node].user
+        {
+            community.office_warnings.push((node, entry.entry_id));
+        }
+        Ok(())
+    }
+
+    /// The office and the members list the same officers and warnings. Those include each warning of an
+    /// office device that is live and has lost no data.
+    pub(super) fn check_community(&mut self, nodes: &[NodeId]) -> Result<()> {
+        let Some(community) = &self.model.community else {
+            return Ok(());
+        };
+        let mut first_view = None;
+        for &node in nodes {
+            let view = self.network.run_query(self.get_index(node), |app| {
+                let Some(view) = app.get_community()?.filter(|view| view.name.is_some()) else {
+                    return Ok(None);
+                };
+                let officer_ids = Vec::from_iter(view.officers.iter().map(|row| row.user_id));
+                Ok(Some((officer_ids, list_warning_ids(app)?)))
+            })?;
+            let Some(view) = view else {
+                continue;
+            };
+            for (author, entry_id) in &community.office_warnings {
+                require!(
+                    self,
+                    Delivery,
+                    view.1.contains(entry_id)
+                        || !self.model.is_live(*author)
+                        || self.model.nodes[author].has_lost_data,
+                    "node {node} lacks the warning {entry_id} of node {author}"
+                );
+            }
+            let (other, expected) = first_view.get_or_insert((node, view.clone()));
+            require!(
+                self,
+                Delivery,
+                view == *expected,
+                "node {node} has the officers and warnings {view:?}; node {other} has {expected:?}"
+            );
+        }
+        Ok(())
+    }
+}
