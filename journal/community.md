@@ -125,7 +125,19 @@ Measured with the optimized development build, on a 32-core machine whose load a
 | A notice behind 3 MB of backlog on 128 kbit/s, simulated, issued before the phone reconnects | 1.1 s; 32.5 s without the push |
 | The same, issued during the catch-up | 2.0 to 2.5 s; 2.4 s without the push |
 
-The test with 500 members takes 155 CPU-seconds, so it is ignored by default: `cargo test --workspace --test node five_hundred_members_who_scan -- --ignored --nocapture`.
+With the release build and a load average of about 250, 60,000 cards took:
+
+| What | Time |
+|---|---|
+| `card import` | 0.95 s |
+| `POST /v1/community/register`; again, with no new row | 4.1 s; 3.4 s |
+| `GET /v1/community/cards`, in 60 pages | 28 s, at most 1.0 s for a page |
+| `card print`, for 300 pages and 249 MB, without a relay's address | 158 s |
+
+One run of `valley-storm-notice-400` on a saturated host delivered three warnings to connected devices with a median of 1.2 s, a p99 of 2.1 s and a maximum of 3.3 s (1,029 samples).
+Devices that were interrupted had them at most 6.9 s after their next connection. Ordinary live entries during a catch-up had a p99 of 32 s. One group entry missed its deadline by 1 s.
+
+The test with 500 members takes 155 CPU-seconds, so only the stage `mass-enrolment` runs it: `cargo test --workspace --test node five_hundred_members_who_scan -- --ignored --nocapture`.
 
 Of 58 variants of a register, as people and spreadsheets save it, none was misread. A second round found some that were: an unclosed quotation mark, two
 members in a row, a formula's error as a name and a rounded member number are now refused. Totals and signatures are skipped.
@@ -138,4 +150,5 @@ A row without a name is refused with its line and not skipped, because a member 
 - A request waited for the root of the admin who had opted in, so a phone that reached only another admin never sent it. It now waits for 30 s.
 - Each repetition of a report was sealed anew, so a few members would have filled the inbox of an offline office. One day's repetitions are now one envelope.
 - Requests beyond the 256 that an inbox holds waited for their repetition, up to 30 minutes. Repeating more often would load every relay while the admin is away, so the admin signals its return instead.
+- A device whose budget had once been exhausted never fetched the officers' logs again, because only follows were subscribed anew. The random simulation found it in its first run with a community.
 - A bundle listed its exporter's topic before the community's records. A member who had never been online skipped an officer's warning, because it did not yet know the officer.

@@ -43,6 +43,7 @@ struct AlertPreview {
     group_name: Option<String>,
     user_id: Option<UserId>,
     user_name: Option<String>,
+    is_imitation: bool,
     entry: Option<Entry>,
     edited_text: Option<String>,
     notice: Option<OfficialPost>,

@@ -165,6 +165,9 @@ fn describe_alert(alert: &Value) -> (String, String) {
     if let Some(name) = user_name.filter(|_| group_name.is_some()) {
         body = format!("{name}: {body}");
     }
+    if preview["is_imitation"] == true {
+        body = format!("[Not the verified person of this name] {body}");
+    }
     if alert["kind"] == "mention" {
         body = format!("[Mentioned you] {body}");
     }

@@ -84,6 +84,7 @@ public final class AlertFeed {
     if (kind.equals("mention")) body.append(Text.MENTION.format()).append(' ');
     if (preview != null) {
       title = readString(preview, "user_name", Text.UNNAMED_USER);
+      if (preview.optBoolean("is_imitation")) body.append(Text.IMITATION.format()).append(' ');
       if (!preview.isNull("group_name")) {
         body.append(title).append(": ");
         title = readString(preview, "group_name", Text.UNNAMED_GROUP);

@@ -16,6 +16,7 @@ public enum Text {
   ALL_CLEAR("All clear", "解除警报"),
   ISSUED_AT("Issued %s", "发布于 %s"),
   VALID_UNTIL("valid until %s", "有效期至 %s"),
+  IMITATION("[Not the verified person of this name]", "[并非同名的已认证者]"),
   MENTION("[Mentioned you]", "[有人@我]"),
   UNREAD_COUNT("[%s unread]", "[%s 条]"),
   UNNAMED_USER("Unknown name", "未知姓名"),

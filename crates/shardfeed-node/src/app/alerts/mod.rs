@@ -65,6 +65,9 @@ pub struct AlertPreview {
     pub user_id: Option<UserId>,
     /// That user's remark, nickname or name, if this device has one.
     pub user_name: Option<String>,
+    /// Whether that name looks like one that the community attests for somebody else. The other marks are
+    /// omitted, because in plain text a name could contain a copy of them.
+    pub is_imitation: bool,
     /// The newest message or mention; null for an invitation.
     pub entry: Option<Entry>,
     /// The text to show instead of that in the content of `entry`, if its author has edited it.
@@ -123,6 +126,7 @@ fn describe_notice(notice: OfficialPost, is_new: bool, settings: AlertSettings) 
             group_name: None,
             user_id: Some(notice.author),
             user_name: Some(notice.author_name.clone()),
+            is_imitation: false,
             entry: None,
             edited_text: None,
             notice: Some(notice),
@@ -260,10 +264,12 @@ impl App {
                 .or(self.get_member_name(Some(group_id), user_id)?),
             None => None,
         };
+        let badges = self.list_badges(user_id.as_slice(), None)?;
         let preview = AlertPreview {
             group_name: group.direct_user_id.is_none().then_some(group.name),
             user_id,
             user_name: user_name.or(invitation_name),
+            is_imitation: badges.iter().any(|badge| badge.is_imitation),
             entry,
             edited_text: edit.map(|edit| edit.text),
             notice: None,

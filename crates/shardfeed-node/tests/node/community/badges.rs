@@ -1,5 +1,6 @@
+use serde_json::json;
 use shardfeed_node::app::community::{Badge, EnrolmentState, NewOfficer};
-use shardfeed_node::app::feed::ProfileUpdate;
+use shardfeed_node::app::feed::{Audience, NewEntry, ProfileUpdate};
 use shardfeed_node::app::groups::{GroupEventKind, GroupState};
 use shardfeed_node::testing::NodeIndex;
 
@@ -67,6 +68,20 @@ fn rename_leaves_an_event_and_an_imitation_is_flagged() {
         .map(|event| [&event.previous_name, &event.name]);
     let names = Vec::from_iter(names.map(|names| names.map(|name| name.as_deref().unwrap())));
     assert_eq!(names, [["李小梅", "王 大 山."]]);
+
+    fixture.call(namesake, |app| app.list_alerts(None));
+    for (author, expected) in [(imitator, true), (HEAD, false)] {
+        let author_id = fixture.get_user_id(author);
+        let entry = NewEntry::new(Audience::Group(group_id), &json!({"text": "通知"}));
+        fixture.call(author, |app| app.publish_entry(&entry));
+        fixture.wait_for_value(Some((Some(author_id), expected)), |fixture| {
+            let alert = fixture
+                .call(namesake, |app| app.list_alerts(None))
+                .alerts
+                .pop();
+            (alert?.preview).map(|preview| (preview.user_id, preview.is_imitation))
+        });
+    }
 }
 
 #[test]
