@@ -47,6 +47,33 @@ arrive in the order of the replies, which probably defeats the rule. Only the th
 
 Without compression the middle build took 13.5 MB, so compression saved 24% in the better run, against a target of 30%.
 
+## Slow phones
+
+At 8,000 devices, villages still received 1.81 copies with compressed text and 1.50 in the storm. Half of `valley-mirror-800` without mirrors (400 devices, villages of 31 to 64) showed the same on a saturated machine,
+where the phones waited for a core or the disk for 30 to 45% of the time. `Busy` crossed a village in 1 to 3 s, and the reply in 5 to 15 s. A trace and the code gave three causes:
+
+| Cause | Change |
+|---|---|
+| A slow phone acknowledges once per step. A link between phones had a window of 16 KiB, which that delay also halved, so a LAN of 10 Mbit/s carried one window per step. | The window follows the size of the last acknowledgement. A slow path acknowledges single records, and keeps its small window. |
+| A `Probe` that crossed a queued reply counted as a lost request, and the holder sent the reply again. | A phone ignores the probes of a link that it has served. |
+| A claim that timed out requested credit with a small demand, and so went ahead of all first copies. The late replies came a median of 1.6 s afterwards, and 90% within 4 s. | For 25 s it requests the last class. |
+
+| Single runs, load average 200 to 310 | Timeouts in villages | Grants of a later generation | Copies in villages | From the relays |
+|---|--:|--:|--:|--:|
+| Before; three runs, one traced | 7,991 | 646 | 2.00, 2.15, 2.07 | 15.7, 16.2, 15.9 MB |
+| The window and the probes | 1,322 | 181 | 1.75 | 14.8 MB |
+| Also the last class; two runs, the second of a later build | | | 1.60, 1.75 | 14.3, 14.8 MB |
+
+The window and the probes were not measured apart. Most of what remains at this size falls in the first 2 s, before the relay meters, when every phone gets small uploads without an offer.
+At 8,000 devices, a later build with these and other changes gave villages 1.55 copies with compressed text and 1.37 in the storm.
+
+Two other options were not built. A signal that the holder has finished would let a liar stretch each wait to 25 s, also at an idle relay. A longer timeout under metering would leave the uplink idle behind a holder that has stalled.
+
+## Uploads that a fill repeats
+
+A relay passes its devices' uploads to its parent, and the parent's fill then includes them. Every port got the uploads and then the fill. A relay now skips an update whose labels a later chunk has.
+Recording the labels of the chunks sent to each port was not built: it sorts a set at each turn, and keeps the upload, which has a seal and a frame of its own, in place of the packed copy.
+
 ## What else is repeated
 
 In one traced run without mirrors, compression or either change, relays sent 27.6 MB for a bound of 21.9 MB. Nothing below was changed here.
