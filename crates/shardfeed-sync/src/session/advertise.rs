@@ -149,7 +149,8 @@ impl Session {
         if (!committed.is_live || is_hearsay)
             && matches!(
                 (self.kind, topic),
-                (SessionKind::Uplink | SessionKind::Downlink, Topic::User(_))
+                (SessionKind::Uplink, Topic::User(_))
+                    | (SessionKind::Downlink, Topic::User(_) | Topic::Group(_))
             )
             && !self.pulls.contains_target(target)
         {

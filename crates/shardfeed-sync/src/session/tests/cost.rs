@@ -235,3 +235,40 @@ fn a_relay_encodes_a_backlog_once_for_all_followers() {
         assert_eq!(has_exported, [true, false, false]);
     }
 }
+
+#[test]
+fn a_mirror_combines_the_advertisements_of_uploads_above_its_rate() {
+    const DEVICE_COUNT: usize = 300;
+    let topics = Vec::from_iter((0..30).map(create_group_topic));
+    let mut network = Network::new(1);
+    let mirror = network.add_relay();
+    for &topic in &topics {
+        network.subscribe(mirror, topic.into());
+    }
+    let devices = Vec::from_iter((0..DEVICE_COUNT).map(|_| network.add_device(&topics)));
+    for &device in &devices {
+        network.open_link(device, mirror);
+    }
+    network.run_seconds(5);
+    // The devices wait for credit.
+    for &device in &devices {
+        network.nodes[device].grants_fetch_leases = false;
+    }
+    let first_index = network.messages.len();
+    for &topic in &topics {
+        // It is too large for a push.
+        network.fill_topics(devices[0], &[topic], 65, 1);
+        network.run_for(Duration::from_millis(20));
+    }
+    network.run_seconds(2);
+    let message_count = network.messages.len() - first_index;
+    assert!(
+        message_count < 10 * DEVICE_COUNT,
+        "{message_count} messages"
+    );
+    let is_requested =
+        |event: &ReplicatorEvent| matches!(event, ReplicatorEvent::FetchLeaseRequested { .. });
+    for &device in &devices[1..] {
+        assert_eq!(network.count_events(device, is_requested), topics.len());
+    }
+}
