@@ -31,6 +31,8 @@ const BUDGET_GAIN: f64 = 1.0;
 const SLOW_START_DELAY: Duration = Duration::from_millis(500);
 const SLOW_START_GAIN: f64 = 2.0;
 const MAX_SLOW_START_FACTOR: f64 = 12.0;
+/// With fewer waiting requests, the overshoot of a slow start would grant them all and lose their order.
+const MIN_SLOW_START_REQUEST_COUNT: usize = 256;
 /// Metering begins at a load of this many uplink windows.
 const OVERLOAD_WINDOW_COUNT: u64 = 2;
 /// It also begins once many links have waited for this long, which covers the relay's processor and store.
@@ -40,7 +42,7 @@ const METERING_HOLD: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum SlowStart {
-    /// It begins at this time, unless the load reaches one window or no request waits.
+    /// It begins at this time, unless the load reaches one window or few requests wait.
     Due(Instant),
     Active,
     Ended,
@@ -52,6 +54,7 @@ pub(super) struct GrantPacer {
     steered_at: Instant,
     /// Whether a request waits for the budget.
     is_limited: bool,
+    has_many_requests: bool,
     slow_start: SlowStart,
     /// When each recent grant stops counting, and its size.
     recent_grants: VecDeque<(Instant, u64)>,
@@ -68,6 +71,7 @@ impl GrantPacer {
             budget_factor: INITIAL_BUDGET_FACTOR,
             steered_at: Instant::ZERO,
             is_limited: false,
+            has_many_requests: false,
             slow_start: SlowStart::Due(Instant::ZERO + SLOW_START_DELAY),
             recent_grants: VecDeque::new(),
             recent_bytes: 0,
@@ -80,7 +84,9 @@ impl GrantPacer {
         let elapsed = now - std::mem::replace(&mut self.steered_at, now);
         let load_factor = self.load.pending_bytes as f64 / self.load.window_bytes.max(1) as f64;
         self.slow_start = match self.slow_start {
-            SlowStart::Due(_) if !self.is_limited || load_factor >= 1.0 => {
+            SlowStart::Due(_)
+                if !(self.is_limited && self.has_many_requests) || load_factor >= 1.0 =>
+            {
                 SlowStart::Due(now + SLOW_START_DELAY)
             }
             SlowStart::Due(time) if time <= now => SlowStart::Active,
@@ -126,6 +132,7 @@ impl GrantPacer {
         let budget_bytes = (self.budget_factor * self.load.window_bytes as f64) as u64;
         let has_capacity = self.load.pending_bytes + self.recent_bytes <= budget_bytes;
         self.is_limited = request_count > 0 && !has_capacity;
+        self.has_many_requests = request_count >= MIN_SLOW_START_REQUEST_COUNT;
         has_capacity
     }
 
