@@ -1,7 +1,7 @@
 /** Start-up, routing and the navigation bar. */
 
 import { setAppBadge, startAlerts } from "./alerts.js";
-import { fetchList, importToken } from "./api.js";
+import { fetchJson, fetchList, importToken } from "./api.js";
 import { renderIcon } from "./components/icons.js";
 import { UrgentNoticeCover } from "./components/official-post.js";
 import { getDeviceState } from "./components/screen.js";
@@ -106,9 +106,14 @@ function App() {
 
 /** @returns {Promise<Record<string, number>>} */
 async function countUnread() {
+  if (status.is_relay) {
+    // A list of its tens of thousands of groups would occupy the relay at every refresh.
+    const { totals } = await fetchJson("/v1/mirrors/hosted", { limit: 1 });
+    return { chats: totals.invited_count };
+  }
   const [chats, notifications] = await Promise.all([
-    status.is_relay ? fetchList("/v1/groups", "groups") : fetchList("/v1/chats", "chats"),
-    fetchList("/v1/notifications", "notifications", {}, status.is_relay ? 1 : 20),
+    fetchList("/v1/chats", "chats"),
+    fetchList("/v1/notifications", "notifications", {}, 20),
   ]);
   return {
     chats: countBadgeItems(chats.items),
