@@ -51,6 +51,34 @@ test("a held button sends a note on release, and none after a slide @chromium", 
   await expect(lan.getByRole("img", { name: "未听" })).toHaveCount(0);
 });
 
+test("a finger's tap records until Done, and its slide cancels @chromium", async ({ cluster }) => {
+  const { member, openChat } = await createChat(cluster);
+  const lan = await openChat(member);
+  const session = await lan.context().newCDPSession(lan);
+  await session.send("Emulation.setTouchEmulationEnabled", { enabled: true });
+  const box = await lan.getByRole("button", { name: "按住说话" }).boundingBox();
+  const [x, y] = [(box?.x ?? 0) + (box?.width ?? 0) - 25, (box?.y ?? 0) + 20];
+  /**
+   * @param {"touchStart" | "touchMove" | "touchEnd"} type
+   * @param {{x: number, y: number}[]} touchPoints
+   */
+  const sendTouch = (type, ...touchPoints) =>
+    session.send("Input.dispatchTouchEvent", { type, touchPoints });
+
+  await sendTouch("touchStart", { x, y });
+  await expect(lan.getByRole("timer")).toHaveText(/0:(?!00)/);
+  await sendTouch("touchMove", { x, y: y - 200 });
+  await expect(lan.locator(".talking")).toContainText("松开取消");
+  await sendTouch("touchEnd");
+  await expect(lan.getByRole("timer")).toHaveCount(0);
+
+  await Promise.all([sendTouch("touchStart", { x, y }), sendTouch("touchEnd")]);
+  await expect(lan.locator(".recording").getByRole("timer")).toHaveText(/0:(?!00)/);
+  await clickButton(lan, "完成");
+  await expect(lan.locator(".chosen audio")).toHaveCount(1);
+  await expect(lan.getByRole("article")).toHaveCount(0);
+});
+
 test("unheard notes play in sequence, and stay heard @chromium", async ({ cluster }) => {
   const { admin, member, group_id, openChat } = await createChat(cluster);
   for (const index of [0, 1, 2, 3]) {
@@ -148,6 +176,7 @@ for (const language of ["zh-CN", "en"])
       ["search", "form"],
       [`users/${admin.userId}`, ".card .primary"],
       [`members/${group_id}`, ".item"],
+      [`gallery/${group_id}`, ".picture"],
       [`groups/${group_id}`, ".reactions"],
     ]) {
       await page.evaluate((hash) => location.assign(hash), `#/${route}`);
@@ -156,4 +185,7 @@ for (const language of ["zh-CN", "en"])
     }
     await findMessage(page, "哪天采茶").locator("footer button").click();
     await assertNoClipping("menu");
+    await page.keyboard.press("Escape");
+    await page.locator(".picture img").click();
+    await assertNoClipping("viewer");
   });
