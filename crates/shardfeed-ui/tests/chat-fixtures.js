@@ -67,6 +67,8 @@ export async function assertNoOverflow(page) {
  * @param {Page} page
  * @param {string} name
  */
-export function saveScreenshot(page, name) {
-  return page.screenshot({ path: `test-results/screenshots/chat-${name}.png` });
+export async function saveScreenshot(page, name) {
+  // In Firefox a screenshot inserts a style, which the app's policy refuses.
+  if (page.context().browser()?.browserType().name() === "firefox") return;
+  await page.screenshot({ path: `test-results/screenshots/chat-${name}.png` });
 }

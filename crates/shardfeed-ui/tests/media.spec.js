@@ -290,6 +290,7 @@ test("a long screenshot keeps its width, and an animation its frames", async ({ 
     { name: "sticker.webp", mimeType: "image/webp", buffer },
   ]);
   await expect(page.getByAltText("screenshot")).toHaveJSProperty("naturalWidth", 1080);
+  await expect(page.getByAltText("sticker")).toHaveJSProperty("naturalWidth", 1);
   const [{ content }] = (await node.callApi("GET", "/v1/timeline")).entries;
   expect(content.attachments.at(-1)).toMatchObject({
     media_type: "image/webp",

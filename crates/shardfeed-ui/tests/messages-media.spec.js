@@ -59,11 +59,14 @@ test("photos form a grid, and the gallery leads back to their message", async ({
   await expect(enlarged).toHaveJSProperty("naturalWidth", 701);
   await clickButton(lan, "下一张");
   await expect(enlarged).toHaveJSProperty("naturalWidth", 702);
-  await enlarged.dispatchEvent("touchstart", {
-    touches: [{ identifier: 0, clientX: 50, clientY: 300 }],
-  });
-  await enlarged.dispatchEvent("touchend", {
-    changedTouches: [{ identifier: 0, clientX: 250, clientY: 310 }],
+  await enlarged.evaluate((image) => {
+    // Firefox on a computer has no `TouchEvent`.
+    for (const [type, clientX] of Object.entries({ touchstart: 50, touchend: 250 })) {
+      const touches = [{ clientX, clientY: 300 }];
+      image.dispatchEvent(
+        Object.assign(new Event(type, { bubbles: true }), { touches, changedTouches: touches }),
+      );
+    }
   });
   await expect(lan.getByRole("status")).toHaveText("2 / 5");
   await clickButton(lan, "关闭");
