@@ -91,7 +91,8 @@ public final class AlertFeed {
       }
     }
     Text fallback = kind.equals("invitation") ? Text.INVITATION : Text.NEW_MESSAGE;
-    body.append(readString(entry == null ? null : entry.optJSONObject("content"), "text", fallback));
+    if (preview != null && !preview.isNull("edited_text")) body.append(readString(preview, "edited_text", fallback));
+    else body.append(readString(entry == null ? null : entry.optJSONObject("content"), "text", fallback));
     if (body.codePointCount(0, body.length()) > MAX_BODY_LENGTH) body.setLength(body.offsetByCodePoints(0, MAX_BODY_LENGTH));
     notifier.showAlert(alert.getString("alert_id"), alert.getString("group_id"), title, body.toString(),
         alert.getBoolean("is_silent"), isUpdate);

@@ -180,6 +180,12 @@ public final class CoreTest {
     for (Text text : Text.values()) assertEqual(text.format("").matches("(?s).*\\p{IsHan}.*"), true);
   }
 
+  void testAlertShowsTheEditedText() throws JSONException {
+    String preview = "{user_name: 'Ann', entry: {content: {text: 'At 8'}}, edited_text: 'At 9'}";
+    applyAlerts(false, false, List.of(), createAlert("a", "message", preview));
+    assertEqual(host.shown, Map.of("a", "Ann|At 9"));
+  }
+
   void testUrgentNoticeSaysWhetherItIsCurrent() throws JSONException {
     String preview = "{notice: {kind: 'expired_warning', author_name: 'Ann', text: 'Flood', issued_at: 0, expires_at: 1}}";
     applyAlerts(false, false, List.of(), createAlert("a", "urgent_notice", preview).put("group_id", JSONObject.NULL));
