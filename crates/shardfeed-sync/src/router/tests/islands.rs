@@ -9,7 +9,7 @@ use super::network::{Network, NodeIndex};
 use super::seconds;
 use crate::LinkId;
 use crate::router::limits::MAX_TREE_DEPTH;
-use crate::router::topology::{Exit, IslandFrame, Route, TopologyFrame};
+use crate::router::topology::{Exit, IslandFrame, Route, TopologyFrame, TreeFrame};
 use crate::router::wire::{Destination, Frame, OpenRequest};
 
 const RELAY_COUNT: NodeIndex = 5;
@@ -59,12 +59,10 @@ impl Fixture {
             depth: 0,
         };
         for link in self.stranger_links.clone() {
+            self.inject_frame(link, &Frame::Topology(TopologyFrame::AcceptsVouching));
             self.inject_frame(
                 link,
-                &Frame::Topology(TopologyFrame::Route {
-                    route,
-                    accepts_vouching: true,
-                }),
+                &Frame::Topology(TopologyFrame::Tree(TreeFrame::Route(route))),
             );
         }
         self.network.run_for(seconds(8));
@@ -106,12 +104,9 @@ fn generate_false_frame(rng: &mut SeededRng) -> Frame<'static> {
         needs_grant: rng.random(),
     };
     let frames = [
-        TopologyFrame::Route {
-            route,
-            accepts_vouching: true,
-        },
-        TopologyFrame::Retract,
-        TopologyFrame::Island(IslandFrame::Route(Some(route))),
+        TopologyFrame::Tree(TreeFrame::Route(route)),
+        TopologyFrame::Tree(TreeFrame::Retract),
+        TopologyFrame::Island(IslandFrame::Tree(TreeFrame::Route(route))),
         TopologyFrame::Island(IslandFrame::Exit(Some(exit))),
         TopologyFrame::Island(IslandFrame::Exit(None)),
         TopologyFrame::Island(IslandFrame::Grant),

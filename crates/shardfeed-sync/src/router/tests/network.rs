@@ -10,7 +10,7 @@ use shardfeed_core::{Hash, Instant};
 
 use super::node::{GroupIndex, Node};
 use crate::router::BatchFormat;
-use crate::router::topology::TopologyFrame;
+use crate::router::topology::{TopologyFrame, TreeFrame};
 use crate::router::wire::Frame;
 use crate::{LinkId, LinkKind, Locality, PeerInfo, Priority, Role};
 
@@ -225,7 +225,7 @@ impl Network {
         while !remaining.is_empty() && !self.silent_links.contains(&link) {
             let (mut frame, rest) = Frame::decode(remaining).unwrap();
             let mut bytes = Cow::from(&remaining[..remaining.len() - rest.len()]);
-            if let Frame::Topology(TopologyFrame::Route { route, .. }) = &mut frame
+            if let Frame::Topology(TopologyFrame::Tree(TreeFrame::Route(route))) = &mut frame
                 && let Some(ends) = self.links.get(&link)
                 && let Some(depth) = self.claimed_depths.get(&(ends[0] + ends[1] - node))
             {
@@ -245,7 +245,7 @@ impl Network {
 
     fn is_ignored(&self, node: NodeIndex, frame: &Frame<'_>) -> bool {
         match frame {
-            Frame::Topology(TopologyFrame::SequenceRequest { .. }) => {
+            Frame::Topology(TopologyFrame::Tree(TreeFrame::SequenceRequest { .. })) => {
                 self.sequence_ignorers.contains(&node)
             }
             Frame::Topology(_) => false,

@@ -7,20 +7,12 @@ use std::time::Duration;
 use hashlink::LinkedHashMap;
 use shardfeed_core::{Instant, PeerKey};
 
+use super::timeouts::{FAILOVER_DELAY, PEER_TIMEOUT, STABLE_LIFETIME};
 use super::tree::EdgeUsage;
 use crate::LinkId;
 
-/// A link that closes sooner has flapped.
-const STABLE_LIFETIME: Duration = Duration::from_secs(60);
-/// A link is damped for twice the lifetime of the last one, between this and [`STABLE_LIFETIME`].
-const MIN_DAMPING_DURATION: Duration = Duration::from_secs(10);
-/// A peer's flaps are forgotten after this time without a link.
-const FLAP_LIFETIME: Duration = Duration::from_secs(15);
 /// A peer's links are damped after this many consecutive flaps.
 const MIN_FLAP_COUNT: u32 = 2;
-/// A phone that forwards a tunnel suppresses short-lived links in alternate periods of this length.
-/// It cannot hold their route, because the tunnel needs a relay as the root.
-const SUPPRESSION_PERIOD: Duration = Duration::from_secs(20);
 
 /// The consecutive flaps of the links to one peer.
 #[derive(Clone, Copy)]
@@ -72,15 +64,16 @@ impl FlapDamper {
             },
             |(flaps, _)| flaps,
         );
-        let period_index = (now - flaps.started_at).as_secs() / SUPPRESSION_PERIOD.as_secs();
-        let is_suppressible = self.has_tunnel(now) && flaps.last_lifetime < MIN_DAMPING_DURATION;
+        // A phone that forwards a tunnel cannot hold a route, because the tunnel needs a relay as the root. It
+        // suppresses short-lived links in every second period instead.
+        let period_index = (now - flaps.started_at).as_secs() / PEER_TIMEOUT.as_secs();
+        let is_suppressible = self.has_tunnel(now) && flaps.last_lifetime < FAILOVER_DELAY;
         let usage = match flaps.count {
             ..MIN_FLAP_COUNT => EdgeUsage::Normal,
             _ if is_suppressible && period_index % 2 == 1 => EdgeUsage::Suppressed,
             _ => EdgeUsage::Fallback,
         };
-        let stable_at =
-            now + (2 * flaps.last_lifetime).clamp(MIN_DAMPING_DURATION, STABLE_LIFETIME);
+        let stable_at = now + (2 * flaps.last_lifetime).clamp(FAILOVER_DELAY, STABLE_LIFETIME);
         self.deadlines
             .extend((usage != EdgeUsage::Normal).then_some((stable_at, link)));
         self.links.insert(
@@ -104,7 +97,7 @@ impl FlapDamper {
         self.tunnel.take_if(|(tunnel_link, _)| *tunnel_link == link);
         state.flaps.last_lifetime = now - state.opened_at;
         if state.flaps.last_lifetime < STABLE_LIFETIME {
-            let (key, expiry) = (state.key, now + FLAP_LIFETIME);
+            let (key, expiry) = (state.key, now + PEER_TIMEOUT);
             state.flaps.count = state.flaps.count.saturating_add(1);
             self.closed.insert(key, (state.flaps, expiry));
             if is_parent && state.flaps.count >= MIN_FLAP_COUNT && !self.has_tunnel(now) {
@@ -136,7 +129,7 @@ impl FlapDamper {
 
     /// Records that a relay behind `link` opens a tunnel, and lets the held route expire.
     pub(super) fn record_tunnel(&mut self, now: Instant, link: LinkId) {
-        self.tunnel = Some((link, now + 2 * SUPPRESSION_PERIOD));
+        self.tunnel = Some((link, now + 2 * PEER_TIMEOUT));
         if let Some(route) = &mut self.held_route {
             route.expiry = now;
         }

@@ -9,7 +9,6 @@
 //! below them toward the island's root, which moves the grant there at a limited rate.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shardfeed_core::Instant;
@@ -17,12 +16,10 @@ use shardfeed_core::crypto::VerifyingKey;
 
 use super::TopologyFrame;
 use super::route::{EdgeKind, RootId, Route};
-use super::tree::{Constraint, EdgeUsage, Tree};
+use super::timeouts::CONVERGENCE_DELAY;
+use super::tree::{Constraint, EdgeUsage, Tree, TreeFrame};
 use crate::{LinkId, TokenBucket};
 
-/// How long a better exit must last before the grant moves. Routes that derive from a lost exit
-/// disappear within this time.
-const GRANT_DELAY: Duration = Duration::from_secs(1);
 /// Each move makes the nodes on its path declare their channels again, and a stranger can cause one.
 const SECONDS_PER_GRANT: u64 = 15;
 const GRANT_BURST: u64 = 4;
@@ -37,12 +34,7 @@ pub(in crate::router) struct Exit {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(in crate::router) enum IslandFrame {
-    /// Offers or withdraws a route to the island's root.
-    Route(Option<Route>),
-    SequenceRequest {
-        root: RootId,
-        sequence: u64,
-    },
+    Tree(TreeFrame),
     /// The best exit in the sender's subtree.
     Exit(Option<Exit>),
     /// Passes the grant toward the best exit.
@@ -117,11 +109,13 @@ impl Island {
     ) {
         let is_parent = self.tree.get_parent() == Some(link);
         match frame {
-            IslandFrame::Route(route) if kind == EdgeKind::PinnedRelay => {
-                self.tree.handle_offer(now, link, route)
+            IslandFrame::Tree(frame @ (TreeFrame::Route(_) | TreeFrame::Retract))
+                if kind == EdgeKind::PinnedRelay =>
+            {
+                self.tree.handle_frame(now, link, frame)
             }
-            IslandFrame::SequenceRequest { root, sequence } if self.is_relay => {
-                self.tree.handle_sequence_request(now, link, root, sequence)
+            IslandFrame::Tree(frame @ TreeFrame::SequenceRequest { .. }) if self.is_relay => {
+                self.tree.handle_frame(now, link, frame)
             }
             IslandFrame::Exit(Some(exit)) if self.is_relay => {
                 _ = self.child_exits.insert(link, exit)
@@ -187,19 +181,11 @@ impl Island {
     }
 
     pub(super) fn drain_output(&mut self) -> impl Iterator<Item = (LinkId, TopologyFrame)> {
-        let is_relay = self.is_relay;
-        let tree_frames = self.tree.drain_output().filter_map(move |(link, frame)| {
-            let frame = match frame {
-                TopologyFrame::SequenceRequest { root, sequence } => {
-                    IslandFrame::SequenceRequest { root, sequence }
-                }
-                _ if !is_relay => return None,
-                TopologyFrame::Route { route, .. } => IslandFrame::Route(Some(route)),
-                _ => IslandFrame::Route(None),
-            };
-            Some((link, frame))
-        });
-        tree_frames
+        (self.tree.drain_output())
+            .filter(|(_, frame)| {
+                self.is_relay || matches!(frame, TreeFrame::SequenceRequest { .. })
+            })
+            .map(|(link, frame)| (link, IslandFrame::Tree(frame)))
             .chain(self.output.drain(..))
             .map(|(link, frame)| (link, TopologyFrame::Island(frame)))
     }
@@ -209,7 +195,7 @@ impl Island {
         let scheduled = self
             .grant_at
             .filter(|deadline| now < *deadline || self.grant_tokens.has_tokens(now));
-        self.grant_at = is_needed.then(|| scheduled.unwrap_or(now + GRANT_DELAY));
+        self.grant_at = is_needed.then(|| scheduled.unwrap_or(now + CONVERGENCE_DELAY));
     }
 
     fn iter_child_exits(&self) -> impl Iterator<Item = (LinkId, Exit)> {

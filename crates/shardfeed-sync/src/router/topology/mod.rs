@@ -6,10 +6,10 @@ mod path_probe;
 mod probe;
 mod route;
 mod stripes;
+mod timeouts;
 mod tree;
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use rand::SeedableRng;
 use serde::{Deserialize, Serialize};
@@ -25,43 +25,28 @@ use self::path_probe::PathProbes;
 pub(super) use self::probe::Nonce;
 use self::probe::{ProbeStep, Prober};
 pub(super) use self::route::Route;
-use self::route::{EdgeKind, RootId, is_relay_root};
+use self::route::{EdgeKind, is_relay_root};
 pub(super) use self::stripes::STRIPE_COUNT;
 use self::stripes::{StripeFrame, Stripes};
+use self::timeouts::ATTACH_DELAY;
+pub(super) use self::timeouts::FAILOVER_DELAY;
+pub(super) use self::tree::TreeFrame;
 use self::tree::{EdgeUsage, Tree};
 use crate::{LinkId, LinkKind, PeerInfo, TokenBucket};
 
-/// LAN links come up before relay links. Waiting this long before attaching to a device keeps a
-/// returning node from declaring its channels twice. A similar phone with a route to a relay
-/// needs no wait unless a relay is being dialled, because no better parent can follow.
-const DEVICE_ATTACH_DELAY: Duration = Duration::from_secs(2);
-/// A device that has lost its relay waits this long for it or a sibling. Through a phone it would
-/// declare every public topic, and thousands of devices at once would overload the sibling.
-pub(super) const FAILOVER_DELAY: Duration = Duration::from_secs(8);
 /// Each change of parent declares every channel again, and a neighbour can cause one.
 const SECONDS_PER_ATTACHMENT: u64 = 2;
 const ATTACHMENT_BURST: u64 = 4;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum TopologyFrame {
-    /// Offers a route to the root and says whether the sender accepts declarations without proof.
-    Route {
-        route: Route,
-        accepts_vouching: bool,
-    },
-    /// Withdraws the offered route.
-    Retract,
-    /// Asks for a route to `root` with at least this sequence number.
-    SequenceRequest {
-        root: RootId,
-        sequence: u64,
-    },
+    Tree(TreeFrame),
     Island(IslandFrame),
     Stripe(StripeFrame),
     /// Asks the receiver to subscribe to the channel of a path probe, with a key that derives from this one.
     PathProbe([u8; 32]),
-    /// Follows a failed path probe toward the root: with `true` in the branch that moves, and otherwise in its target.
-    Detour(bool),
+    /// The sender accepts declarations without proof.
+    AcceptsVouching,
 }
 
 /// The parent of the spanning tree, followed by that of each stripe.
@@ -78,7 +63,8 @@ pub(super) struct Topology {
     parent: Option<LinkId>,
     attach_at: Option<Instant>,
     attachment_tokens: TokenBucket,
-    /// Until when no phone becomes the parent.
+    /// Until when no phone becomes the parent. Through one, a device that has lost its relay would declare
+    /// every public topic.
     failover_deadline: Instant,
     is_dialling_relay: bool,
     /// Whether a similar phone replaces the relay, so that no relay is awaited.
@@ -86,6 +72,8 @@ pub(super) struct Topology {
     is_forwarding: bool,
     /// The links whose neighbours have reached their forwarding limits.
     non_forwarding_links: BTreeSet<LinkId>,
+    /// The links whose neighbours accept declarations without proof.
+    vouching_links: BTreeSet<LinkId>,
     flaps: FlapDamper,
     prober: Prober,
     path_probes: PathProbes,
@@ -126,6 +114,7 @@ impl Topology {
             has_standby: false,
             is_forwarding: true,
             non_forwarding_links: BTreeSet::new(),
+            vouching_links: BTreeSet::new(),
             flaps: FlapDamper::default(),
             attachment_tokens: TokenBucket::new(1, ATTACHMENT_BURST * SECONDS_PER_ATTACHMENT),
             prober: Prober::new(root_key, rng.fork()),
@@ -147,7 +136,7 @@ impl Topology {
 
     /// Whether the neighbour on `link` accepts this node's declarations without proof.
     pub(super) fn accepts_vouching(&self, link: LinkId) -> bool {
-        self.tree.accepts_vouching(link)
+        self.vouching_links.contains(&link)
     }
 
     pub(super) fn add_link(&mut self, now: Instant, link: LinkId, peer: &PeerInfo) {
@@ -213,6 +202,7 @@ impl Topology {
         self.flaps
             .remove_link(now, link, self.tree.get_parent() == Some(link));
         self.non_forwarding_links.remove(&link);
+        self.vouching_links.remove(&link);
         if self.flaps.get_held_link() == Some(link) {
             self.tree.hold_edge(now, link);
             self.remove_held_edge(now, previous_held_link);
@@ -265,29 +255,19 @@ impl Topology {
     }
 
     pub(super) fn handle_frame(&mut self, now: Instant, link: LinkId, frame: TopologyFrame) {
-        // A route with an older sequence number is not feasible until the root has answered.
-        let is_replacement = match &frame {
-            TopologyFrame::Route { route, .. } => !self.tree.is_held_route_newer(route),
-            frame => *frame == TopologyFrame::Retract,
-        };
-        if is_replacement {
-            let replaced_link = self.flaps.pop_replaced_link(link);
-            self.remove_held_edge(now, replaced_link);
-        }
         match frame {
-            TopologyFrame::Route {
-                route,
-                accepts_vouching,
-            } => {
-                self.tree.set_accepts_vouching(link, accepts_vouching);
-                self.tree.handle_offer(now, link, Some(route));
+            TopologyFrame::Tree(frame) => {
+                // A route with an older sequence number is not feasible until the root has answered.
+                if matches!(frame, TreeFrame::Route(route) if !self.tree.is_held_route_newer(&route))
+                    || frame == TreeFrame::Retract
+                {
+                    let replaced_link = self.flaps.pop_replaced_link(link);
+                    self.remove_held_edge(now, replaced_link);
+                }
+                self.tree.handle_frame(now, link, frame);
             }
-            TopologyFrame::Retract => self.tree.handle_offer(now, link, None),
-            TopologyFrame::SequenceRequest { root, sequence } => {
-                self.tree.handle_sequence_request(now, link, root, sequence)
-            }
+            TopologyFrame::AcceptsVouching => drop(self.vouching_links.insert(link)),
             TopologyFrame::PathProbe(key) => drop(self.path_probes.requests.insert(link, key)),
-            TopologyFrame::Detour(is_avoided) => self.tree.set_detour(now, link, is_avoided),
             TopologyFrame::Stripe(frame) => {
                 self.stripes.handle_frame(now, link, frame);
             }
@@ -300,12 +280,21 @@ impl Topology {
     }
 
     pub(super) fn drain_output(&mut self) -> impl Iterator<Item = (LinkId, TopologyFrame)> {
+        let frames = Vec::from_iter(self.tree.drain_output());
+        let tree_frames = frames.into_iter().flat_map(|(link, frame)| {
+            let is_pinned = self.tree.get_edge_kind(link) == Some(EdgeKind::PinnedRelay);
+            let notice = (is_pinned && matches!(frame, TreeFrame::Route(_)))
+                .then_some((link, TopologyFrame::AcceptsVouching));
+            notice
+                .into_iter()
+                .chain([(link, TopologyFrame::Tree(frame))])
+        });
         // A child must know whether this node is striped before it gets a route.
         (self
             .stripes
             .drain_output()
             .chain(self.island.drain_output()))
-        .chain(self.tree.drain_output())
+        .chain(tree_frames)
     }
 
     pub(super) fn poll_timeout(&self) -> Option<Instant> {
@@ -399,8 +388,7 @@ impl Topology {
             } else {
                 self.failover_deadline
             };
-            self.attach_at
-                .unwrap_or(earliest.max(now + DEVICE_ATTACH_DELAY))
+            self.attach_at.unwrap_or(earliest.max(now + ATTACH_DELAY))
         };
         self.attach_at = Some(deadline).filter(|deadline| now < *deadline);
         if self.attach_at.is_some() {

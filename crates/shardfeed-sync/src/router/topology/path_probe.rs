@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use rand::RngExt;
 use shardfeed_core::{Hash, Instant, Secret};
 
-use super::probe::PROBE_TIMEOUT;
-use super::{Route, TopologyFrame};
+use super::timeouts::PEER_TIMEOUT;
+use super::{Route, TopologyFrame, TreeFrame};
 use crate::LinkId;
 use crate::router::wire::Frame;
 use crate::router::{ChannelId, ChannelSpec, CloseReason, Router, RouterEvent};
@@ -79,7 +79,10 @@ impl Router {
                     "the tree does not reach a neighbour; moving this branch to it"
                 );
                 self.topology.tree.set_detour(now, link, true);
-                (self.outbox).send_control(link, &Frame::Topology(TopologyFrame::Detour(false)));
+                (self.outbox).send_control(
+                    link,
+                    &Frame::Topology(TopologyFrame::Tree(TreeFrame::Detour(false))),
+                );
             }
             self.topology.schedule_path_probes(now);
         }
@@ -123,8 +126,8 @@ impl Router {
         self.set_state(now, channel, state);
         self.set_urgent(now, channel, true);
         let timeout = match routes.is_none() || self.is_metered() {
-            true => PROBE_TIMEOUT * METERED_TIMEOUT_FACTOR,
-            false => PROBE_TIMEOUT,
+            true => PEER_TIMEOUT * METERED_TIMEOUT_FACTOR,
+            false => PEER_TIMEOUT,
         };
         let probe = PathProbe {
             channel,

@@ -11,11 +11,7 @@ use shardfeed_core::crypto::{Signature, SigningKey, VerifyingKey, compute_hash};
 use shardfeed_core::{Hash, Instant, SeededRng};
 
 use super::route::{RootId, compute_root_id};
-
-const FIRST_PROBE_DELAY: Duration = Duration::from_secs(10);
-const MEAN_PROBE_INTERVAL: Duration = Duration::from_secs(600);
-pub(super) const PROBE_TIMEOUT: Duration = Duration::from_secs(15);
-pub(super) const AVOIDANCE_DURATION: Duration = Duration::from_secs(1800);
+use super::timeouts::{AVOIDANCE_FACTOR, FAILOVER_DELAY, PEER_TIMEOUT, PROBE_INTERVAL};
 
 pub(in crate::router) type Nonce = [u8; 16];
 
@@ -50,12 +46,12 @@ impl Prober {
     }
 
     pub(super) fn start_probing(&mut self, now: Instant) {
-        (self.deadline, self.unanswered) = (Some(now + FIRST_PROBE_DELAY), None);
+        (self.deadline, self.unanswered) = (Some(now + FAILOVER_DELAY), None);
     }
 
     pub(super) fn restart_probing(&mut self, now: Instant) {
         if self.deadline.is_some() && self.unanswered.is_none() {
-            self.deadline = self.deadline.min(Some(now + FIRST_PROBE_DELAY));
+            self.deadline = self.deadline.min(Some(now + FAILOVER_DELAY));
         }
     }
 
@@ -80,12 +76,14 @@ impl Prober {
             .take()
             .is_some_and(|probe| probe.root == root)
         {
-            tracing::warn!(timeout = ?PROBE_TIMEOUT, "the root did not answer a probe; preferring other parents");
-            return Some(ProbeStep::AvoidParent(now + AVOIDANCE_DURATION));
+            tracing::warn!(timeout = ?PEER_TIMEOUT, "the root did not answer a probe; preferring other parents");
+            return Some(ProbeStep::AvoidParent(
+                now + PROBE_INTERVAL * AVOIDANCE_FACTOR,
+            ));
         }
         has_alternative.then(|| {
             let nonce = self.rng.random();
-            self.deadline = Some(now + PROBE_TIMEOUT);
+            self.deadline = Some(now + PEER_TIMEOUT);
             self.unanswered = Some(Probe { root, nonce });
             ProbeStep::Send(nonce)
         })
@@ -99,7 +97,7 @@ impl Prober {
     }
 
     pub(super) fn draw_delay(&mut self) -> Duration {
-        FIRST_PROBE_DELAY.mul_f64(self.rng.random())
+        FAILOVER_DELAY.mul_f64(self.rng.random())
     }
 
     /// Returns whether `answer` is valid.
@@ -123,7 +121,7 @@ impl Prober {
     }
 
     fn schedule_next_probe(&mut self, now: Instant) {
-        self.deadline = Some(now + MEAN_PROBE_INTERVAL.mul_f64(self.rng.random_range(0.5..1.5)));
+        self.deadline = Some(now + PROBE_INTERVAL.mul_f64(self.rng.random_range(0.5..1.5)));
     }
 }
 

@@ -5,33 +5,25 @@
 //! spanning tree. Each stripe has a random root.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use shardfeed_core::{Instant, SeededRng};
 
 use super::TopologyFrame;
-use super::route::{EdgeKind, RootId, Route};
-use super::tree::{EdgeUsage, Tree};
+use super::route::EdgeKind;
+use super::timeouts::CONVERGENCE_DELAY;
+use super::tree::{EdgeUsage, Tree, TreeFrame};
 use crate::LinkId;
 
 /// Part of the protocol.
 pub(in crate::router) const STRIPE_COUNT: usize = 16;
-/// A new parent is used after this time, in which a change of the root reaches every relay.
-const ATTACH_DELAY: Duration = Duration::from_millis(400);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(in crate::router) enum StripeFrame {
     /// Whether the sender is striped. It goes only to pinned relays.
     Striped(bool),
-    /// Offers or withdraws a route to the root of a stripe.
-    Route(u8, Option<Route>),
-    SequenceRequest {
-        stripe: u8,
-        root: RootId,
-        sequence: u64,
-    },
+    Tree(u8, TreeFrame),
 }
 
 struct Stripe {
@@ -117,20 +109,9 @@ impl Stripes {
             StripeFrame::Striped(is_striped) => {
                 (*is_neighbour_striped, self.update_at) = (is_striped, Some(now))
             }
-            StripeFrame::Route(stripe, route) => {
+            StripeFrame::Tree(stripe, frame) => {
                 if let Some(stripe) = self.stripes.get_mut(usize::from(stripe)) {
-                    stripe.tree.handle_offer(now, link, route);
-                }
-            }
-            StripeFrame::SequenceRequest {
-                stripe,
-                root,
-                sequence,
-            } => {
-                if let Some(stripe) = self.stripes.get_mut(usize::from(stripe)) {
-                    stripe
-                        .tree
-                        .handle_sequence_request(now, link, root, sequence);
+                    stripe.tree.handle_frame(now, link, frame);
                 }
             }
         }
@@ -170,7 +151,10 @@ impl Stripes {
                 stripe.tree.handle_timeout(now);
             }
             let parent = stripe.tree.get_parent();
-            let deadline = stripe.attach_at.take().unwrap_or(now + ATTACH_DELAY);
+            let deadline = stripe
+                .attach_at
+                .take()
+                .unwrap_or(now + CONVERGENCE_DELAY / 2);
             if deadline <= now {
                 stripe.parent = parent;
             } else if parent != stripe.parent {
@@ -181,20 +165,8 @@ impl Stripes {
 
     pub(super) fn drain_output(&mut self) -> impl Iterator<Item = (LinkId, TopologyFrame)> {
         let tree_frames = (0..).zip(&mut self.stripes).flat_map(|(stripe, state)| {
-            state.tree.drain_output().map(move |(link, frame)| {
-                let frame = match frame {
-                    TopologyFrame::SequenceRequest { root, sequence } => {
-                        StripeFrame::SequenceRequest {
-                            stripe,
-                            root,
-                            sequence,
-                        }
-                    }
-                    TopologyFrame::Route { route, .. } => StripeFrame::Route(stripe, Some(route)),
-                    _ => StripeFrame::Route(stripe, None),
-                };
-                (link, frame)
-            })
+            (state.tree.drain_output())
+                .map(move |(link, frame)| (link, StripeFrame::Tree(stripe, frame)))
         });
         (self.output.drain(..).chain(tree_frames))
             .map(|(link, frame)| (link, TopologyFrame::Stripe(frame)))

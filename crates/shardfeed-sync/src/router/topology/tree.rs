@@ -7,23 +7,18 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use shardfeed_core::Instant;
 use shardfeed_core::crypto::VerifyingKey;
 
-use super::TopologyFrame;
-use super::probe::AVOIDANCE_DURATION;
 use super::route::{Distance, EdgeKind, RootId, Route, compute_root_id, is_relay_root};
+use super::timeouts::{
+    ATTACH_DELAY, AVOIDANCE_FACTOR, CONVERGENCE_DELAY, FAILOVER_DELAY, PROBE_INTERVAL,
+};
 use crate::LinkId;
 use crate::router::limits::MAX_TREE_DEPTH;
 
-/// How long a route over a bridge must be the best before it is used. Relays agree on a new root
-/// well within this time, so their phones keep their parents.
-const BRIDGE_DELAY: Duration = Duration::from_millis(1500);
-const SEQUENCE_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
-/// How long the feasibility distance of an abandoned root is remembered.
-const DISTANCE_LIFETIME: Duration = Duration::from_secs(8);
 const MAX_DISTANCE_COUNT: usize = 256;
 /// Exceeds the cost of a detour over relays, but not that of transit through a phone.
 const STALLED_EDGE_COST: u64 = 32;
@@ -34,11 +29,24 @@ const DETOUR_EDGE_COST: u64 = 1 << 20;
 const FALLBACK_COST_SHIFT: u32 = 43;
 /// Exceeds the cost of a path with a few fallback edges.
 const CLOSED_EDGE_COST: u64 = 1 << 63;
-/// A closed edge has its former cost for this long, so that a prompt reconnection changes no route.
-const RECONNECTION_DELAY: Duration = Duration::from_secs(3);
 const MIN_RANK: u64 = 1 << 16;
 /// Keeps a lying neighbour from exhausting the root's sequence numbers.
 const MAX_SEQUENCE_STEP: u64 = 1 << 24;
+
+/// A message of the spanning tree, of an island's tree or of a stripe's.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(in crate::router) enum TreeFrame {
+    Route(Route),
+    /// Withdraws the offered route.
+    Retract,
+    /// Asks for a route to `root` with at least this sequence number.
+    SequenceRequest {
+        root: RootId,
+        sequence: u64,
+    },
+    /// Follows a failed path probe toward the root: with `true` in the branch that moves, and otherwise in its target.
+    Detour(bool),
+}
 
 /// What the node's [island](super::island) allows as its parent.
 #[derive(Clone, Copy)]
@@ -66,7 +74,6 @@ struct Edge {
     is_stalled: bool,
     /// Whether it counts as a bridge whatever other parents this node could have.
     is_bridge: bool,
-    accepts_vouching: bool,
     /// Whether the neighbour has ever offered a route without a phone or a stalled link in it.
     has_had_relay: bool,
 }
@@ -114,7 +121,7 @@ pub(super) struct Tree {
     /// The parents that detours avoid, and since when.
     detours: BTreeMap<LinkId, Instant>,
     deadline: Option<Instant>,
-    output: Vec<(LinkId, TopologyFrame)>,
+    output: Vec<(LinkId, TreeFrame)>,
 }
 
 impl Tree {
@@ -166,18 +173,6 @@ impl Tree {
         self.edges.get(&link).map(|edge| edge.kind)
     }
 
-    pub(super) fn accepts_vouching(&self, link: LinkId) -> bool {
-        self.edges
-            .get(&link)
-            .is_some_and(|edge| edge.accepts_vouching)
-    }
-
-    pub(super) fn set_accepts_vouching(&mut self, link: LinkId, accepts_vouching: bool) {
-        self.edges
-            .entry(link)
-            .and_modify(|edge| edge.accepts_vouching = accepts_vouching);
-    }
-
     /// Takes effect with the next [`handle_timeout`](Self::handle_timeout).
     pub(super) fn set_constraint(&mut self, constraint: Constraint) {
         self.constraint = constraint;
@@ -191,7 +186,7 @@ impl Tree {
         }
     }
 
-    pub(super) fn drain_output(&mut self) -> impl Iterator<Item = (LinkId, TopologyFrame)> {
+    pub(super) fn drain_output(&mut self) -> impl Iterator<Item = (LinkId, TreeFrame)> {
         self.output.drain(..)
     }
 
@@ -242,8 +237,7 @@ impl Tree {
                 self.detours.remove(&parent);
             }
             self.deadline = Some(now);
-            self.output
-                .push((parent, TopologyFrame::Detour(is_avoided)));
+            self.output.push((parent, TreeFrame::Detour(is_avoided)));
         }
     }
 
@@ -313,7 +307,6 @@ impl Tree {
                 sent_route: None,
                 is_stalled: false,
                 is_bridge: false,
-                accepts_vouching: false,
                 has_had_relay: false,
             },
         );
@@ -357,7 +350,7 @@ impl Tree {
     /// Keeps the route of `link`, which has closed, until [`remove_edge`](Self::remove_edge).
     pub(super) fn hold_edge(&mut self, now: Instant, link: LinkId) {
         self.set_usage(now, link, EdgeUsage::Fallback);
-        let penalty_at = Some(now + RECONNECTION_DELAY);
+        let penalty_at = Some(now + ATTACH_DELAY);
         self.closed_edge = Some(ClosedEdge { link, penalty_at });
     }
 
@@ -388,7 +381,18 @@ impl Tree {
         self.deadline = Some(now);
     }
 
-    pub(super) fn handle_offer(&mut self, now: Instant, link: LinkId, offer: Option<Route>) {
+    pub(super) fn handle_frame(&mut self, now: Instant, link: LinkId, frame: TreeFrame) {
+        match frame {
+            TreeFrame::Route(route) => self.handle_offer(now, link, Some(route)),
+            TreeFrame::Retract => self.handle_offer(now, link, None),
+            TreeFrame::SequenceRequest { root, sequence } => {
+                self.handle_sequence_request(now, link, root, sequence)
+            }
+            TreeFrame::Detour(is_avoided) => self.set_detour(now, link, is_avoided),
+        }
+    }
+
+    fn handle_offer(&mut self, now: Instant, link: LinkId, offer: Option<Route>) {
         if let Some(edge) = self.edges.get_mut(&link) {
             edge.has_had_relay |= offer.as_ref().is_some_and(is_relay_route);
             if edge.usage == EdgeUsage::Suppressed {
@@ -404,13 +408,7 @@ impl Tree {
         self.deadline = Some(now);
     }
 
-    pub(super) fn handle_sequence_request(
-        &mut self,
-        now: Instant,
-        link: LinkId,
-        root: RootId,
-        sequence: u64,
-    ) {
+    fn handle_sequence_request(&mut self, now: Instant, link: LinkId, root: RootId, sequence: u64) {
         if root != self.route.root {
             return;
         }
@@ -436,7 +434,7 @@ impl Tree {
             Some(parent) => {
                 if register_request(&mut self.last_forwarded_request, now, parent, sequence) {
                     self.output
-                        .push((parent, TopologyFrame::SequenceRequest { root, sequence }));
+                        .push((parent, TreeFrame::SequenceRequest { root, sequence }));
                 }
             }
         }
@@ -450,10 +448,10 @@ impl Tree {
         }
         self.record_distance(now);
         self.distances
-            .retain(|_, (_, used_at)| now - *used_at < DISTANCE_LIFETIME);
+            .retain(|_, (_, used_at)| now - *used_at < FAILOVER_DELAY);
         self.avoided.retain(|_, expiry| now < *expiry);
         self.detours
-            .retain(|_, time| now < *time + AVOIDANCE_DURATION);
+            .retain(|_, time| now < *time + PROBE_INTERVAL * AVOIDANCE_FACTOR);
         let (previous_route, previous_parent) = (self.route, self.get_parent());
         self.parent = self.select_parent(now);
         self.route = self.parent.map_or(self.own_route, |parent| parent.route);
@@ -506,7 +504,7 @@ impl Tree {
         let needs_new_bridge = candidates.first().is_some_and(|best| best.is_bridge)
             && !self.parent.is_some_and(|parent| parent.is_bridge);
         self.bridge_deadline =
-            needs_new_bridge.then(|| self.bridge_deadline.unwrap_or(now + BRIDGE_DELAY));
+            needs_new_bridge.then(|| self.bridge_deadline.unwrap_or(now + ATTACH_DELAY));
         self.deadline = self.bridge_deadline.filter(|deadline| now < *deadline);
         let allows_bridge = self.parent.is_some_and(|parent| parent.is_bridge)
             || (needs_new_bridge && self.deadline.is_none());
@@ -571,13 +569,13 @@ impl Tree {
         if register_request(&mut self.last_own_request, now, candidate.link, sequence) {
             self.output.push((
                 candidate.link,
-                TopologyFrame::SequenceRequest { root, sequence },
+                TreeFrame::SequenceRequest { root, sequence },
             ));
         }
         self.deadline = self
             .deadline
             .into_iter()
-            .chain([now + SEQUENCE_REQUEST_INTERVAL])
+            .chain([now + CONVERGENCE_DELAY])
             .min();
     }
 
@@ -603,14 +601,8 @@ impl Tree {
         let is_outranked = edge.kind <= EdgeKind::Relay && !is_relay_root(self.route.root);
         let route = (self.allows_transit && !is_parent && !is_outranked).then_some(self.route);
         if std::mem::replace(&mut edge.sent_route, route) != route {
-            let accepts_vouching = edge.kind == EdgeKind::PinnedRelay;
-            self.output.push((
-                link,
-                route.map_or(TopologyFrame::Retract, |route| TopologyFrame::Route {
-                    route,
-                    accepts_vouching,
-                }),
-            ));
+            self.output
+                .push((link, route.map_or(TreeFrame::Retract, TreeFrame::Route)));
         }
     }
 }
@@ -628,7 +620,7 @@ fn register_request(
     sequence: u64,
 ) -> bool {
     let is_redundant = last_request.is_some_and(|(last_link, last_sequence, sent_at)| {
-        last_link == link && last_sequence >= sequence && now - sent_at < SEQUENCE_REQUEST_INTERVAL
+        last_link == link && last_sequence >= sequence && now - sent_at < CONVERGENCE_DELAY
     });
     if !is_redundant {
         *last_request = Some((link, sequence, now));
