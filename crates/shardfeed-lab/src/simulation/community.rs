@@ -1,13 +1,16 @@
 //! Enrolments, officers and warnings, and the check that a community's members agree on them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
+use serde_json::json;
 use shardfeed_core::Hash;
+use shardfeed_core::community::{COMMUNITY_PURPOSE, Record, URGENT_PURPOSE, VersionedRecord};
 use shardfeed_node::App;
 use shardfeed_node::app::community::{NewOfficer, NewOfficialPost, OfficialPostQuery};
-use shardfeed_node::app::feed::{MAX_PAGE_LIMIT, POSTS_PURPOSE, PROFILE_PURPOSE};
+use shardfeed_node::app::feed::{Audience, Entry, MAX_PAGE_LIMIT, POSTS_PURPOSE};
 
+use super::model::{Actor, Model};
 use super::script::{NodeId, UserIndex};
 use super::{Simulation, require};
 use crate::node_view::read_pages;
@@ -17,14 +20,26 @@ const POSTER_USE_LIMIT: u32 = 100;
 /// The one community of a run.
 pub(super) struct CommunityModel {
     pub(super) office: UserIndex,
-    poster_code: String,
-    /// The office's warnings, each with the node that wrote it.
-    office_warnings: Vec<(NodeId, Hash)>,
+    poster_code: Option<String>,
+    /// The writer of each acknowledged warning.
+    warnings: BTreeMap<Hash, Actor>,
 }
 
-/// Whether only a community's operations write `purpose`. The model has none of those entries.
-pub(super) fn is_community_purpose(purpose: &str) -> bool {
-    purpose.starts_with("community.") || purpose == PROFILE_PURPOSE
+impl Model {
+    /// Whether `entry` is an acknowledged warning of its author, or the office's record.
+    pub(super) fn is_community_entry(&self, entry: &Entry) -> bool {
+        let Some(community) = &self.community else {
+            return false;
+        };
+        let author = match entry.purpose.as_deref() {
+            Some(COMMUNITY_PURPOSE) => Some(community.office),
+            Some(URGENT_PURPOSE) => {
+                (community.warnings.get(&entry.entry_id)).map(|actor| actor.user)
+            }
+            _ => None,
+        };
+        author.is_some_and(|user| self.users[&user].user_id == entry.author)
+    }
 }
 
 fn list_warning_ids(app: &mut App) -> shardfeed_node::Result<BTreeSet<Hash>> {
@@ -42,17 +57,22 @@ impl Simulation<'_> {
         if self.model.community.is_some() {
             return Ok(());
         }
+        // `App::create_community` would also write a profile, and no simulated user has a name.
+        let name = "community".into();
+        let record = Record::Charter { name };
+        let contents = [json!(VersionedRecord { version: 1, record }).to_string()];
+        let audience = Audience::Public(COMMUNITY_PURPOSE.into());
+        if (self.try_call(node, |app| app.publish_bytes(&audience, &contents))?).is_none() {
+            return Ok(());
+        }
         let poster = self.try_call(node, |app| {
-            app.create_community("community")?;
             let village_id = app.add_village("village")?;
             app.issue_poster(village_id, POSTER_USE_LIMIT)
         })?;
-        self.model.community = poster.map(|poster| CommunityModel {
+        self.model.community = Some(CommunityModel {
             office: self.model.nodes[&node].user,
-            poster_code: poster
-                .code
-                .expect("the issuing device has the batch secret"),
-            office_warnings: Vec::new(),
+            poster_code: poster.and_then(|poster| poster.code),
+            warnings: BTreeMap::new(),
         });
         Ok(())
     }
@@ -61,7 +81,9 @@ impl Simulation<'_> {
         let Some(community) = &self.model.community else {
             return Ok(());
         };
-        let (office, code) = (community.office, community.poster_code.clone());
+        let (office, Some(code)) = (community.office, community.poster_code.clone()) else {
+            return Ok(());
+        };
         // An enrolment follows the office unless the device does, and the model must know each follow.
         let follows = &self.model.users[&self.model.nodes[&node].user].follows;
         let purposes = (follows.get(&office).cloned()).unwrap_or(vec![POSTS_PURPOSE.into()]);
@@ -96,10 +118,9 @@ impl Simulation<'_> {
             ..NewOfficialPost::default()
         };
         let entry = self.try_call(node, |app| app.publish_official_post(&post))?;
-        if let (Some(entry), Some(community)) = (entry, &mut self.model.community)
-            && community.office == self.model.nodes[&node].user
-        {
-            community.office_warnings.push((node, entry.entry_id));
+        let actor = self.model.get_actor(node);
+        if let (Some(entry), Some(community)) = (entry, &mut self.model.community) {
+            community.warnings.insert(entry.entry_id, actor);
         }
         Ok(())
     }
@@ -122,11 +143,18 @@ impl Simulation<'_> {
             let Some(view) = view else {
                 continue;
             };
-            for (author, entry_id) in &community.office_warnings {
+            for (
+                entry_id,
+                Actor {
+                    node: author, user, ..
+                },
+            ) in &community.warnings
+            {
                 require!(
                     self,
                     Delivery,
                     view.1.contains(entry_id)
+                        || *user != community.office
                         || !self.model.is_live(*author)
                         || self.model.nodes[author].has_lost_data,
                     "node {node} lacks the warning {entry_id} of node {author}"

@@ -11,7 +11,6 @@ use shardfeed_node::app::feed::{LateEntry, LateEntryList, MAX_PAGE_LIMIT, PageRe
 use shardfeed_node::app::identity::{DeviceState, LateKind};
 use shardfeed_node::{App, ErrorKind};
 
-use super::community::is_community_purpose;
 use super::membership::{Change, ChangeKind, list_stored_operations};
 use super::model::{Actor, EntryIndex, Model};
 use super::script::{GroupIndex, NodeId, UserIndex};
@@ -74,7 +73,7 @@ impl Simulation<'_> {
     /// Returns the late entries of the user of `node`, and records the posts and messages among them.
     fn read_late_entries(&mut self, node: NodeId) -> Result<Vec<LateEntry>> {
         let mut late = self.read_late_pages(node, App::list_late_entries)?;
-        late.retain(|item| !(item.entry.purpose.as_deref()).is_some_and(is_community_purpose));
+        late.retain(|item| !self.model.is_community_entry(&item.entry));
         self.model.get_node_mut(node).view.late_entries = self.list_entry_indexes(&late);
         Ok(late)
     }

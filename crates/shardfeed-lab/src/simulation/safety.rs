@@ -9,7 +9,6 @@ use shardfeed_node::App;
 use shardfeed_node::app::feed::{EntryQuery, MAX_PAGE_LIMIT, TimelineEntry, TimelineQuery};
 use shardfeed_node::app::groups::{GroupState, MemberRole, RemovalKind};
 
-use super::community::is_community_purpose;
 use super::faults::FLOOD_PURPOSE;
 use super::membership::{ChangeKind, holds_removal};
 use super::model::{EntryIndex, EntryModel, GroupView};
@@ -198,10 +197,8 @@ impl Simulation<'_> {
                 Ok(list.next)
             })
         })?;
-        entries.retain(|entry| {
-            let purpose = entry.purpose.as_deref().unwrap_or_default();
-            purpose != FLOOD_PURPOSE && !is_community_purpose(purpose)
-        });
+        entries.retain(|entry| entry.purpose.as_deref() != Some(FLOOD_PURPOSE));
+        entries.retain(|entry| !self.model.is_community_entry(entry));
         let mut listed = BTreeMap::new();
         for entry in entries {
             let index = self.model.entry_indexes.get(&entry.entry_id).copied();
