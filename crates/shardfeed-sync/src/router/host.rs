@@ -320,6 +320,17 @@ impl Host for ChannelHost<'_> {
         self.meter.admit_multicast_bytes(self.now, byte_count)
     }
 
+    fn admit_search(&mut self, port: PortId) -> bool {
+        let neighbour = port.as_link().and_then(|link| self.neighbours.get(&link));
+        neighbour.is_none_or(|neighbour| self.has_passed(neighbour.get_next_search_time()))
+    }
+
+    fn charge_search(&self, port: PortId, label_count: usize) {
+        if let Some(neighbour) = port.as_link().and_then(|link| self.neighbours.get(&link)) {
+            neighbour.charge_search(self.now, label_count);
+        }
+    }
+
     fn has_live_capacity(&self, link: LinkId) -> bool {
         self.outbox.has_live_capacity(link)
     }

@@ -56,3 +56,5 @@ pub(super) const LAN_CLAIM_BURST: u64 = 32_768;
 pub(super) const REPLY_BYTES_PER_CLAIM: usize = 1024;
 /// The replies to claims that may wait for one link. Beyond it they are dropped.
 pub(super) const MAX_QUEUED_REPLY_BYTES: usize = 8 << 20;
+/// The chunks and labels that are searched for what one unpinned neighbour lacks. That takes about 3% of a core.
+pub(super) const SEARCHED_LABELS_PER_SECOND: u64 = 1 << 20;

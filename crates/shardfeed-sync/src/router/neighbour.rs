@@ -1,5 +1,6 @@
 //! What a router keeps for each link.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -10,8 +11,8 @@ use super::ChannelId;
 use super::channel::PortKind;
 use super::circuit::LinkCircuits;
 use super::limits::{
-    MAX_CIRCUITS_PER_LINK, MAX_CIRCUITS_PER_UNTRUSTED_PARENT, OPENS_PER_SECOND, UPDATE_BURST_BYTES,
-    UPDATE_BYTES_PER_SECOND,
+    MAX_CIRCUITS_PER_LINK, MAX_CIRCUITS_PER_UNTRUSTED_PARENT, OPENS_PER_SECOND,
+    SEARCHED_LABELS_PER_SECOND, UPDATE_BURST_BYTES, UPDATE_BYTES_PER_SECOND,
 };
 use super::progress::ProgressMeter;
 use super::resume::SavedTables;
@@ -56,6 +57,8 @@ pub(super) struct Neighbour {
     pub(super) update_tokens: TokenBucket,
     /// Limits the rate at which the neighbour opens circuits as a child.
     pub(super) open_tokens: TokenBucket,
+    /// Limits the labels that are searched for what the neighbour lacks. Channels share the neighbours immutably.
+    search_tokens: RefCell<TokenBucket>,
     pub(super) saved: SavedTables,
 }
 
@@ -81,6 +84,8 @@ impl Neighbour {
             upload_meter: ProgressMeter::default(),
             open_tokens: TokenBucket::new(OPENS_PER_SECOND, 2 * MAX_CIRCUITS_PER_LINK as u64),
             update_tokens: TokenBucket::new(UPDATE_BYTES_PER_SECOND, UPDATE_BURST_BYTES),
+            search_tokens: TokenBucket::new(SEARCHED_LABELS_PER_SECOND, SEARCHED_LABELS_PER_SECOND)
+                .into(),
             saved,
         }
     }
@@ -103,6 +108,16 @@ impl Neighbour {
             circuits.accepted_count < MAX_CIRCUITS_PER_LINK && self.open_tokens.has_tokens(now);
         self.open_tokens.consume_tokens(now, is_admitted.into());
         is_admitted
+    }
+
+    pub(super) fn get_next_search_time(&self) -> Instant {
+        self.search_tokens.borrow().get_refill_deadline()
+    }
+
+    pub(super) fn charge_search(&self, now: Instant, label_count: usize) {
+        if !self.is_trusted() {
+            (self.search_tokens.borrow_mut()).consume_tokens(now, label_count as u64);
+        }
     }
 
     pub(super) fn get_port_kind(&self, channel: ChannelId, is_refused: bool) -> PortKind {

@@ -227,10 +227,10 @@ impl Channel {
                 (Delivery::Offered, _) => needs_offer(port, host) && !is_offer_expired(port, host),
                 _ => false,
             };
-            if is_waiting {
+            if is_waiting || !host.admit_search(port.id) {
                 continue;
             }
-            let Some((byte_count, is_final)) = self.count_pending_bytes(port) else {
+            let Some((byte_count, is_final)) = self.count_pending_bytes(port, host) else {
                 continue;
             };
             match port.id {
@@ -276,7 +276,9 @@ impl Channel {
             && is_on_offer(port, host)
             && (port.version.is_none() || self.fills.find_for_port(port).is_some())
         {
-            let byte_count = self.count_pending_bytes(port).map_or(0, |(count, _)| count);
+            let byte_count = self
+                .count_pending_bytes(port, host)
+                .map_or(0, |(count, _)| count);
             self.send_offer(index, byte_count, Priority::CatchUp, host);
         }
     }
@@ -325,7 +327,7 @@ impl Channel {
 
     /// Returns how many bytes could be sent to `port` now, and whether that is all. `None` means that it
     /// must wait for a fill.
-    fn count_pending_bytes(&self, port: &Port) -> Option<(usize, bool)> {
+    fn count_pending_bytes(&self, port: &Port, host: &impl Host) -> Option<(usize, bool)> {
         let (version, chunks, has_parent_fill) = match self.fills.find_for_port(port) {
             Some(fill) => {
                 let sent_count = port.fill_position.map_or(0, |(_, index)| index as usize);
@@ -340,9 +342,18 @@ impl Channel {
         let updates = (version.into_iter())
             .flat_map(|version| self.log.iter_after(version).map(|(_, update)| update))
             .filter(|update| !(update.is_fill && has_parent_fill));
-        let missing = (chunks.iter().chain(updates))
-            .filter(|chunk| needs_chunk(port, chunk, has_parent_fill));
-        let byte_count = missing.map(HeldChunk::count_sealed_bytes).sum();
+        let (mut byte_count, mut label_count) = (0, 0);
+        for chunk in chunks.iter().chain(updates) {
+            // The search of a chunk ends at its first label unless the port holds that.
+            label_count += match chunk.get_labels() {
+                labels @ [first, ..] if port.held_labels.contains(first) => labels.len(),
+                _ => 1,
+            };
+            if needs_chunk(port, chunk, has_parent_fill) {
+                byte_count += chunk.count_sealed_bytes();
+            }
+        }
+        host.charge_search(port.id, label_count);
         Some((byte_count, version.is_some()))
     }
 
@@ -389,7 +400,7 @@ impl Channel {
                 return true;
             }
             // The end of a fetch shares a message with its last chunks.
-            if let Some((byte_count, _)) = self.count_pending_bytes(&self.ports[index])
+            if let Some((byte_count, _)) = self.count_pending_bytes(&self.ports[index], host)
                 && byte_count > host.get_config().max_unoffered_bytes
             {
                 self.send_offer(index, byte_count, priority, host);

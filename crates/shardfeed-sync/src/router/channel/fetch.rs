@@ -74,7 +74,9 @@ impl Channel {
         match (port.delivery, port.id.as_link()) {
             (Delivery::Queued { .. }, _) => {}
             // The grant has counted as load since it was sent, and the next evaluation may be far off.
-            (Delivery::Offered, Some(link)) if max_bytes > 0 && host.is_congested() => {
+            (Delivery::Offered, Some(link))
+                if max_bytes > 0 && host.is_congested() && host.admit_search(port.id) =>
+            {
                 let class = select_class(port, false);
                 host.request_turn(link, class);
                 let is_urgent = port.is_urgent();

@@ -103,6 +103,9 @@ pub(super) trait Host {
     fn can_forward(&self) -> bool;
     /// Whether the forwarding limit allows `byte_count` more bytes; if so, counts them.
     fn admit_forwarded_bytes(&mut self, byte_count: usize) -> bool;
+    /// Whether the link of `port` may cause a search of its backlog. If not, the channel is evaluated again when it may.
+    fn admit_search(&mut self, port: PortId) -> bool;
+    fn charge_search(&self, port: PortId, label_count: usize);
     /// Whether a live update to `link` would leave soon.
     fn has_live_capacity(&self, link: LinkId) -> bool;
     fn send_to_port(

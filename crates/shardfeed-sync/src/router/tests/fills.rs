@@ -47,6 +47,31 @@ fn set_deferred(network: &mut Network, member: NodeIndex, is_deferred: bool) {
 }
 
 #[test]
+fn a_neighbour_cannot_have_its_backlog_searched_without_limit() {
+    const HELD_COUNT: u32 = 30_000;
+    let (mut network, relay, _) = create_valley(1, 2 * HELD_COUNT);
+    let member = network.add_member(&[relay], &[0]);
+    network.nodes[member].dropped_offer_count = usize::MAX;
+    network.run_for(seconds(5));
+    network.add_entries(member, 0, &Vec::from_iter(1..=HELD_COUNT));
+    let channel = network.nodes[member].channels[&0];
+    network.nodes[member].request_fetch(network.now, channel, 0);
+    network.run_for(seconds(5));
+
+    let initial_count = network.nodes[member].offer_count;
+    for _ in 0..1000 {
+        (network.nodes[member].router).request_fetch(network.now, channel, 0, &[]);
+        network.run_for(Duration::from_millis(2));
+    }
+    // The burst and two seconds of tokens cover 105 searches.
+    let search_count = network.nodes[member].offer_count - initial_count;
+    assert!((50..=110).contains(&search_count), "{search_count}");
+    network.nodes[member].request_fetch(network.now, channel, u32::MAX);
+    network.run_for(seconds(5));
+    assert!(network.is_converged(0));
+}
+
+#[test]
 fn one_upload_serves_every_port_with_the_same_base() {
     for seed in 0..6 {
         let (mut network, relay, _) = create_valley(seed, 5000);
