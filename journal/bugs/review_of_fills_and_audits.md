@@ -11,6 +11,8 @@ The reviewer had written none of the code.
   A device with default settings now closes connections from global IPv6 addresses outside its /64. Only the classification of addresses has a test.
 - A relay could forge a mirror's start history. Members then skipped the audit after a rollback, and lost files stayed marked as stored elsewhere. The mirror now [signs it](../mirror-audits.md#false-histories).
   Test: `holder_refills_a_restored_mirror_although_its_relay_forges_the_history`.
+- A peer could leave a fill of 16 MiB of labels in its own channel, and have it searched again with each empty fetch or report. A running count would not help, because new labels invalidate it.
+  Each link now has a budget of searched labels. Test: `a_neighbour_cannot_have_its_backlog_searched_without_limit`, which counted 963 searches in 2 s before.
 
 ## Open
 
@@ -19,7 +21,6 @@ These rest on reading, and have no test.
 | Fault | Proposed fix |
 |---|---|
 | The first fault remains while the relay is congested. | |
-| A peer can leave a fill of 16 MiB of labels in its own channel. A `FetchGap` now searches only 32,768, but each evaluation still walks the whole fill for a port that waits. | Limit the labels per fill, and keep a running count of the pending bytes. |
 | Any datagram that starts like a DTLS handshake takes one of 256 pending sessions, before the cookie. One host now evicts only its own, but forged source addresses evict any. | Check the cookie before a session exists. |
 | A relay with waiting downloads forwards no `Keep` to a device, so files of unmirrored groups get no second copy meanwhile. | |
 | Former members can use up a group's 512 copied revocations, and cause as many epochs. | |
