@@ -1,9 +1,9 @@
-//! Edits, reactions, votes and announcements, and the check that the members agree on them.
+//! Edits, reactions, votes, announcements and nicknames, and the check that the members agree on them.
 
 use std::collections::BTreeMap;
 
 use anyhow::Result;
-use shardfeed_core::{GroupId, Hash};
+use shardfeed_core::{GroupId, Hash, UserId};
 use shardfeed_node::app::messages::MemberResponse;
 use shardfeed_node::{App, ErrorKind};
 
@@ -36,14 +36,29 @@ fn read_message_state(
     }))
 }
 
-fn read_pinned_id(app: &mut App, group_id: GroupId) -> shardfeed_node::Result<Option<Hash>> {
+/// What the records of a group say of the group.
+#[derive(Debug, Clone, PartialEq)]
+struct ChatState {
+    pinned_id: Option<Hash>,
+    nicknames: Vec<Option<String>>,
+}
+
+fn read_chat_state(
+    app: &mut App,
+    group_id: GroupId,
+    user_ids: &[UserId],
+) -> shardfeed_node::Result<ChatState> {
     let announcement = app.get_announcement(group_id)?;
-    Ok(announcement.map(|announcement| announcement.message.entry.entry_id))
+    let labels = app.list_user_labels(user_ids, Some(group_id))?;
+    Ok(ChatState {
+        pinned_id: announcement.map(|announcement| announcement.message.entry.entry_id),
+        nicknames: labels.into_iter().map(|label| label.nickname).collect(),
+    })
 }
 
 impl Simulation<'_> {
     /// Writes a record for the message that is `age` from the newest of those that allow `kind`. A
-    /// `value_index` beyond [`VALUES`] withdraws a reaction, a vote or the announcement.
+    /// `value_index` beyond [`VALUES`] withdraws a reaction, a vote, a nickname or the announcement.
     pub(super) fn write_record(
         &mut self,
         node: NodeId,
@@ -60,7 +75,9 @@ impl Simulation<'_> {
                 }
                 RecordKind::Vote => is_poll,
                 RecordKind::Reaction => true,
-                RecordKind::Announcement => self.model.groups[&group].partner.is_none(),
+                RecordKind::Announcement | RecordKind::Nickname => {
+                    self.model.groups[&group].partner.is_none()
+                }
             }
         };
         let chat = state
@@ -77,6 +94,7 @@ impl Simulation<'_> {
         let result = self.try_call(node, |app| match kind {
             RecordKind::Edit => app.edit_message(entry_id, &format!("edit {value_index}")),
             RecordKind::Reaction => app.set_reaction(entry_id, value),
+            RecordKind::Nickname => app.set_nickname(group_id, value),
             RecordKind::Vote => app.set_vote(entry_id, &option_indexes),
             RecordKind::Announcement => app.set_announcement(group_id, value.map(|_| entry_id)),
         })?;
@@ -86,24 +104,26 @@ impl Simulation<'_> {
         Ok(())
     }
 
-    /// The steady `members` of `group` agree on its announcement, and on the records of each message.
+    /// The steady `members` of `group` agree on its announcement and nicknames, and on the records of each message.
     pub(super) fn check_records(&mut self, group: GroupIndex, members: &[NodeId]) -> Result<()> {
         let (group_id, mut first_states) = (self.model.groups[&group].group_id, BTreeMap::new());
         let mut subjects = self.model.record_subjects.clone();
         subjects.retain(|&index| self.model.entries[index].feed == super::Feed::Group(group));
-        let mut first_pin = None;
+        let user_ids = Vec::from_iter(self.model.users.values().map(|user| user.user_id));
+        let mut first_chat = None;
         for &node in members {
             if subjects.is_empty() || !self.model.is_steady(group, node) {
                 continue;
             }
             let node_index = self.get_index(node);
-            let pinned_id = (self.network).call(node_index, |app| read_pinned_id(app, group_id))?;
-            let (other, expected) = *first_pin.get_or_insert((node, pinned_id));
+            let chat =
+                (self.network).call(node_index, |app| read_chat_state(app, group_id, &user_ids))?;
+            let (other, expected) = first_chat.get_or_insert((node, chat.clone()));
             require!(
                 self,
                 Delivery,
-                pinned_id == expected,
-                "nodes {other} and {node} disagree on the announcement of group {group}"
+                chat == *expected,
+                "nodes {other} and {node} disagree on group {group}: {expected:?} and {chat:?}"
             );
             for &index in &subjects {
                 let entry = &self.model.entries[index];

@@ -178,6 +178,8 @@ pub enum RecordKind {
     Vote,
     /// Pins it.
     Announcement,
+    /// Sets the writer's nickname in its group.
+    Nickname,
 }
 
 /// The destination of an entry.

@@ -1,4 +1,4 @@
-//! Draws polls, edits, reactions, votes and announcements.
+//! Draws polls, edits, reactions, votes, announcements and nicknames.
 
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -10,11 +10,12 @@ use crate::simulation::{Operation, Simulation};
 
 /// The share of the steps that a record follows.
 const RECORD_PROBABILITY: f64 = 0.4;
-const RECORD_KINDS: [RecordKind; 4] = [
+const RECORD_KINDS: [RecordKind; 5] = [
     RecordKind::Edit,
     RecordKind::Reaction,
     RecordKind::Vote,
     RecordKind::Announcement,
+    RecordKind::Nickname,
 ];
 
 impl Generator {
