@@ -68,5 +68,5 @@ Four wrong answers had one shape: a result was decided once, on arrival.
 
 ## In the simulation
 
-Two steps in five are followed by a poll, an edit, a reaction, a vote or a pin. They have their own random generator, so they replace no other step. After healing, the members that
-were never removed must agree on the announcement, and on the text and the responses of each message.
+Two steps in five are followed by a poll, an edit, a reaction, a vote, a pin or a nickname. They have their own random generator, so they replace no other step. After healing, the members that
+were never removed must agree on the announcement and the nicknames, and on the text and the responses of each message.

@@ -12,6 +12,7 @@ Every name had eight hexadecimal digits beside it, every avatar was an initial, 
 | **The same, written with the user's first message there** | Chosen. The cost follows the members who write, beside whose messages the photo is shown. |
 
 The figures are estimates; only the last option was built. The version of a photo's record is the timestamp of its profile, so a stale device's message does not bring an old photo back.
+A stale device could still write a group's first photo while another removed it, and that stayed until the user's next message. Each device now compares its user's arriving photos with the profile.
 
 ## Remarks stay out of `author_name`
 

@@ -69,6 +69,7 @@ pub(crate) const TABLE_LISTS: &[&[TableInfo]] = &[
     crate::app::membership::root_watches::TABLES,
     crate::app::membership::succession::TABLES,
     crate::app::messages::edits::TABLES,
+    crate::app::messages::labels::TABLES,
     crate::app::messages::record_index::TABLES,
     crate::app::migrations::blocks::TABLES,
     crate::app::migrations::membership::TABLES,

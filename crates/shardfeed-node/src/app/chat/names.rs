@@ -83,17 +83,21 @@ impl App {
         Ok(())
     }
 
+    /// Whether this device can write to the group without starting an epoch.
+    pub(in crate::app) fn can_write_annotation(&mut self, group_id: GroupId) -> Result<bool> {
+        let record = self.get_stored_group(group_id)?;
+        Ok(record.require_role(Role::Member).is_ok()
+            && record.get_current_key().is_some_and(|key| key.can_read())
+            && !self.is_own_devices_group(group_id)
+            && self.require_active_device().is_ok())
+    }
+
     /// Writes this user's name to the group unless it is there. It starts no epoch for that.
     pub(crate) fn announce_name(&mut self, group_id: GroupId, update: NameUpdate) -> Result<()> {
-        let record = self.get_stored_group(group_id)?;
-        let can_write = record.require_role(Role::Member).is_ok()
-            && record.get_current_key().is_some_and(|key| key.can_read());
-        if !can_write
-            || self.is_own_devices_group(group_id)
-            || self.require_active_device().is_err()
-        {
+        if !self.can_write_annotation(group_id)? {
             return Ok(());
         }
+        let record = self.get_stored_group(group_id)?;
         let (user_id, admission) = (self.get_user_id(), record.membership.admission);
         let announced = self.read_member_name(group_id, user_id)?;
         if update == NameUpdate::IfMissing && announced.name.is_some() {

@@ -135,6 +135,7 @@ impl App {
             self.emit_entries_event(topic);
             if let Topic::Group(group_id) = topic {
                 self.erase_orphaned_edits(group_id)?;
+                self.replace_stale_photo(group_id)?;
             }
         }
         self.schedule_indexing();

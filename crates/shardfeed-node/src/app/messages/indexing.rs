@@ -8,6 +8,7 @@ use shardfeed_core::{GroupId, Topic};
 use shardfeed_store::{ContentEntry, EntryRow, LogKind, LogRow, Store};
 
 use super::edits::{mark_if_orphaned, mark_unsearchable};
+use super::labels::mark_photo_unchecked;
 use super::record::{Record, RecordValue};
 use super::record_index::{ChatRecords, RecordIndex, StoredRecord};
 use crate::app::attachments::EntryAddress;
@@ -169,6 +170,9 @@ impl App {
             if log.author == self.get_user_id() {
                 mark_if_orphaned(&mut self.store, group_id, record.subject)?;
             }
+        }
+        if matches!(record.value, RecordValue::Photo(_)) && log.author == self.get_user_id() {
+            mark_photo_unchecked(&mut self.store, group_id)?;
         }
         let stored = StoredRecord {
             group_id,

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 use shardfeed_core::{GroupId, Hash, UserId};
+use shardfeed_store::Store;
 
 use super::name_index::NameIndex;
 use super::photo::Photo;
@@ -13,6 +14,11 @@ use crate::app::chat::names::list_member_names;
 use crate::app::feed::{MAX_PAGE_LIMIT, Profile};
 use crate::app::settings::Remarks;
 use crate::{App, Error, Reason, Result};
+
+shardfeed_store::define_tables! {
+    /// Has the groups with a photo of this user that was not yet compared with the profile.
+    const UNCHECKED_PHOTOS: Table<GroupId, ()> = ("volatile/records/unchecked photos", Derived, User);
+}
 
 /// The index of the names in all groups and follows is built at most this often.
 const CONTACT_INDEX_LIFETIME: Duration = Duration::from_secs(60);
@@ -49,6 +55,11 @@ pub(in crate::app) fn parse_alias(user_id: UserId, text: Option<&str>) -> Result
             "the name has {byte_count} bytes, above the limit of {MAX_NICKNAME_BYTES}"
         ))),
     }
+}
+
+/// Called for each photo of this user that is indexed.
+pub(super) fn mark_photo_unchecked(store: &mut Store, group_id: GroupId) -> Result<()> {
+    Ok(store.put_row(UNCHECKED_PHOTOS, &group_id, &())?)
 }
 
 impl App {
@@ -220,7 +231,27 @@ impl App {
             value: RecordValue::Photo(photo.map(Photo::into_bytes).unwrap_or_default()),
         };
         self.append_record(group_id, &record)?;
-        for stored in &previous {
+        self.erase_photos(group_id, &previous)
+    }
+
+    /// Replaces and erases a photo that another device of this user wrote while it was being changed.
+    pub(in crate::app) fn replace_stale_photo(&mut self, group_id: GroupId) -> Result<()> {
+        if self.store.has_row(UNCHECKED_PHOTOS, &group_id)?
+            && self.can_write_annotation(group_id).unwrap_or(false)
+            && self.require_record_right(group_id).is_ok()
+        {
+            self.announce_photo(group_id, false)?;
+            let mut photos = self.list_photo_records(group_id, self.get_user_id())?;
+            let newest_version = photos.last().map_or(0, |stored| stored.record.version);
+            photos.retain(|stored| stored.record.version < newest_version);
+            self.erase_photos(group_id, &photos)?;
+            self.store.delete_row(UNCHECKED_PHOTOS, &group_id)?;
+        }
+        Ok(())
+    }
+
+    fn erase_photos(&mut self, group_id: GroupId, photos: &[StoredRecord]) -> Result<()> {
+        for stored in photos {
             if stored.group_id == group_id
                 && self.is_device_linked()
                 && let Some((item, _)) = self.open_record(stored)?

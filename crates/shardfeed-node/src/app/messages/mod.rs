@@ -9,7 +9,7 @@ mod csv;
 mod details;
 pub(crate) mod edits;
 mod indexing;
-mod labels;
+pub(crate) mod labels;
 mod name_index;
 mod photo;
 mod record;

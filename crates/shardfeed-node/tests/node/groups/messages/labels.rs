@@ -209,3 +209,28 @@ fn message_of_a_stale_device_does_not_restore_a_replaced_photo() {
         assert_eq!(get_label(&mut fixture, node, FOUNDER).photo, expected);
     }
 }
+
+#[test]
+fn photo_that_a_stale_device_writes_during_its_change_is_erased() {
+    for (value, is_announced) in [(None, false), (Some(2), false), (Some(2), true)] {
+        let mut fixture = Fixture::new(6);
+        let laptop = fixture.link_device(FOUNDER, RIGHT_RELAY);
+        let member = fixture.add_member(LEFT_RELAY);
+        set_photo(&mut fixture, FOUNDER, Some(1));
+        fixture.start_partition();
+        let expected = set_photo(&mut fixture, FOUNDER, value);
+        if is_announced {
+            publish_content(&mut fixture, FOUNDER, json!({"text": "a"}));
+        }
+        publish_content(&mut fixture, laptop, json!({"text": "b"}));
+        fixture.end_partition();
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        let is_current = get_label(&mut fixture, member, FOUNDER).photo == expected;
+        let entry_count = count_large_entries(&mut fixture, member, PHOTO_BYTES);
+        assert_eq!(
+            (is_current, entry_count),
+            (true, usize::from(value.is_some())),
+            "value {value:?}, is_announced {is_announced}"
+        );
+    }
+}
