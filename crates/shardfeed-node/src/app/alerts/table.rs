@@ -195,6 +195,8 @@ impl AlertTable {
     /// Returns the sequence of `cursor`, unless it is from another history of the feed.
     pub(super) fn resolve_cursor(&self, store: &Store, cursor: FeedCursor) -> Option<u64> {
         let (feed_id, store_id, sequence) = self.get_cursor(store);
-        ((cursor.0, cursor.1) == (feed_id, store_id) && cursor.2 <= sequence).then_some(cursor.2)
+        // A read before the first update has no `feed_id`. Every change of the feed follows it.
+        let is_same_feed = cursor.0 == feed_id || (cursor.0, cursor.2) == (0, 0);
+        (is_same_feed && cursor.1 == store_id && cursor.2 <= sequence).then_some(cursor.2)
     }
 }

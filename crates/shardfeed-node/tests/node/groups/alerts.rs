@@ -120,6 +120,29 @@ fn feed_is_idle_without_a_client_and_then_lists_what_is_unread() {
 }
 
 #[test]
+fn cursor_from_a_first_read_during_a_catch_up_stays_valid() {
+    for delay_ms in (0..200).step_by(20) {
+        let mut fixture = Fixture::new(13);
+        let member = fixture.add_member(RIGHT_RELAY);
+        fixture.network.disconnect(FOUNDER, LEFT_RELAY);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        fixture.network.connect(FOUNDER, LEFT_RELAY);
+        fixture.network.run_for(Duration::from_millis(delay_ms));
+        let (node, cursor) = (FOUNDER, None);
+        let mut client = Client { node, cursor };
+        assert!(client.read_list(&mut fixture).is_snapshot);
+        publish_content(&mut fixture, member, json!({"text": "open"}));
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        let list = client.read_list(&mut fixture);
+        assert_eq!(
+            (list.is_snapshot, list.alerts.len()),
+            (false, 1),
+            "delay_ms {delay_ms}"
+        );
+    }
+}
+
+#[test]
 fn cursor_from_before_a_rebuild_gets_a_snapshot() {
     let (mut fixture, member, mut client) = create_fixture(3);
     fixture.send_message(member, "first");
