@@ -78,6 +78,8 @@ impl Engine {
             self.write_schedule.started_at = self.app.now;
             return Some(self.split());
         }
+        // Without a storer, `finish_step` must commit the calls' writes even if it could defer them by then.
+        self.write_schedule.can_defer_commit &= !self.needs_commit();
         let mut budget = self.steps.create_budget();
         while !self.session_inputs.is_empty() && !budget.is_exhausted() {
             self.split().1.store_input(&mut budget);
@@ -366,6 +368,26 @@ mod tests {
             Ok(std::iter::from_fn(|| engine.poll_output()).any(is_sent))
         });
         assert!(result.unwrap());
+    }
+
+    #[test]
+    fn a_call_is_committed_in_its_step_although_a_later_call_was_rolled_back() {
+        let mut network = Network::new(1);
+        let relay = network.add_relay();
+        let result = network.call_engine(relay, |engine| {
+            engine.call(|app| Ok(app.store.put_row(TEST_TABLE, "kept", &Vec::new())?))?;
+            let result = engine.call(|app| {
+                app.store.put_row(TEST_TABLE, "undone", &Vec::new())?;
+                Err::<(), _>(crate::Error::Stopped)
+            });
+            result.unwrap_err();
+            if let Some((_, storer)) = engine.start_step() {
+                storer.run();
+            }
+            engine.finish_step()?;
+            Ok(engine.has_uncommitted_writes())
+        });
+        assert!(!result.unwrap());
     }
 
     #[test]
