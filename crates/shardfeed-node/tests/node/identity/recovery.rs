@@ -38,7 +38,15 @@ fn stolen_primary_cannot_undo_the_recovery_with_a_longer_root() {
         fixture.get_device_state(recovered, secondary_id),
         Some(DeviceState::Live)
     );
-    assert_eq!(fixture.get_device_state(recovered, added_ids[0]), None);
+    // A link that arrives after its signer's revocation is listed as suspended, and others are unknown.
+    for added_id in added_ids {
+        let state = fixture.get_device_state(recovered, added_id);
+        assert!(
+            matches!(state, None | Some(DeviceState::Suspended)),
+            "{state:?}"
+        );
+        assert_eq!(fixture.get_device_state(secondary, added_id), state);
+    }
     assert!(!fixture.is_linked(PRIMARY));
 }
 
