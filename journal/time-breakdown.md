@@ -161,6 +161,39 @@ Commits now run beside forwarding, most devices fail over through a neighbour, a
 saturate. What do they gain in `valley-storm` and with compressed text, and which live entries make the tail? And does `valley-flood` finish at 8,000 devices, within which memory? It has never run at that size.
 Its stores need 24 machines for devices and 7 for relays, by extrapolation from 300 devices.
 
+### Result
+
+One run each with seed 77031, on 31 machines of 8 cores. The build was `f74ebfeb` with the relay's cheaper evaluations, mimalloc and the credit's slow start, and without excerpts of live entries.
+The changes are measured together, and the relays' machines differ from the run before.
+
+| | Compressed text | `valley-storm`: long; short | `valley-flood`: long; short |
+|---|--:|--:|--:|
+| Bound; joint bound | 22 s | 39 s, 46 s; 10 s | 541 s, 595 s; 42 s |
+| p50 | 39 s | 66 s; 43 s | Unfinished |
+| p99 | 70 s; 42 to 76 s by host | 85 s; 69 s | Unfinished at 1,150 s |
+| Live p99 during the catch-up | 35 s | 43 s | 968 s |
+| Slowest join | 17 s | 17 s | 144 s |
+| Deliveries later than 60 s | 409 | 154 | |
+| Devices' time: waiting for the uplink | 24% | 59% | 59% |
+| for the relay's processor and store | 23% | 14% | 22% |
+| for their own host and disk | 27% | 8% | 6% |
+| Uplinks in use | 64%, 79% | 67% with its outage, 96% | 77%, 82% |
+| The bound's bytes; sent by the relays | 328; 535 MB | 551; 884 MB | 7,432; 11,454 MB |
+| of that, pushes; repeats and circuits | 20; 31 MB | 84; 77 MB | 959; 2,952 MB |
+| The busier relay: processor time; resident | 83 s; 562 MiB | 85 s; 596 MiB | 1.0 cores; 2.5 GB |
+
+- **The storm's limit moved from the relay's thread to its uplink.** The survivor's processor time halved, and its uplink is 96% used. Short backlogs still wait for long ones.
+- **With compressed text, the devices' hosts set the p99.** A host runs 333 devices, and the hosts' p99 follow their waits for processor and disk.
+- **The flood collapses.** When the run was stopped, at twice the joint bound, fewer than one device in ten had finished, and the short backlogs had not passed the long ones. Both relays held their limit of 384 MiB,
+  started 275,000 repairs and had up to 116,000 circuits. The record of one machine with idle relays is missing, so the lab calls the run invalid; its figures come from the other 30.
+
+## The reference after these changes
+
+### Question
+
+The reference has not run since second copies wait for spare credit, live entries arrive as excerpts and mirrors pace their advertisements. The last acts only above 2,000 advertisements a second.
+What do `valley-rejoin` with and without mirrors take now, and how fast does a warning arrive at the peak of `valley-storm`? The 25 machines of the earlier runs keep the figures comparable.
+
 ## The first fixes, alone
 
 The fixes of removal and storage before the redesign did not slow a catch-up. Three alternating runs each of 0.4.0 with the corrected loader and of `6a41506c`, with the three scenarios at the same time on 32 cores:
