@@ -194,6 +194,33 @@ The changes are measured together, and the relays' machines differ from the run 
 The reference has not run since second copies wait for spare credit, live entries arrive as excerpts and mirrors pace their advertisements. The last acts only above 2,000 advertisements a second.
 What do `valley-rejoin` with and without mirrors take now, and how fast does a warning arrive at the peak of `valley-storm`? The 25 machines of the earlier runs keep the figures comparable.
 
+### Result
+
+One run each at `f9210c3a`, with seed 77031.
+
+| | `valley-rejoin` | Mirrored | `valley-storm-notice`: long; short |
+|---|--:|--:|--:|
+| Bound | 55 s | 55 s | 46 s joint; 10 s |
+| p50 | 49 s | 52 s | 67 s; 44 s |
+| p99 | 84 s | 84 s | 85 s; 68 s |
+| p99 by host | 81 to 87 s | 82 to 84 s | |
+| Live p99 during the catch-up, without excerpts | 56 s | 41 s | 46 s |
+| Slowest join | 20 s | 14 s | 19 s |
+| Deliveries later than 60 s | 0 | 0 | 208 |
+| A warning to connected devices, p99; last | | | 2.0 s; 9.0 s |
+| Devices' time: waiting for the uplink | 70% | 69% | 67% |
+| for the relay's store; its processor | 11%; 5% | 17%; 4% | 4%; 1% |
+| Uplinks in use | 80%, 98% | 93%, 95% | 69% with its outage, 97% |
+| Sent by the relays, for 752 MB in the rejoin's bound | 951 MB | 1,010 MB | 913 MB |
+| of that, fetches and pulls | 823 MB | 878 MB | 640 MB |
+| pushes; repeats and circuits; framing | 42; 35; 32 MB | 41; 29; 39 MB | 119; 66; 54 MB |
+| Copies per LAN: of 4 devices; villages | 1.11; 1.17 | 1.14; 1.26 | |
+
+- **The reference did not improve:** 84 s after 82 s, with 951 MB after 964 MB. Second copies in villages fell from 1.21 to 1.17. One relay used only 80% of its uplink; its storer waited for its disk,
+  and it received 45 MB of repeats, which were not traced.
+- **Only fewer bytes can shorten the mirrored run.** Both uplinks are full.
+- **The live tail is groups with a gap.** In the rejoin, 59% of those in the table's classes showed as an excerpt within 5 s, which the p99 does not count.
+
 ## The first fixes, alone
 
 The fixes of removal and storage before the redesign did not slow a catch-up. Three alternating runs each of 0.4.0 with the corrected loader and of `6a41506c`, with the three scenarios at the same time on 32 cores:
