@@ -179,15 +179,24 @@ fn a_notice_passes_its_authors_own_backlog_and_a_second_relay() {
 #[test]
 fn official_posts_return_after_an_exhausted_budget() {
     let (mut fixture, member) = Fixture::with_officer(20);
-    fixture.publish_post(HEAD, "开会", false);
+    // The member neither follows this officer nor shares a group with it.
+    let card = fixture.issue_cards(&[create_row("甲", "河口村")]).remove(0);
+    let deputy = fixture.scan_card(&card);
+    fixture.network.connect(deputy, RELAY);
+    fixture.wait_for_enrolment(deputy, EnrolmentState::Enrolled);
+    fixture.appoint_officer(deputy, None);
+    fixture.publish_post(deputy, "开会", false);
+    fixture.wait_for_texts(member, &["开会"]);
     for (byte_count, expected) in [(1, &[][..]), (1 << 30, &["开会"])] {
-        fixture.network.run_for(DELIVERY_TIMEOUT);
         let limits = StorageLimits {
             store_bytes_max: Some(byte_count),
             ..StorageLimits::default()
         };
-        fixture.call(member, |app| app.set_storage_limits(limits));
-        fixture.wait_for_texts(member, expected);
+        for node in [OFFICE, member] {
+            fixture.network.run_for(DELIVERY_TIMEOUT);
+            fixture.call(node, |app| app.set_storage_limits(limits));
+            fixture.wait_for_texts(node, expected);
+        }
     }
 }
 
