@@ -1,7 +1,7 @@
 //! Private groups and their members.
 
 use crate::routing::routes;
-use axum::extract::State;
+use axum::{Extension, extract::State};
 use serde::{Deserialize, Serialize};
 use shardfeed_core::{GroupId, UserId};
 use shardfeed_node::{
@@ -13,7 +13,7 @@ use shardfeed_node::{
 };
 use utoipa::ToSchema;
 
-use super::{ApiError, ApiResult, ApiRouter, Empty, Json, Path, Query};
+use super::{ApiError, ApiResult, ApiRouter, Empty, Json, Path, Query, tokens::LimitedAccess};
 
 pub(super) fn create_router() -> ApiRouter {
     ApiRouter::new()
@@ -269,8 +269,13 @@ async fn list_members(
     State(node): State<Node>,
     Path(group_id): Path<GroupId>,
     Query(page): Query<PageRequest>,
+    access: Option<Extension<LimitedAccess>>,
 ) -> ApiResult<MemberList> {
     let mut members = node.list_members(group_id).await?;
+    // Remarks are private to the user.
+    if access.is_some() {
+        members.iter_mut().for_each(|member| member.remark = None);
+    }
     members.sort_by_key(|member| member.user_id);
     let next = page.retain_page(&mut members, |member| member.user_id)?;
     Ok(Json(MemberList { members, next }))

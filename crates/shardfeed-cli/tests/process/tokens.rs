@@ -113,3 +113,18 @@ fn tokens_open_only_the_metrics_or_one_group_until_they_are_deleted() {
             .contains("prometheus")
     );
 }
+
+#[test]
+fn a_group_token_reads_no_private_remark() {
+    let node = TestNode::start(&[]);
+    let group_id = node.create_group("own");
+    let user_id = TestNode::start(&[]).get_user_id();
+    let path = format!("/v1/groups/{group_id}/members");
+    node.post(&path, json!({"user_id": user_id}));
+    let remark_path = format!("/v1/remarks/{user_id}");
+    (node.client().put(&remark_path, &json!({"name": "debtor"}))).unwrap();
+    assert!(node.get(&path).to_string().contains("debtor"));
+    let bot = create_client(&node, &["bot", "--group", &group_id]);
+    let members = bot.get(&path).unwrap().to_string();
+    assert!(members.contains(&user_id) && !members.contains("debtor"));
+}
