@@ -43,7 +43,7 @@ In `valley-storm` at 8,000 devices, 3,600 of them dialled the surviving relay wi
 | A [standby](../docs/protocol/link.md#failover) becomes the parent | Its relay already has a port for each of the user's groups, and a session for each follow. |
 | The lowest key dials first | Otherwise nothing is gained if a user's devices share one relay. Only a phone that has had a relay is waited for. |
 | A standby must be in every group | Anyone can claim to share public topics. The peer key does not identify a user's device, and preloaded devices have no group of their own. |
-| The deferral ends | A search for people, and the upload of inbox messages, need the device's own link. It lasts 20 to 40 s, and longer while the standby's relay meters. |
+| The deferral ends | Directory messages need the device's own link. It lasts 20 to 40 s, and longer while the standby's relay meters, unless [a call needs that link](bugs/standby_delays_search_for_people.md). |
 | [Short ids](../docs/protocol/session.md#the-table) for follows | 9 bytes for each instead of 36. A first connection with 300 follows sends under 6 kB of session frames, without the tags of groups. |
 
 `valley-storm-400`, at load averages of 160 to 310 on 32 cores, so trust the bytes. The two changes were not run separately.

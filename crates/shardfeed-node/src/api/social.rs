@@ -6,6 +6,7 @@ use shardfeed_core::{Hash, UserId};
 
 use crate::app::feed::PageRequest;
 use crate::app::social::{NotificationList, PeopleList, PostThread};
+use crate::engine::Engine;
 use crate::{Node, Result};
 
 const ANSWER_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -33,7 +34,7 @@ impl Node {
         self.call(move |app| app.fetch_user(user_id)).await
     }
 
-    /// Searches fellow group members and public profiles. It sends `text` to the connected relays
+    /// Searches fellow group members and public profiles. It sends `text` to the reachable relays
     /// and waits up to 8 s for an answer.
     pub async fn search_people(&self, text: String) -> Result<PeopleList> {
         let start_search = || {
@@ -44,13 +45,14 @@ impl Node {
         while !self.call(|app| app.update_directory_index()).await? {}
         for _ in 0..MAX_ANSWER_POLL_COUNT {
             let Some(id) = search_id else { break };
-            match self
-                .call(move |app| Ok(app.has_directory_answer(id)))
-                .await?
-            {
-                Some(true) => break,
-                Some(false) => {}
-                None => search_id = start_search().await?,
+            let read_state = move |engine: &mut Engine| {
+                let has_answer = engine.call(|app| Ok(app.has_directory_answer(id)))?;
+                Ok((has_answer, engine.can_query_directory()))
+            };
+            match self.call_engine(read_state).await? {
+                (Some(true), _) | (_, false) => break,
+                (Some(false), true) => {}
+                (None, true) => search_id = start_search().await?,
             }
             crate::handle::sleep(ANSWER_POLL_INTERVAL).await;
         }

@@ -320,6 +320,9 @@ impl Engine {
         self.replicator
             .open_link_session(now, &mut self.app.store, link, &peer);
         self.send_relay_info(link);
+        if peer.kind == LinkKind::Uplink {
+            self.send_open_directory_queries(link);
+        }
         self.register_introduction_link(link, &peer);
         if self
             .peers

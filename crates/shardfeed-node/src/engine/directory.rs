@@ -35,19 +35,35 @@ impl DirectoryLimiter {
 }
 
 impl Engine {
-    /// Asks the connected relays that the user chose for the profiles that match `text`, and returns
-    /// the id of the search if there is one. [`App::search_people`](crate::App::search_people) lists the answers.
+    /// Asks the relays that the user chose, or their siblings, for the profiles that match `text`. Returns the id
+    /// of the search unless none is reachable. [`App::search_people`](crate::App::search_people) lists the answers.
     pub fn query_directory(&mut self, text: &str) -> Result<Option<u64>> {
-        let mut links = self.list_uplinks();
-        links.retain(|link| self.get_admission_refusal(*link).is_none());
-        if links.is_empty() {
+        if !self.can_query_directory() {
             return Ok(None);
         }
         let (search_id, query) = self.app.start_directory_query(text)?;
-        for link in links {
+        for link in self.list_directory_links() {
             self.send_directory_message(link, &query);
         }
         Ok(Some(search_id))
+    }
+
+    /// Whether a relay that answers searches is connected, or may be soon.
+    pub(crate) fn can_query_directory(&self) -> bool {
+        !self.list_directory_links().is_empty() || self.is_failover_pending()
+    }
+
+    fn list_directory_links(&self) -> Vec<LinkId> {
+        let mut links = self.list_uplinks();
+        links.retain(|link| self.get_admission_refusal(*link).is_none());
+        links
+    }
+
+    /// Sends the unanswered searches to the relay on `link`, which has just connected or admitted this device.
+    pub(super) fn send_open_directory_queries(&mut self, link: LinkId) {
+        for query in self.app.list_open_directory_queries() {
+            self.send_directory_message(link, &DirectoryMessage::Query(query));
+        }
     }
 
     /// Hands the next waiting inbox messages, and the queries for deletions and entries that are due,

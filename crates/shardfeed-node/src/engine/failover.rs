@@ -11,6 +11,7 @@ use shardfeed_core::crypto::compute_hash;
 use shardfeed_core::{Hash, Instant, PeerKey};
 use shardfeed_sync::LinkId;
 
+use super::lifecycle::Lifecycle;
 use super::peer::{DialState, Peer};
 use super::relay_info::RelayAddress;
 use super::{Address, Engine, PeerAddress, PeerSource, log_failure};
@@ -207,6 +208,14 @@ impl Engine {
                         .get(address)
                         .is_none_or(|sibling| sibling.last_error.is_none())
             })
+    }
+
+    /// Whether this device has no link to a relay, and a sibling of its own may be reachable.
+    pub(super) fn is_failover_pending(&self) -> bool {
+        self.lifecycle != Lifecycle::Paused
+            && self.list_uplinks().is_empty()
+            && (self.peers.values())
+                .any(|peer| peer.source.is_chosen_by_user() && self.has_usable_alternative(peer))
     }
 
     /// Whether a standby, or a sibling of the relay `peer`, serves this device.

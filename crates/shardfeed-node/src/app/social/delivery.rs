@@ -65,6 +65,11 @@ impl App {
         self.social.outbox.awaits_receipt() || self.social.uploads.awaits_answer()
     }
 
+    /// Whether an inbox message or a new invitation has reached no relay.
+    pub(crate) fn has_envelopes_for_relay(&self) -> bool {
+        self.social.outbox.has_envelopes() || self.social.uploads.has_unsent_envelope
+    }
+
     /// Whether the delivery of an invitation or an inbox message needs a sync of `topic`: of the
     /// recipient's root to seal it, or of the recipient's inbox.
     pub(crate) fn is_needed_for_envelope(&self, topic: &Topic) -> bool {

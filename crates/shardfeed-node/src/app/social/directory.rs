@@ -5,9 +5,10 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shardfeed_core::{Topic, UserId};
+use shardfeed_core::{Instant, Topic, UserId};
 use shardfeed_store::Store;
 
 use crate::app::feed::{Profile, normalize_text, read_public_profile};
@@ -27,6 +28,8 @@ const MAX_ABOUT_CHARACTERS: usize = 60;
 const MAX_SEARCHED_CHARACTERS: usize = 1_000;
 /// The most searches whose answers are kept, as many as the API runs at once.
 const MAX_SEARCH_COUNT: usize = 512;
+/// For this long, a search without a complete answer is sent to each relay that connects.
+const OPEN_SEARCH_DURATION: Duration = Duration::from_secs(8);
 /// How many users one search adds to the index.
 const SLICE_USER_COUNT: usize = 1024;
 
@@ -102,6 +105,7 @@ struct Answer {
     query: String,
     profiles: Vec<Profile>,
     is_complete: bool,
+    started_at: Instant,
 }
 
 impl Directory {
@@ -273,12 +277,22 @@ impl App {
             query: query.clone(),
             profiles: Vec::new(),
             is_complete: false,
+            started_at: self.now,
         };
         answers.insert(search_id, answer);
         if answers.len() > MAX_SEARCH_COUNT {
             answers.pop_first();
         }
         Ok((search_id, DirectoryMessage::Query(query)))
+    }
+
+    /// Lists the queries of the recent searches that lack a complete answer.
+    pub(crate) fn list_open_directory_queries(&self) -> BTreeSet<String> {
+        (self.social.directory.answers.values())
+            .filter(|answer| !answer.is_complete)
+            .filter(|answer| self.now < answer.started_at + OPEN_SEARCH_DURATION)
+            .map(|answer| answer.query.clone())
+            .collect()
     }
 
     /// Whether the search with `search_id` has a complete answer, or `None` if it was discarded.

@@ -65,6 +65,10 @@ impl Outbox {
         self.by_recipient.keys().copied().collect()
     }
 
+    pub(super) fn has_envelopes(&self) -> bool {
+        (self.by_recipient.values()).any(|pending| !pending.envelopes.is_empty())
+    }
+
     pub(super) fn replicates_inbox(&self, recipient: &UserId) -> bool {
         let pending = self.by_recipient.get(recipient);
         pending.is_some_and(|pending| {

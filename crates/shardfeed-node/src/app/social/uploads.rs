@@ -71,6 +71,8 @@ impl RelayUploads {
 #[derive(Default)]
 pub(super) struct InvitationUploads {
     by_link: BTreeMap<LinkId, RelayUploads>,
+    /// Whether an envelope was created without a relay, or was in transit to the last one.
+    pub(super) has_unsent_envelope: bool,
 }
 
 impl InvitationUploads {
@@ -104,19 +106,24 @@ impl App {
     /// Starts the uploads to the relay on `link`.
     pub(super) fn start_invitation_uploads(&mut self, link: LinkId) {
         (self.social.uploads.by_link).insert(link, RelayUploads::default());
+        self.social.uploads.has_unsent_envelope = false;
         self.check_invitation_uploads();
         self.update_invitee_inboxes();
     }
 
     /// Ends the uploads on `link`, if there are any.
     pub(crate) fn stop_invitation_uploads(&mut self, link: LinkId) {
-        if self.social.uploads.by_link.remove(&link).is_some() {
+        let uploads = &mut self.social.uploads;
+        if let Some(relay) = uploads.by_link.remove(&link) {
+            uploads.has_unsent_envelope = uploads.by_link.is_empty()
+                && (relay.sent.iter().chain(&relay.queued)).any(|upload| upload.is_missing);
             self.update_invitee_inboxes();
         }
     }
 
     /// Sends the new envelope `envelope_id` of a pending invitation to each relay.
     pub(crate) fn upload_invitation(&mut self, recipient: UserId, envelope_id: LogId) {
+        self.social.uploads.has_unsent_envelope = self.social.uploads.by_link.is_empty();
         for relay in self.social.uploads.by_link.values_mut() {
             relay.queued.push_back(Upload {
                 recipient,

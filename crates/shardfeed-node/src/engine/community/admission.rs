@@ -372,6 +372,9 @@ impl Engine {
         if is_uplink && matches!(refusal, None | Some(AdmissionRefusal::WaitingForApproval)) {
             self.app.repeat_refused_envelopes();
         }
+        if is_uplink && refusal.is_none() {
+            self.send_open_directory_queries(link);
+        }
         self.outputs.push_back(Output::Event(Event::Peers));
     }
 }

@@ -88,6 +88,11 @@ impl CommunityLinks {
         deadlines.into_iter().flatten().min()
     }
 
+    /// Whether a request for reports, or new members, wait for a link to a relay.
+    pub(super) fn needs_uplink(&self, now: Instant) -> bool {
+        self.reports.is_request_open(now) || !self.unshared_members.is_empty()
+    }
+
     /// The delay lets a relay's info arrive, and members share a message.
     fn schedule_peer_check(&mut self, now: Instant) {
         if self.urgent_push.is_some() {

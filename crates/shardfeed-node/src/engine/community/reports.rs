@@ -20,6 +20,8 @@ const SHORT_REPORT_INTERVAL: Duration = Duration::from_secs(10);
 const FORWARDING_DELAY: Duration = Duration::from_secs(1);
 /// A device repeats its request at most this often.
 const REQUEST_INTERVAL: Duration = Duration::from_secs(10);
+/// How long a device waits for a relay and its answer.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 /// The most reports in one message.
 const MAX_REPORT_COUNT: usize = 128;
 
@@ -39,6 +41,14 @@ struct HeldReport {
     initial_age_s: u32,
 }
 
+/// A device's request for all reports.
+struct OwnRequest {
+    started_at: Instant,
+    /// The links on which it was sent.
+    links: BTreeSet<LinkId>,
+    is_answered: bool,
+}
+
 #[derive(Default)]
 pub(super) struct RelayReports {
     held: BTreeMap<UserId, HeldReport>,
@@ -50,8 +60,7 @@ pub(super) struct RelayReports {
     forward_at: Option<Instant>,
     /// The time and the bytes sent and received at this relay's previous report.
     previous_traffic: Option<(Instant, [u64; 2])>,
-    /// When this device last asked, and whether it has an answer.
-    own_request: Option<(Instant, bool)>,
+    own_request: Option<OwnRequest>,
 }
 
 impl RelayReports {
@@ -61,6 +70,12 @@ impl RelayReports {
 
     pub(super) fn remove_link(&mut self, link: LinkId) {
         self.requests.remove(&link);
+    }
+
+    pub(super) fn is_request_open(&self, now: Instant) -> bool {
+        (self.own_request.as_ref()).is_some_and(|request| {
+            !request.is_answered && now < request.started_at + REQUEST_TIMEOUT
+        })
     }
 
     /// Makes this relay report soon, because the records have changed.
@@ -130,19 +145,24 @@ impl Engine {
 
     /// Asks this device's relays for all reports, unless it just has. Returns whether an answer is pending.
     pub fn request_relay_reports(&mut self) -> bool {
-        let (now, links) = (self.app.now, self.list_community_uplinks());
-        let request = &mut self.community.reports.own_request;
-        if links.is_empty() {
+        let (now, mut links) = (self.app.now, self.list_community_uplinks());
+        let is_reachable = !links.is_empty() || self.is_failover_pending();
+        let own_request = &mut self.community.reports.own_request;
+        own_request.take_if(|request| request.started_at + REQUEST_INTERVAL <= now);
+        if own_request.is_none() && !is_reachable {
             return false;
         }
-        if let Some((_, is_answered)) = request.filter(|(time, _)| now < *time + REQUEST_INTERVAL) {
-            return !is_answered;
-        }
-        *request = Some((now, false));
+        let request = own_request.get_or_insert(OwnRequest {
+            started_at: now,
+            links: BTreeSet::new(),
+            is_answered: false,
+        });
+        links.retain(|link| !request.is_answered && request.links.insert(*link));
+        let is_sent_now = !links.is_empty();
         for link in links {
             self.send_community_message(link, CommunityMessage::ReportRequest);
         }
-        true
+        is_sent_now || self.community.reports.is_request_open(now)
     }
 
     pub(super) fn handle_report_request(&mut self, link: LinkId) {
@@ -206,8 +226,8 @@ impl Engine {
                 (self.app).receive_relay_report(&signed, Duration::from_secs(age_s.into()))?;
             }
         }
-        if let Some((_, is_answered)) = &mut self.community.reports.own_request {
-            *is_answered = true;
+        if let Some(request) = &mut self.community.reports.own_request {
+            request.is_answered = true;
         }
         Ok(())
     }

@@ -96,6 +96,7 @@ impl Engine {
         let is_lost =
             self.peers.values().any(Peer::is_failing_relay) && self.are_chosen_relays_unreachable();
         let standbys = is_lost.then(|| self.evaluate_standbys());
+        let needs_uplink = is_lost && self.needs_uplink();
         let duration = config.failback_delay * (256 + u32::from(self.get_peer_key().0[0])) / 256;
         let mut replaced = Vec::new();
         for (address, peer) in &mut self.peers {
@@ -105,6 +106,9 @@ impl Engine {
                     .get_or_insert_with(|| SiblingDeferral::new(now, standbys, duration))
                     .set_standbys(now, standbys, config),
                 None => peer.deferral = None,
+            }
+            if let Some(deferral) = peer.deferral.as_mut().filter(|_| needs_uplink) {
+                deferral.deadline = None;
             }
             self.are_peers_modified |= previous != (peer.is_sibling_deferred(), peer.has_standby());
             replaced.extend((peer.has_standby() && !previous.1).then(|| address.clone()));
@@ -117,6 +121,13 @@ impl Engine {
             .iter()
             .for_each(|address| self.postpone_dial(address));
         (self.router).set_standby(now, self.peers.values().any(Peer::has_standby));
+    }
+
+    /// Whether a directory message waits for a relay. A standby does not forward those.
+    fn needs_uplink(&self) -> bool {
+        !self.app.list_open_directory_queries().is_empty()
+            || self.app.has_envelopes_for_relay()
+            || self.community.needs_uplink(self.app.now)
     }
 
     fn evaluate_standbys(&self) -> Standbys {

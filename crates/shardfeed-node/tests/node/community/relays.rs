@@ -7,7 +7,7 @@ use shardfeed_core::{Topic, UserId};
 use shardfeed_node::app::community::{EnrolmentState, RelayOverview, RetirementState};
 use shardfeed_node::app::feed::{Audience, EntryQuery, NewEntry, PageRequest, StorageLimits};
 use shardfeed_node::app::groups::{GroupState, NewGroup};
-use shardfeed_node::engine::{AdmissionRefusal, RelayHostInfo};
+use shardfeed_node::engine::{AdmissionRefusal, Engine, RelayHostInfo};
 use shardfeed_node::testing::{NodeIndex, format_address};
 use shardfeed_node::{App, Error, Reason};
 
@@ -105,7 +105,7 @@ impl Fixture {
             address: has_address.then(|| format_address(relay)),
             certificate_expires_at: Some(7),
         };
-        let join = |engine: &mut shardfeed_node::engine::Engine| {
+        let join = |engine: &mut Engine| {
             engine.set_relay_host_info(info);
             engine.call(|app| app.join_community(code))
         };
@@ -202,8 +202,7 @@ fn a_modified_outsider_gets_no_answer_to_a_search() {
     let outsider = fixture.network.add_device();
     fixture.network.connect(outsider, RELAY);
     // The query precedes the relay's refusal, after which the device would not send it.
-    let start_search =
-        |engine: &mut shardfeed_node::engine::Engine| engine.query_directory(HEAD_NAME);
+    let start_search = |engine: &mut Engine| engine.query_directory(HEAD_NAME);
     while fixture
         .network
         .call_engine(outsider, start_search)
@@ -440,4 +439,32 @@ fn a_retiring_relay_is_safe_to_unplug_only_after_its_groups_have_moved() {
         });
         list.map_or(0, |list| list.entries.len())
     });
+}
+
+#[test]
+fn an_office_with_a_standby_gets_the_reports_from_the_sibling() {
+    let mut fixture = Fixture::new(1);
+    let sibling = fixture.add_listed_relay(true);
+    let second_device = fixture.link_device(OFFICE);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.network.disconnect(second_device, RELAY);
+    fixture.network.connect(second_device, sibling);
+    fixture.network.connect(second_device, OFFICE);
+    fixture.network.run_for(3 * DELIVERY_TIMEOUT);
+    let sibling_id = fixture.get_user_id(sibling);
+    let read_contact_time = |fixture: &mut Fixture| {
+        let mut overviews = fixture.call(OFFICE, App::list_relay_overviews).into_iter();
+        (overviews.find(|overview| overview.user_id == sibling_id))?.last_contact_at
+    };
+    let previous_time = read_contact_time(&mut fixture);
+    fixture.network.stop_node(RELAY);
+    fixture.network.run_for(Duration::from_secs(2));
+    let peers = fixture.network.get_engine(OFFICE).list_peers();
+    assert!(!peers.iter().any(|peer| peer.is_relay && peer.connected));
+
+    let request_reports = |engine: &mut Engine| Ok(engine.request_relay_reports());
+    while (fixture.network.call_engine(OFFICE, request_reports)).unwrap() {
+        fixture.network.run_for(Duration::from_millis(50));
+    }
+    assert!(read_contact_time(&mut fixture) > previous_time);
 }

@@ -1,6 +1,7 @@
 //! A user's devices on one LAN, of which some lose their relay.
 
 use shardfeed_node::app::AppConfig;
+use shardfeed_node::app::feed::{PROFILE_PURPOSE, PageRequest};
 use shardfeed_node::app::groups::NewGroup;
 use shardfeed_node::app::identity::IdentitySource;
 
@@ -114,4 +115,72 @@ fn a_neighbour_outside_one_of_the_groups_does_not_delay_the_sibling() {
     network.stop_node(valley.relays[0]);
     network.run_for(seconds(1));
     assert_eq!(count_devices(network, valley.relays[1]), 2);
+}
+
+/// Returns a valley whose author has a standby, and a user named "Lan" on the second relay.
+fn create_valley_with_stranger() -> (Valley, NodeIndex) {
+    let mut valley = Valley::new(1, 2);
+    let network = &mut valley.network;
+    let stranger = network.add_device();
+    network.connect(stranger, valley.relays[1]);
+    let audience = Audience::Public(PROFILE_PURPOSE.into());
+    let profile = NewEntry::new(audience, &json!({"name": "Lan"}));
+    (network.call(stranger, |app| app.publish_entry(&profile))).unwrap();
+    create_household(&mut valley, &[1]);
+    (valley, stranger)
+}
+
+fn start_search(valley: &mut Valley) -> Option<u64> {
+    (valley.network)
+        .call_engine(valley.author, |engine| engine.query_directory("Lan"))
+        .unwrap()
+}
+
+#[test]
+fn a_search_for_people_reaches_the_sibling_beside_a_standby() {
+    for (is_hanging, delay_s) in [(false, 0), (false, 5), (true, 0), (true, 15)] {
+        let (mut valley, _) = create_valley_with_stranger();
+        match is_hanging {
+            true => valley.network.set_paused(valley.relays[0], true),
+            false => drop(valley.network.stop_node(valley.relays[0])),
+        }
+        valley.network.run_for(seconds(delay_s));
+        let case = format!("is_hanging {is_hanging}, delay_s {delay_s}");
+        assert!(start_search(&mut valley).is_some(), "{case}");
+        let network = &mut valley.network;
+        network.run_for(seconds(if is_hanging { 4 } else { 1 }));
+        let list = (network.call(valley.author, |app| app.search_people("Lan"))).unwrap();
+        assert!(list.includes_relay && list.people.len() == 1, "{case}");
+    }
+}
+
+#[test]
+fn a_search_for_people_waits_for_no_relay_once_the_sibling_is_unreachable() {
+    let (mut valley, _) = create_valley_with_stranger();
+    for relay in valley.relays.clone() {
+        valley.network.stop_node(relay);
+    }
+    valley.network.run_for(seconds(10));
+    assert_eq!(start_search(&mut valley), None);
+}
+
+#[test]
+fn a_follow_and_an_invitation_arrive_beside_a_standby() {
+    let (mut valley, stranger) = create_valley_with_stranger();
+    let (network, author) = (&mut valley.network, valley.author);
+    network.stop_node(valley.relays[0]);
+    network.run_for(seconds(2));
+    follow_user(network, author, stranger);
+    let stranger_id = get_user_id(network, stranger);
+    let group_id = network.call(author, |app| {
+        let group_id = app.list_groups()?[0].group_id;
+        app.invite_member(group_id, stranger_id).map(|_| group_id)
+    });
+    network.run_for(seconds(3));
+    assert!(count_author_bytes(network, author, stranger) > 0);
+    let list = network.call(stranger, |app| {
+        app.list_notifications(&PageRequest::default())
+    });
+    assert_eq!(list.unwrap().notifications.len(), 1);
+    (network.call(stranger, |app| app.get_group(group_id.unwrap()))).unwrap();
 }
