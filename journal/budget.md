@@ -31,6 +31,20 @@ The budget cut the oldest entries off every log, group logs included. With budge
 - **A relay's new follower should restore an author.** After a restart nearly everyone counts as unfollowed, so this
   would displace authors at random. Removed without a measurement.
 
+## Files before entries, and follows across a restart
+
+At 0.5% over its budget, a relay with a month of history deleted the public logs of its 31 largest authors, while files kept half of the budget. A restart also
+made every user unfollowed until a follower reconnected.
+
+| Question | Chosen | Others, unmeasured |
+|---|---|---|
+| Do all files go before any entry? | Files go before admitted users, or before followed ones on an open relay. | Before everyone: a stranger's posts would delete the members' undelivered photos. |
+| How far? | Down to an eighth of the budget: 12 GB on a disk of 128 GB, or a month of files | To zero: entries only grow, so an old relay would never hold an attachment again. |
+| Also on a phone? | No. What it keeps for others can be the only copy of a handover. | |
+| How are follows stored? | 256 rows of 9-byte id prefixes, written 60 s after a change, and once in 30 days per follow | A row per user: 44,000 writes during the first connections, and rows that each key copy scans. |
+
+`a_relay_remembers_a_follow_across_a_crash_until_it_expires` and `relay_evicts_all_but_the_newest_files_before_the_posts_of_a_member` failed before the change.
+
 ## Open
 
 Without an admission list, many small free identities outlast one large member. An author hears of an eviction only

@@ -33,6 +33,7 @@ pub(crate) const TABLE_LISTS: &[&[TableInfo]] = &[
     crate::app::control::lost_removals::TABLES,
     crate::app::feed::arrival_resets::TABLES,
     crate::app::feed::budget::TABLES,
+    crate::app::feed::budget::followed_users::TABLES,
     crate::app::feed::closing::TABLES,
     crate::app::feed::follow_table::TABLES,
     crate::app::feed::idempotency::TABLES,

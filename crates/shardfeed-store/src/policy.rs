@@ -1,7 +1,7 @@
 //! Which data from peers is stored: the block list, the admission list, quotas and the disk cap.
 
 use std::cell::Cell;
-use std::collections::{BTreeSet, HashSet};
+use std::collections::BTreeSet;
 
 use shardfeed_core::replica::Origin;
 use shardfeed_core::{DeviceId, Topic, UserId};
@@ -106,8 +106,6 @@ pub enum Refusal {
 pub(crate) struct BudgetState {
     /// [`Refusal::Reserved`] or [`Refusal::StoreBytes`] while nothing more can be evicted.
     refusal: Option<Refusal>,
-    /// Never iterated, so its order cannot reach behaviour.
-    followed_users: HashSet<UserId>,
     /// The links and circuits whose envelopes a closed relay stores.
     envelope_sources: BTreeSet<Origin>,
     /// Whether the admission list has any user, once that was read.
@@ -194,18 +192,6 @@ impl Store {
             Some(Refusal::Reserved(_)) if self.is_admitted(user_id)? => None,
             refusal => refusal,
         })
-    }
-
-    /// Records, until the store is reopened, that a device of this relay follows `user_id`.
-    pub fn record_follower(&mut self, user_id: UserId) {
-        if (self.budget.followed_users.len() as u64) < MAX_AUTHOR_COUNT {
-            self.budget.followed_users.insert(user_id);
-        }
-    }
-
-    /// Whether [`Store::record_follower`] has recorded `user_id`.
-    pub fn has_follower(&self, user_id: &UserId) -> bool {
-        self.budget.followed_users.contains(user_id)
     }
 
     /// Returns the reason to refuse more data of `author`, if there is one. `adds_log` tells

@@ -109,4 +109,5 @@ pub(crate) enum Timer {
     Enrolment,
     CardChecks,
     MirrorMoves,
+    FollowedUsers,
 }

@@ -103,7 +103,7 @@ impl Engine {
                 topic,
                 is_shared,
             } => self.set_topic_shared(link, topic, is_shared),
-            ReplicatorEvent::Followed(user_id) => self.app.store.record_follower(user_id),
+            ReplicatorEvent::Followed(user_id) => self.app.record_follower(user_id),
             ReplicatorEvent::Refused { topic, is_refused } => {
                 self.set_topic_refused(None, topic, is_refused)
             }

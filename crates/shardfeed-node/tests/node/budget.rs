@@ -118,6 +118,28 @@ fn unadmitted_authors_are_evicted_first_then_unfollowed_ones_and_the_largest_fir
 }
 
 #[test]
+fn a_relay_remembers_a_follow_across_a_crash_until_it_expires() {
+    const DAY_MS: u64 = 24 * 3_600_000;
+    const START_MS: u64 = 20_000 * DAY_MS;
+    for (stopped_day_count, is_remembered) in [(0, true), (59, true), (91, false)] {
+        let (mut network, relay) = create_network(1);
+        network.set_wall_clock(relay, START_MS);
+        let [followed, unfollowed] =
+            [700_000, 500_000].map(|byte_count| add_author(&mut network, relay, byte_count));
+        let follower = add_follower(&mut network, relay, followed);
+        network.run_for(4 * SYNC_DURATION);
+        network.disconnect(follower, relay);
+        let store = network.crash_node(relay);
+        network.set_wall_clock(relay, START_MS + stopped_day_count * DAY_MS);
+        network.start_node(relay, store).unwrap();
+        let used_bytes = network.get_store(relay).get_budget_usage().unwrap();
+        set_budget(&mut network, relay, used_bytes - 100_000);
+        let expected = if is_remembered { unfollowed } else { followed };
+        assert_evicted(&mut network, relay, &[expected]);
+    }
+}
+
+#[test]
 fn a_relay_forwards_an_evicted_author_also_after_a_restart() {
     for seed in 0..4 {
         let (mut network, relay) = create_network(seed);

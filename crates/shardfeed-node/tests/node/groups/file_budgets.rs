@@ -96,6 +96,38 @@ fn mirrored_files_of_an_unadmitted_user_displace_no_post_of_an_admitted_one() {
 }
 
 #[test]
+fn relay_evicts_all_but_the_newest_files_before_the_posts_of_a_member() {
+    for is_admitted in [true, false] {
+        let fixture = &mut Fixture::new(11);
+        let author = fixture.add_device(LEFT_RELAY, Default::default());
+        set_budget(fixture, LEFT_RELAY, BUDGET_BYTES);
+        let user_ids = [author, FOUNDER].map(|node| fixture.get_user_id(node));
+        if is_admitted {
+            fixture.call(LEFT_RELAY, |app, _| app.set_admitted(&user_ids, true));
+        } else {
+            crate::refusals::follow_user(&mut fixture.network, FOUNDER, author);
+        }
+        fixture.add_left_mirror();
+        let files = attach_photos(fixture, FOUNDER, Visibility::Group, 0..8);
+        fixture.wait_for_value(8, |fixture| list_sealed_ids(fixture, LEFT_RELAY).len());
+        let post_count = BUDGET_BYTES as usize / 3 * 2 / 50_000;
+        publish_posts(&mut fixture.network, author, post_count, 50_000);
+        assert_within_budget(fixture, LEFT_RELAY);
+        let stored_bytes = count_author_bytes(&mut fixture.network, LEFT_RELAY, author);
+        assert!(stored_bytes > post_count as u64 * 50_000, "{stored_bytes}");
+        assert!((2..8).contains(&list_sealed_ids(fixture, LEFT_RELAY).len()));
+
+        publish_posts(&mut fixture.network, author, post_count, 50_000);
+        assert_within_budget(fixture, LEFT_RELAY);
+        assert!(count_author_bytes(&mut fixture.network, LEFT_RELAY, author) < 50_000);
+        let reader = fixture.add_member(LEFT_RELAY);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        fixture.network.disconnect(FOUNDER, LEFT_RELAY);
+        fixture.assert_readable(reader, &files[7]);
+    }
+}
+
+#[test]
 fn kept_files_take_only_the_space_that_own_files_leave() {
     for are_own_files_first in [true, false] {
         let fixture = &mut Fixture::new(4);

@@ -1,5 +1,6 @@
 //! Keeps the store within `store_bytes_max`: evicts fetched files, then whole public topics.
 
+pub(crate) mod followed_users;
 mod plan;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -7,8 +8,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use shardfeed_core::{Topic, UserId};
 use shardfeed_store::{BlobArea, EvictedTopic, UserList};
 
+use self::followed_users::FOLLOW_SAVE_DELAY;
 use self::plan::{Priority, Usage, select_evictions, select_restorations};
-use crate::app::Action;
+use crate::app::{Action, Timer};
 use crate::{App, Result};
 
 shardfeed_store::define_tables! {
@@ -18,6 +20,10 @@ shardfeed_store::define_tables! {
 
 /// A commit runs one more slice for each this many arrivals in it, so that imports cannot outrun eviction.
 const POSITIONS_PER_SLICE: u64 = 64;
+
+/// A relay keeps files in this fraction of its budget even at the cost of entries, because a mirror
+/// must go on delivering new attachments.
+const RESERVED_FILES_DIVISOR: u64 = 8;
 
 /// The progress of eviction. Losing it costs only a new plan.
 #[derive(Default)]
@@ -107,6 +113,13 @@ impl Budget {
                         }
                     }
                 }
+                let file_bytes = compute_preceding_file_bytes(app, planned)?
+                    .min(used_bytes.saturating_sub(target_bytes));
+                if file_bytes > 0 {
+                    planned.clear();
+                    // The files of the evicted topics must be deleted first.
+                    return Ok(self.released_file_bytes == 0 && app.evict_kept_files(file_bytes)?);
+                }
                 if let Some(Usage {
                     owner: topic,
                     byte_count,
@@ -194,6 +207,15 @@ impl Budget {
 }
 
 impl App {
+    /// Called when a device of this relay declares that it follows `user_id`.
+    pub(crate) fn record_follower(&mut self, user_id: UserId) {
+        if self.followed_users.insert(&user_id, self.wall_clock_ms)
+            && !self.has_timer(Timer::FollowedUsers)
+        {
+            self.set_timer(Timer::FollowedUsers, FOLLOW_SAVE_DELAY);
+        }
+    }
+
     /// Lists up to `count` evicted users after `last_user_id`, each with the size to which its logs
     /// must shrink to be stored again. It is empty while the budget has no room.
     pub(crate) fn list_restorable_sizes(
@@ -237,6 +259,21 @@ fn update_subscription(app: &mut App, topic: Topic) {
     }
 }
 
+/// Returns the size of the files that a relay evicts instead of the `planned` topics. It is 0 unless the
+/// first of those is of an admitted user or, without an admission list, of a followed one.
+fn compute_preceding_file_bytes(app: &App, planned: &VecDeque<Usage<Topic>>) -> Result<u64> {
+    let Some(Usage { priority, .. }) = planned.front().filter(|_| app.config.is_relay) else {
+        return Ok(0);
+    };
+    if !priority.is_admitted && (!priority.is_followed || app.store.has_admissions()?) {
+        return Ok(0);
+    }
+    let kept_bytes = app.store.get_blobs().get_area_bytes(BlobArea::Replica);
+    let reserved_bytes = app.store.get_policy().store_bytes_max / RESERVED_FILES_DIVISOR;
+    let planned_bytes = planned.iter().map(|topic| topic.byte_count).sum();
+    Ok(kept_bytes.saturating_sub(reserved_bytes).min(planned_bytes))
+}
+
 fn plan_evictions(app: &App, excess_bytes: u64) -> Result<Vec<Usage<Topic>>> {
     let file_bytes = app.measure_kept_files(None)?;
     let evicted = app.store.list_evicted_topics()?;
@@ -270,6 +307,6 @@ fn read_priorities(app: &App) -> Result<impl Fn(&UserId) -> Priority> {
         is_admitted: admitted_ids.binary_search(user_id).is_ok(),
         is_followed: app.is_followed(user_id)
             || app.feed.follows.has_purpose_interest(user_id)
-            || app.store.has_follower(user_id),
+            || app.followed_users.contains(user_id),
     })
 }
