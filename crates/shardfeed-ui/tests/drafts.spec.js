@@ -21,6 +21,16 @@ function createFile(name, byteCount = 100) {
   return { name, mimeType: "text/plain", buffer: Buffer.alloc(byteCount, name) };
 }
 
+/**
+ * Waits for the composer, and then keeps every further access of `page` to IndexedDB from starting.
+ * @param {import("@playwright/test").Page} page
+ */
+function stallIndexedDb(page) {
+  return page.getByRole("textbox").evaluate(() => {
+    indexedDB.open = () => /** @type {any} */ (new EventTarget());
+  });
+}
+
 test("a cancelled send deletes its uploads, except those that an entry names", async ({
   cluster,
 }) => {
@@ -204,4 +214,38 @@ test("tabs share a draft, which outlives a page that closes before IndexedDB has
   });
   await page.reload();
   await expect(page.getByRole("textbox")).toHaveValue("Last words");
+});
+
+test("a draft outlives a page that has missed another tab's replacement of the key", async ({
+  cluster,
+}) => {
+  const page = await cluster.openApp(await cluster.startMember("Mei"));
+  const otherPage = await page.context().newPage();
+  await otherPage.goto("/");
+  for (const tab of [page, otherPage]) await stallIndexedDb(tab);
+  await otherPage.getByRole("textbox").fill("Shared");
+  // The new page moves the backup to IndexedDB and replaces the key before it renders.
+  await otherPage.reload();
+  for (const tab of [page, otherPage]) await expect(tab.getByRole("textbox")).toHaveValue("Shared");
+  await otherPage.close();
+  await page.getByRole("textbox").fill("Last words");
+  await page.reload();
+  await expect(page.getByRole("textbox")).toHaveValue("Last words");
+});
+
+test("a tab that closes later does not overwrite the backup of a newer draft", async ({
+  cluster,
+}) => {
+  const page = await cluster.openApp(await cluster.startMember("Mei"));
+  const otherPage = await page.context().newPage();
+  await otherPage.goto("/");
+  for (const tab of [page, otherPage]) await stallIndexedDb(tab);
+  await otherPage.getByRole("textbox").fill("Shared");
+  await expect(page.getByRole("textbox")).toHaveValue("Shared");
+  // A suspended tab receives no messages.
+  await page.evaluate(() => void Object.assign(BroadcastChannel.prototype, { postMessage() {} }));
+  await page.getByRole("textbox").fill("Last words");
+  await page.goto("about:blank");
+  await otherPage.reload();
+  await expect(otherPage.getByRole("textbox")).toHaveValue("Last words");
 });

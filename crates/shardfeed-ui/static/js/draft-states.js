@@ -1,15 +1,18 @@
 /**
  * The text of drafts. It is in the memory of each tab and in a blob of IndexedDB, which is a file that is
- * deleted. Local storage keeps replaced values on disk, so it gets only an encrypted backup of a
- * state that IndexedDB lacks. The key is replaced once no backup is needed.
+ * deleted. `draft-backups.js` keeps a state that IndexedDB lacks.
  */
 
+import {
+  advanceEncryptionKey,
+  listDraftBackups,
+  loadEncryptionKey,
+  writeBackup,
+} from "./draft-backups.js";
 import { accessDraftStore, createPrefixRange, getDraftKey, listSavedKeys } from "./draft-store.js";
-import { readRecordInWorker } from "./record-reader.js";
-import { chacha20 } from "./vendor/chacha.js";
+import { readRecord } from "./record-reader.js";
 
 const STATE_SUFFIX = ".state";
-const BACKUP_SUFFIX = ".backup";
 const REVISION = ".revision";
 /** The checksum of the last state without a revision that was taken from local storage. */
 const LEGACY_CHECKSUM = ".legacyChecksum";
@@ -17,9 +20,6 @@ const LEGACY_CHECKSUM = ".legacyChecksum";
 const LEGACY_NAMES = /** @type {const} */ (["", ".id", ".submission", REVISION, LEGACY_CHECKSUM]);
 /** `.quote` is the id of the quoted message, and `.mentions` has the mentioned users as JSON. */
 const FIELD_NAMES = /** @type {const} */ ([...LEGACY_NAMES, ".quote", ".mentions"]);
-const ENCRYPTION_KEY_NAME = "shardfeed.draftEncryptionKey";
-const KEY_BYTES = 32;
-const NONCE_BYTES = 12;
 
 /** @typedef {Partial<Record<(typeof FIELD_NAMES)[number], string | null>>} DraftState */
 
@@ -27,8 +27,6 @@ const NONCE_BYTES = 12;
 const states = new Map();
 /** The keys of the drafts whose state IndexedDB lacks. @type {Set<string>} */
 const unsavedKeys = new Set();
-/** @type {Uint8Array | undefined} */
-let encryptionKey;
 const channel = new BroadcastChannel("shardfeed.drafts");
 /** Dispatches `change` after another tab has changed a draft. */
 export const draftEvents = new EventTarget();
@@ -86,57 +84,15 @@ async function saveState(key) {
     return writeBackups();
   if (states.get(key) === state) unsavedKeys.delete(key);
   for (const name of LEGACY_NAMES) localStorage.removeItem(key + name);
-  const backup = localStorage.getItem(key + BACKUP_SUFFIX);
-  if (!backup || getRevision(readBackup(key)) > getRevision(state)) return;
-  localStorage.removeItem(key + BACKUP_SUFFIX);
-  await rotateEncryptionKey();
+  const obsoleteBackups = listDraftBackups(key).filter(
+    (backup) => getRevision(backup.state) <= getRevision(state),
+  );
+  for (const { name } of obsoleteBackups) localStorage.removeItem(name);
+  if (obsoleteBackups.length > 0) await advanceEncryptionKey();
 }
 
-/**
- * Returns what `saveState` or an earlier release saved in IndexedDB, or `null` if that is unreadable.
- * @param {string} recordKey
- */
-async function readRecord(recordKey) {
-  const hasRecord = await accessDraftStore((store) => store.count(recordKey));
-  const result = hasRecord && (await readRecordInWorker(recordKey));
-  if (result) return result.record;
-  const record = await accessDraftStore((store) => store.get(recordKey));
-  try {
-    return record?.blob ? JSON.parse(await record.blob.text()) : record;
-  } catch (error) {
-    console.warn("cannot read a saved draft", error);
-    return null;
-  }
-}
-
-/** Saves the unsaved states synchronously. If no key could be saved, they are not encrypted. */
 function writeBackups() {
-  for (const key of unsavedKeys) {
-    const state = states.get(key);
-    const nonce = crypto.getRandomValues(new Uint8Array(NONCE_BYTES));
-    const plaintext = new TextEncoder().encode(JSON.stringify(state));
-    const ciphertext = encryptionKey && chacha20(encryptionKey, nonce, plaintext);
-    const backup = ciphertext ? { nonce: [...nonce], ciphertext: [...ciphertext] } : { state };
-    localStorage.setItem(key + BACKUP_SUFFIX, JSON.stringify(backup));
-  }
-}
-
-/**
- * @param {string} key
- * @returns {DraftState | undefined}
- */
-function readBackup(key) {
-  try {
-    const { state, nonce, ciphertext } = JSON.parse(
-      localStorage.getItem(key + BACKUP_SUFFIX) ?? "{}",
-    );
-    if (!nonce || !encryptionKey) return state;
-    const plaintext = chacha20(encryptionKey, Uint8Array.from(nonce), Uint8Array.from(ciphertext));
-    return JSON.parse(new TextDecoder().decode(plaintext));
-  } catch {
-    // A killed browser restores a removed backup, whose key was replaced.
-    return undefined;
-  }
+  for (const key of unsavedKeys) writeBackup(key, states.get(key));
 }
 
 /**
@@ -158,22 +114,6 @@ function readLegacyState(key, record) {
   return state;
 }
 
-async function loadEncryptionKey() {
-  const bytes = await readRecord(ENCRYPTION_KEY_NAME);
-  if (bytes) encryptionKey = Uint8Array.from(bytes);
-}
-
-/** Makes the removed backups undecryptable. It does nothing while a backup needs the key. */
-async function rotateEncryptionKey() {
-  if (listLocalKeys().some((key) => key.endsWith(BACKUP_SUFFIX) && readBackup(removeSuffix(key))))
-    return;
-  const bytes = crypto.getRandomValues(new Uint8Array(KEY_BYTES));
-  const blob = new Blob([JSON.stringify([...bytes])]);
-  if (!(await accessDraftStore((store) => store.put({ blob }, ENCRYPTION_KEY_NAME)))) return;
-  encryptionKey = bytes;
-  channel.postMessage({});
-}
-
 function listLocalKeys() {
   return Object.keys(localStorage).filter((key) => key.startsWith(getDraftKey("")));
 }
@@ -189,7 +129,8 @@ function removeSuffix(storageKey) {
  */
 export async function loadDraftState(key) {
   const record = await readRecord(key + STATE_SUFFIX);
-  const localStates = [readLegacyState(key, record), readBackup(key)];
+  const backupStates = listDraftBackups(key).map(({ state }) => state);
+  const localStates = [readLegacyState(key, record), ...backupStates];
   for (const state of [...localStates, record]) mergeState(key, state);
   if (localStates.some(Boolean)) await saveState(key);
 }
@@ -199,7 +140,6 @@ export async function loadDraftStates() {
   const stateKeys = savedKeys.filter((key) => key.endsWith(STATE_SUFFIX));
   const keys = new Set([...stateKeys, ...listLocalKeys()].map(removeSuffix));
   await Promise.all([...keys].map(loadDraftState));
-  if (!encryptionKey) await rotateEncryptionKey();
 }
 
 /** Deletes the text and the files of all of the user's drafts. */
@@ -208,7 +148,7 @@ export async function clearDrafts() {
   unsavedKeys.clear();
   for (const key of listLocalKeys()) localStorage.removeItem(key);
   await accessDraftStore((store) => store.delete(createPrefixRange(getDraftKey(""))));
-  await rotateEncryptionKey();
+  await advanceEncryptionKey();
 }
 
 /**
@@ -234,8 +174,7 @@ export function listSubmittedScopes() {
   return listScopes(".submission");
 }
 
-channel.onmessage = ({ data }) =>
-  data.key ? mergeState(data.key, data.state) : loadEncryptionKey();
+channel.onmessage = ({ data }) => mergeState(data.key, data.state);
 // A page that is closed or suspended may not complete its writes to IndexedDB.
 addEventListener("pagehide", writeBackups);
 document.addEventListener("visibilitychange", writeBackups);

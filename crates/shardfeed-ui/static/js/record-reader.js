@@ -3,7 +3,7 @@
  * until a garbage collection. A worker gives up its handles when it ends, so one reads the drafts.
  */
 
-import { DATABASE_NAME, STORE_NAME } from "./draft-store.js";
+import { accessDraftStore, DATABASE_NAME, STORE_NAME } from "./draft-store.js";
 
 const WORKER_URL = "/app/js/record-worker.js";
 const READ_TIMEOUT_MS = 2000;
@@ -17,11 +17,28 @@ let worker;
 let pendingCount = 0;
 
 /**
- * Returns the record with `key`, or the parsed content of its `blob`. After `null` the page must read it.
+ * Returns the record with `recordKey`, or the parsed content of its `blob`, or `null` if it is unreadable.
+ * @param {string} recordKey
+ */
+export async function readRecord(recordKey) {
+  const hasRecord = await accessDraftStore((store) => store.count(recordKey));
+  const result = hasRecord && (await readRecordInWorker(recordKey));
+  if (result) return result.record;
+  const record = await accessDraftStore((store) => store.get(recordKey));
+  try {
+    return record?.blob ? JSON.parse(await record.blob.text()) : record;
+  } catch (error) {
+    console.warn("cannot read a saved draft", error);
+    return null;
+  }
+}
+
+/**
+ * After `null` the page must read the record itself.
  * @param {string} key
  * @returns {Promise<{record: any} | null>}
  */
-export async function readRecordInWorker(key) {
+async function readRecordInWorker(key) {
   if (!isChromium) return null;
   pendingCount++;
   try {
