@@ -3,14 +3,12 @@
 import { sendRequest } from "../api.js";
 import { InputError, showToast } from "../errors.js";
 import { translate } from "../i18n.js";
-import { drawScaledImage } from "../media.js";
+import { decodeImage, decodePhoto } from "../qr-reader.js";
 import { html, useEffect, useRef, useState } from "../ui.js";
 import { FileButton, renderButton, renderField, renderHint } from "./controls.js";
 import { showDialog } from "./dialog.js";
 
-/** Photos are scaled down to this many pixels on their longer side before decoding. */
-const MAX_SCAN_PIXELS = 1600;
-/** The same for the frames of a camera, and the pause between two of them. */
+/** The frames of a camera are scaled down to about this many pixels on their longer side. */
 const MAX_FRAME_PIXELS = 960;
 const FRAME_PAUSE_MS = 150;
 
@@ -78,9 +76,10 @@ export function QrScanner({ handleText, handleError }) {
     async function scanFrames() {
       const stream = await camera;
       if (video.current) video.current.srcObject = stream;
-      while (video.current) {
+      for (let frameIndex = 0; video.current; frameIndex++) {
         const frame = await createImageBitmap(video.current).catch(() => null);
-        const text = frame && (await decodeImage(frame, MAX_FRAME_PIXELS));
+        const text = frame && (await decodeImage(frame, MAX_FRAME_PIXELS, frameIndex));
+        frame?.close();
         if (text && video.current) return handleText(text);
         await new Promise((resolve) => setTimeout(resolve, FRAME_PAUSE_MS));
       }
@@ -90,30 +89,4 @@ export function QrScanner({ handleText, handleError }) {
     return () => void camera.then(stopCamera, () => {});
   }, []);
   return html`<video ref=${video} class="camera" autoplay muted playsinline />`;
-}
-
-/** @param {File} file */
-export async function decodePhoto(file) {
-  const image = await createImageBitmap(file).catch(() => null);
-  const text = image && (await decodeImage(image, MAX_SCAN_PIXELS));
-  if (text === null) throw new InputError("errorNoQrCode");
-  return text;
-}
-
-/**
- * Returns the text of the first QR code in `image`, and releases `image`.
- * @param {ImageBitmap} image
- * @param {number} maxPixels
- * @returns {Promise<string | null>}
- */
-async function decodeImage(image, maxPixels) {
-  const context = drawScaledImage(image, maxPixels);
-  image.close();
-  const { width, height } = context.canvas;
-  // The green channel approximates luminance.
-  const pixels = context
-    .getImageData(0, 0, width, height)
-    .data.filter((_, index) => index % 4 === 1);
-  const response = await sendRequest("POST", `/app/qr/decode?width=${width}`, pixels);
-  return (await response.json()).text;
 }

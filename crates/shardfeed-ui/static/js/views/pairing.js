@@ -1,10 +1,11 @@
 /** Links two browser devices without a relay: each scans a code that the other shows. */
 
-import { decodePhoto, QrCode, QrScanner } from "../components/codes.js";
+import { QrCode, QrScanner } from "../components/codes.js";
 import { FileButton, renderButton, renderHint, renderLink } from "../components/controls.js";
 import { openDialog } from "../components/dialog.js";
 import { InputError, reportError } from "../errors.js";
 import { translate } from "../i18n.js";
+import { decodePhoto } from "../qr-reader.js";
 import { refreshQueries, status } from "../session.js";
 import { html, useEffect, useRef, useState } from "../ui.js";
 
