@@ -187,6 +187,18 @@ impl App {
         }
     }
 
+    /// Called after `user_id` was blocked, which deletes its logs without a [`TopicChange`], or unblocked.
+    pub(super) fn handle_community_block(&mut self, user_id: UserId) -> Result<()> {
+        self.communities.states.invalidate(user_id);
+        if self.communities.watched_ids.contains(&user_id)
+            || self.communities.channel_author_ids.contains(&user_id)
+            || self.config.is_relay
+        {
+            self.report_community_change()?;
+        }
+        self.schedule_all_card_checks()
+    }
+
     fn extends_purpose(&self, change: &TopicChange, purpose: &str) -> Result<bool> {
         for changed in &change.heads {
             let log = self.store.get_log(&change.topic, &changed.head.log_id)?;

@@ -224,6 +224,7 @@ impl App {
         self.push_action(Action::Community(CommunityAction::CheckUsers(vec![
             user_id,
         ])));
+        self.update_user_subscription(user_id);
         // A block hides the user's invitations and requests to join.
         for (group_id, listing) in listings {
             if self.read_listing(group_id, user_id)? != listing {
@@ -235,7 +236,6 @@ impl App {
             if self.is_followed(&user_id) {
                 self.report_unfollow(user_id)?;
             }
-            self.update_user_subscription(user_id);
             for topic in [Topic::User(user_id), Topic::Inbox(user_id)] {
                 self.purge_topic(topic)?;
                 if self.config.is_relay {
@@ -248,6 +248,7 @@ impl App {
             self.resume_invitations(user_id)?;
             self.push_action(Action::RetryRefused);
         }
+        self.handle_community_block(user_id)?;
         self.push_action(Action::Emit(Event::Entries {
             author: None,
             group_id: None,

@@ -75,6 +75,8 @@ struct Neighbour {
 pub(super) struct UrgentPush {
     state: Arc<CommunityState>,
     scope: ChannelScope,
+    /// The office and the present officers in `scope`, unless they are blocked.
+    author_ids: BTreeSet<UserId>,
     logs: BTreeMap<LogPrefix, PushedLog>,
     neighbours: BTreeMap<LinkId, Neighbour>,
     /// By log and the receiver's sequence, until a log changes. `None` is above [`MAX_LOG_BYTES`].
@@ -99,46 +101,50 @@ impl UrgentPush {
         let mut push = Self {
             state: state.clone(),
             scope: scope.clone(),
+            author_ids: BTreeSet::new(),
             logs: BTreeMap::new(),
             neighbours: BTreeMap::new(),
             batches: BTreeMap::new(),
         };
-        let authors = push.list_authors();
-        push.read_logs(store, authors)?;
+        push.set_records(store, state, scope)?;
         Ok(push)
     }
 
-    fn list_authors(&self) -> BTreeSet<UserId> {
-        let user_ids = self.state.officers.keys().chain([&self.state.community_id]);
-        user_ids.copied().filter(|id| self.is_author(id)).collect()
+    fn list_authors(&self, store: &Store) -> Result<BTreeSet<UserId>> {
+        let officers = self.state.officers.iter();
+        let officers = officers.filter(|(_, held)| self.scope.covers_village(held.village_id));
+        let mut author_ids = BTreeSet::new();
+        for user_id in officers.map(|(id, _)| id).chain([&self.state.community_id]) {
+            author_ids.extend((!store.is_blocked(user_id)?).then_some(*user_id));
+        }
+        Ok(author_ids)
     }
 
-    /// Whether `user_id` is the office, or a present officer in this node's scope.
+    /// Whether the notices of `user_id` are pushed.
     pub(super) fn is_author(&self, user_id: &UserId) -> bool {
-        *user_id == self.state.community_id
-            || (self.state.officers.get(user_id))
-                .is_some_and(|officer| self.scope.covers_village(officer.village_id))
+        self.author_ids.contains(user_id)
     }
 
     pub(super) fn get_state(&self) -> &Arc<CommunityState> {
         &self.state
     }
 
-    /// Applies new records of the same community, and returns whether the neighbours need a new [`Watch`].
+    /// Applies new records of the same community, or new blocks. Returns whether the neighbours need a new [`Watch`].
     pub(super) fn set_records(
         &mut self,
         store: &Store,
         state: Arc<CommunityState>,
         scope: ChannelScope,
     ) -> Result<bool> {
-        let (previous_authors, has_new_scope) = (self.list_authors(), scope != self.scope);
+        let has_new_scope = scope != self.scope;
         let has_new_officers = state.officers != self.state.officers;
         (self.state, self.scope) = (state, scope);
-        let authors = self.list_authors();
-        let has_new_authors = !authors.is_subset(&previous_authors);
-        if has_new_officers || has_new_scope {
+        let author_ids = self.list_authors(store)?;
+        let has_new_authors = !author_ids.is_subset(&self.author_ids);
+        if has_new_officers || has_new_scope || author_ids != self.author_ids {
             self.logs.clear();
-            self.read_logs(store, authors)?;
+            self.read_logs(store, author_ids.clone())?;
+            self.author_ids = author_ids;
         }
         Ok(has_new_scope || has_new_authors)
     }
@@ -149,7 +155,7 @@ impl UrgentPush {
         for author in authors {
             let purposes = &[URGENT_PURPOSE, COMMUNITY_PURPOSE];
             let purposes = &purposes[..1 + usize::from(author == self.state.community_id)];
-            // A deletion changes what a batch has, so even an equal head needs a new one.
+            // A revocation changes what a batch has, so even an equal head needs a new one.
             self.batches.clear();
             for row in list_channel_logs(store, author, purposes)? {
                 let log = PushedLog {
