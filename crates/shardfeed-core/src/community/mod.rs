@@ -27,7 +27,17 @@ pub const COMMUNITY_PURPOSE: &str = "community.records";
 /// The purpose of the empty entries with which an admin asks card holders to repeat their requests.
 pub const REQUESTS_PURPOSE: &str = "community.requests";
 
+const VILLAGE_PURPOSE_PREFIX: &str = "community.village.";
+
 /// Returns the purpose of the logs that hold the sealed [`GroupOffer`]s of one village.
 pub fn format_village_purpose(village_id: u32) -> String {
-    format!("community.village.{village_id}")
+    format!("{VILLAGE_PURPOSE_PREFIX}{village_id}")
+}
+
+/// Whether no tombstone acts on a log with `purpose`. An erasure cannot be undone, and a node may get the
+/// tombstone before the dismissal or revocation that voids it.
+pub fn is_permanent_purpose(purpose: &str) -> bool {
+    [COMMUNITY_PURPOSE, CHANNEL_PURPOSE, URGENT_PURPOSE].contains(&purpose)
+        || (purpose.strip_prefix(VILLAGE_PURPOSE_PREFIX))
+            .is_some_and(|id| id.parse::<u32>().is_ok())
 }

@@ -8,6 +8,7 @@
 use std::ops::{ControlFlow, RangeInclusive};
 
 use shardfeed_core::LogId;
+use shardfeed_core::community::is_permanent_purpose;
 use shardfeed_core::crypto::compute_hash;
 use shardfeed_core::log::{EntryKind, PayloadDigest, PayloadHeader, Run, Tombstone, VerifiedRun};
 use shardfeed_core::tree::Record;
@@ -34,6 +35,10 @@ pub(super) fn parse_payload(payload: &[u8]) -> Option<Tombstone> {
 /// Returns the tombstone that `proof` starts with.
 pub(super) fn parse_proof(proof: &Run) -> Option<Tombstone> {
     parse_payload(proof.entries.first()?.payload()?)
+}
+
+fn is_erasable(log: &LogRow) -> bool {
+    log.kind != LogKind::Membership && !log.scope.as_purpose().is_some_and(is_permanent_purpose)
 }
 
 /// `log` is the log of the tombstone or of its target. Both give the same result exactly if the
@@ -146,9 +151,7 @@ impl Store {
         let mut has_new_proof = false;
         for &sequence in sequences {
             let start = ProofStart::new(run, sequence);
-            let Some(tombstone) =
-                parse_proof(&start.run).filter(|_| log.kind != LogKind::Membership)
-            else {
+            let Some(tombstone) = parse_proof(&start.run).filter(|_| is_erasable(log)) else {
                 return Ok(Insertion::Refused);
             };
             if self.save_proof_start(log, &tombstone, &start)? && !has_new_proof {

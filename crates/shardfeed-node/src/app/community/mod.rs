@@ -17,6 +17,8 @@ pub(crate) mod relay_members;
 pub(crate) mod relay_reports;
 pub(crate) mod relays;
 mod reports;
+#[cfg(test)]
+mod tests;
 mod views;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -42,7 +42,7 @@ impl App {
     }
 
     /// Names the log to which this device appends entries of `purpose`.
-    pub(super) fn get_public_spec(&self, purpose: &str) -> Result<LeafSpec> {
+    pub(in crate::app) fn get_public_spec(&self, purpose: &str) -> Result<LeafSpec> {
         let spec = LeafSpec::for_purpose(purpose);
         let instance = self.store.get_row(LOG_INSTANCES, purpose)?;
         Ok(spec.with_instance(instance.unwrap_or(0)))

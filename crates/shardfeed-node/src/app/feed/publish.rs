@@ -5,6 +5,7 @@ use std::ops::ControlFlow;
 
 use serde::Deserialize;
 use serde_json::value::RawValue;
+use shardfeed_core::community::is_permanent_purpose;
 use shardfeed_core::log::{EntryKind, Tombstone};
 use shardfeed_core::tree::{KEYRING_PURPOSE, validate_purpose};
 use shardfeed_core::{GroupId, Hash, Topic};
@@ -233,6 +234,16 @@ impl App {
         if item.log.author != self.get_user_id() {
             return Err(Error::Forbidden(format!(
                 "entry {entry_id} was written by another user"
+            )));
+        }
+        if item
+            .log
+            .scope
+            .as_purpose()
+            .is_some_and(is_permanent_purpose)
+        {
+            return Err(Error::Forbidden(format!(
+                "entry {entry_id} is an official post, a notice or a record of a community, and cannot be deleted; post a correction, or end a warning with an all-clear"
             )));
         }
         self.require_active_device()?;

@@ -11,6 +11,7 @@ use shardfeed_node::app::community::{
     EnrolmentState, NewOfficer, NewOfficialPost, OfficialPost, OfficialPostKind, OfficialPostQuery,
 };
 use shardfeed_node::app::feed::{Audience, NewEntry, POSTS_PURPOSE, PageRequest, StorageLimits};
+use shardfeed_node::app::groups::GroupState;
 use shardfeed_node::testing::{NodeIndex, PathConditions};
 use shardfeed_node::{App, Error, Reason};
 
@@ -352,4 +353,109 @@ fn expiry_and_all_clear_label_a_warning_that_alerts_each_device_once() {
     fixture.call(OFFICE, |app| app.end_warning(warning_id, "解除"));
     let expected = [OfficialPostKind::AllClear, OfficialPostKind::EndedWarning];
     fixture.wait_for_value(expected.map(|kind| (kind, false)).into(), list_states);
+}
+
+#[test]
+fn notices_arrive_again_after_an_unblock_on_any_device() {
+    for (seed, blocked) in [(9, HEAD), (10, OFFICE)] {
+        let (mut fixture, member) = Fixture::with_officer(seed);
+        let (tablet, user_id) = (fixture.link_device(member), fixture.get_user_id(blocked));
+        fixture.publish_post(HEAD, "1", true);
+        fixture.wait_for_texts(tablet, &["1"]);
+        fixture.call(member, |app| app.block_user(user_id));
+        fixture.publish_post(HEAD, "2", true);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        for node in [member, tablet] {
+            assert_eq!(fixture.list_posts(node), []);
+            let alerts = fixture.call(node, |app| app.list_alerts(None)).alerts;
+            assert!(alerts.is_empty(), "{alerts:?}");
+        }
+        fixture.call(member, |app| app.unblock_user(user_id));
+        for node in [member, tablet] {
+            fixture.wait_for_texts(node, &["1", "2"]);
+        }
+        let entry_id = fixture.publish_post(blocked, "3", true);
+        for node in [member, tablet] {
+            assert!(fixture.measure_alert_delay(node, entry_id) <= NOTICE_TIMEOUT);
+        }
+    }
+}
+
+#[test]
+fn a_notice_passes_the_backlog_that_follows_an_unblock() {
+    let (mut fixture, member) = Fixture::with_officer(11);
+    let head_id = fixture.get_user_id(HEAD);
+    fixture.call(member, |app| app.block_user(head_id));
+    let entry_id = fixture.publish_post(HEAD, "撤离", true);
+    fixture.publish_backlog(300);
+    fixture.network.set_conditions(member, RELAY, SLOW_LINK);
+    fixture.call(member, |app| app.unblock_user(head_id));
+    let delay = fixture.measure_alert_delay(member, entry_id);
+    assert!(delay <= NOTICE_TIMEOUT, "{delay:?}");
+}
+
+#[test]
+fn a_card_admits_its_user_when_the_admin_unblocks_that_user() {
+    let mut fixture = Fixture::new(12);
+    let (card, member) = (fixture.issue_card("李小梅"), fixture.network.add_device());
+    let member_id = fixture.get_user_id(member);
+    fixture.call(HEAD, |app| app.block_user(member_id));
+    fixture.call(member, |app| app.enrol(card.code.as_ref().unwrap()));
+    fixture.network.run_for(20 * DELIVERY_TIMEOUT);
+    fixture.assert_not_admitted(member);
+    fixture.call(HEAD, |app| app.unblock_user(member_id));
+    fixture.wait_for_group_state(member, GroupState::Member);
+}
+
+#[test]
+fn no_officer_deletes_a_notice_or_a_post() {
+    let (mut fixture, member) = Fixture::with_officer(13);
+    let ended_id = fixture.publish_post(HEAD, "ended", true);
+    let entry_ids = [
+        (fixture.call(HEAD, |app| app.end_warning(ended_id, "all-clear"))).entry_id,
+        fixture.publish_post(HEAD, "current", true),
+        fixture.publish_post(HEAD, "post", false),
+    ];
+    fixture.wait_for_texts(OFFICE, &["all-clear", "current", "ended", "post"]);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    let (head_id, expected) = (fixture.get_user_id(HEAD), fixture.list_posts(member));
+    // The officer's device has not heard of the dismissal.
+    fixture.network.disconnect(HEAD, RELAY);
+    fixture.call(OFFICE, |app| app.set_officer(head_id, None));
+    let results = entry_ids.map(|id| fixture.network.call(HEAD, |app| app.delete_entry(id)));
+    fixture.network.connect(HEAD, RELAY);
+    let tablet = fixture.link_device(member);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    for node in [member, tablet] {
+        assert_eq!(fixture.list_posts(node), expected);
+    }
+    assert!((results.iter()).all(|result| matches!(result, Err(Error::Forbidden(_)))));
+}
+
+#[test]
+fn keeping_a_late_notice_does_not_restore_the_deleted_one_before_it() {
+    let (mut fixture, member) = Fixture::with_officer(14);
+    let lost = fixture.link_device(HEAD);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.network.disconnect(HEAD, RELAY);
+    let device_id = fixture.call(lost, |app| Ok(app.get_device_id()));
+    let [deleted_id, kept_id] =
+        ["deleted", "kept"].map(|text| fixture.publish_post(lost, text, true));
+    fixture.wait_for_texts(member, &["deleted", "kept"]);
+    fixture.call(HEAD, |app| app.revoke_device(device_id));
+    fixture.network.connect(HEAD, RELAY);
+    let count_late_entries = |fixture: &mut Fixture| {
+        let page = PageRequest::default();
+        (fixture
+            .call(HEAD, |app| app.list_late_entries(&page))
+            .entries)
+            .len()
+    };
+    fixture.wait_for_value(2, count_late_entries);
+    fixture.wait_for_texts(member, &[]);
+    fixture.call(HEAD, |app| app.delete_late_entries(&[deleted_id]));
+    fixture.call(HEAD, |app| app.keep_late_entries(&[kept_id]));
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    assert_eq!(count_late_entries(&mut fixture), 0);
+    assert_eq!(fixture.list_texts(member), ["kept"]);
 }

@@ -38,7 +38,8 @@ impl App {
     ) -> Result<Vec<PublicItem>> {
         let mut ignored_items = Vec::new();
         for item in std::mem::take(items) {
-            match item.target.is_some() && self.is_deletion_ignored(item.entry_id)? {
+            let can_be_ignored = item.target.is_some() || item.is_permanent();
+            match can_be_ignored && self.is_deletion_ignored(item.entry_id)? {
                 true => ignored_items.push(item),
                 false => items.push(item),
             }
@@ -66,8 +67,8 @@ impl App {
         }
     }
 
-    /// Keeps a public `item` that follows an ignored deletion in its log by publishing it under a new
-    /// id. A cut-off that covered it would apply that deletion.
+    /// Keeps a public `item` that follows an ignored one in its log by publishing it under a new
+    /// id. A cut-off that covered it would give that one effect.
     pub(super) fn keep_as_copy(&mut self, item: &PublicItem) -> Result<()> {
         let contents = Vec::from_iter(self.read_subject(item)?);
         self.publish_bytes(&item.audience, &contents)?;
