@@ -58,12 +58,12 @@ pub(super) enum Command {
         /// The user who waits
         user_id: UserId,
     },
-    /// Permanently withdraw a card or poster, which excludes its users from the village's groups
+    /// Permanently withdraw a card or poster, which excludes its users from the village's groups and dismisses them as officers
     Withdraw {
         /// The number on the card
         card_id: CardId,
     },
-    /// Permanently end one user's membership, or refuse its use of a card beyond the limit
+    /// Permanently end one user's membership and its term as an officer, or refuse its use of a card beyond the limit
     WithdrawMember {
         /// The user
         user_id: UserId,
@@ -227,16 +227,44 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
         }
         Command::Approve { card_id, user_id } => {
             let path = format!("/v1/community/cards/{card_id}/holders/{user_id}");
-            let response = client.put(&path, &json!({}))?;
-            context.print_response(&response, &format!("{user_id} holds card {card_id}"))
+            let text = format!("{user_id} holds card {card_id}");
+            run_withdrawal(
+                context,
+                &client,
+                text,
+                || Ok(client.put(&path, &json!({}))?),
+            )
         }
         Command::Withdraw { card_id } => {
-            let response = client.delete(&format!("/v1/community/cards/{card_id}"))?;
-            context.print_response(&response, &format!("Withdrew card {card_id}"))
+            let path = format!("/v1/community/cards/{card_id}");
+            let text = format!("Withdrew card {card_id}");
+            run_withdrawal(context, &client, text, || Ok(client.delete(&path)?))
         }
         Command::WithdrawMember { user_id } => {
-            let response = client.delete(&format!("/v1/community/members/{user_id}"))?;
-            context.print_response(&response, &format!("Withdrew the membership of {user_id}"))
+            let path = format!("/v1/community/members/{user_id}");
+            let text = format!("Withdrew the membership of {user_id}");
+            run_withdrawal(context, &client, text, || Ok(client.delete(&path)?))
         }
     }
+}
+
+/// Calls `send_request`, and prints `text` and the officers whom the request has dismissed.
+fn run_withdrawal(
+    context: &Context,
+    client: &Client,
+    mut text: String,
+    send_request: impl FnOnce() -> Result<Value>,
+) -> Result<()> {
+    let fetch_officers = || -> Result<Vec<Value>> {
+        let officers = &client.get("/v1/community")?["community"]["officers"];
+        Ok(officers.as_array().cloned().unwrap_or_default())
+    };
+    let (previous, response, present) = (fetch_officers()?, send_request()?, fetch_officers()?);
+    for officer in previous {
+        if (present.iter()).all(|held| held["user_id"] != officer["user_id"]) {
+            let [name, user_id] = ["name", "user_id"].map(|key| format_cell(&officer[key]));
+            text += &format!("\n{name} ({user_id}) is no longer an officer");
+        }
+    }
+    context.print_response(&response, &text)
 }

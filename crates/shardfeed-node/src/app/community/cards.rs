@@ -293,7 +293,8 @@ impl App {
         }))
     }
 
-    /// Permanently withdraws a card or a poster. Its users are excluded from the groups that it opened.
+    /// Permanently withdraws a card or a poster. Its users are excluded from the groups that it opened,
+    /// and the officers among them who have no other valid card are dismissed.
     pub fn withdraw_card(&mut self, card_id: CardId) -> Result<()> {
         let state = self.require_office()?;
         let batch = state.batches.get(&card_id.batch_id);
@@ -302,40 +303,57 @@ impl App {
                 "the community has no card_id {card_id}"
             )));
         }
-        if state.is_card_withdrawn(card_id) {
-            return Ok(());
+        if !state.is_card_withdrawn(card_id) {
+            let holder = None;
+            self.publish_records(vec![Record::Withdrawal { card_id, holder }])?;
         }
-        let holder = None;
-        self.publish_records(vec![Record::Withdrawal { card_id, holder }])
+        self.dismiss_withdrawn_users(card_id)
     }
 
-    /// Permanently ends the memberships of `user_id`, and withdraws each card that has its name. For a
-    /// user who waits for approval, it only refuses that use.
+    /// Dismisses the officers among the users of `card_id` whose every known membership was withdrawn.
+    fn dismiss_withdrawn_users(&mut self, card_id: CardId) -> Result<()> {
+        let state = self.require_office()?;
+        for (user_id, _) in register::list_uses(&self.store, card_id)? {
+            if state.officers.contains_key(&user_id)
+                && (register::list_credentials(&self.store, user_id)?.iter()).all(|credential| {
+                    state.get_unverified_status(credential, &user_id) == CredentialStatus::Withdrawn
+                })
+            {
+                self.set_officer(user_id, None)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Permanently ends the memberships of `user_id`, withdraws each card that has its name, and dismisses
+    /// it as an officer. For a user who waits for approval, it only refuses that use of the card.
     pub fn withdraw_member(&mut self, user_id: UserId) -> Result<()> {
         let state = self.require_office()?;
-        let card_ids = register::list_used_cards(&self.store, Some(user_id))?;
-        if card_ids.is_empty() {
+        let credentials = register::list_credentials(&self.store, user_id)?;
+        if credentials.is_empty() {
             return Err(Error::NotFound(format!(
                 "no use of a card by user_id {user_id} was reported to this device"
             )));
         }
         let mut records = Vec::new();
-        for card_id in card_ids {
-            let uses = register::list_uses(&self.store, card_id)?;
-            for (_, credential) in uses.iter().filter(|(id, _)| *id == user_id) {
-                let status = state.get_unverified_status(credential, &user_id);
-                let ends_card = credential.terms.use_limit == 1 && status.is_member();
-                let holder = (!ends_card).then(|| credential.compute_holder_tag(&user_id));
-                if status != CredentialStatus::Withdrawn {
-                    records.push(Record::Withdrawal { card_id, holder });
-                }
+        for credential in &credentials {
+            let status = state.get_unverified_status(credential, &user_id);
+            let ends_card = credential.terms.use_limit == 1 && status.is_member();
+            let holder = (!ends_card).then(|| credential.compute_holder_tag(&user_id));
+            if status != CredentialStatus::Withdrawn {
+                let card_id = credential.terms.card_id;
+                records.push(Record::Withdrawal { card_id, holder });
             }
         }
-        self.publish_records(records)
+        self.publish_records(records)?;
+        match state.officers.contains_key(&user_id) {
+            true => self.set_officer(user_id, None),
+            false => Ok(()),
+        }
     }
 
     /// Approves the use of a card by `user_id`. A single-use card thereby ends the membership of its
-    /// earlier holder, and a poster admits one more user.
+    /// earlier holder, also as an officer, and a poster admits one more user.
     pub fn approve_card_use(&mut self, card_id: CardId, user_id: UserId) -> Result<()> {
         let state = self.require_office()?;
         let uses = register::list_uses(&self.store, card_id)?;
@@ -362,6 +380,7 @@ impl App {
         }
         holders.insert(tag);
         records.push(Record::Holders { card_id, holders });
-        self.publish_records(records)
+        self.publish_records(records)?;
+        self.dismiss_withdrawn_users(card_id)
     }
 }

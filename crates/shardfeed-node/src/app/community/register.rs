@@ -1,6 +1,5 @@
 //! The office's register: its cards, and who has used them. It never leaves the device.
 
-use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use serde::{Deserialize, Serialize};
@@ -68,16 +67,14 @@ pub(super) fn list_uses(store: &Store, card_id: CardId) -> Result<Vec<(UserId, C
         .collect())
 }
 
-/// Lists the cards that `user_id` has used, or all used cards.
-pub(super) fn list_used_cards(store: &Store, user_id: Option<UserId>) -> Result<BTreeSet<CardId>> {
-    let mut card_ids = BTreeSet::new();
+/// Lists the credentials of the cards that `user_id` has used.
+pub(super) fn list_credentials(store: &Store, user_id: UserId) -> Result<Vec<Credential>> {
+    let mut credentials = Vec::new();
     store.visit_rows_from(CARD_USES, &Default::default(), |key, (_, credential)| {
-        if user_id.is_none_or(|user_id| user_id == key.1) {
-            card_ids.insert(credential.terms.card_id);
-        }
+        credentials.extend((user_id == key.1).then_some(credential));
         Ok(ControlFlow::Continue(()))
     })?;
-    Ok(card_ids)
+    Ok(credentials)
 }
 
 /// Records that `user_id` is the user with `index` of its card.

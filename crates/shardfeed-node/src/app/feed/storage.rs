@@ -135,7 +135,7 @@ impl App {
                 .set_listed(UserList::Admitted, user_id, is_admitted)?;
         }
         self.feed.budget.invalidate_plan();
-        self.update_mirror_capacities()?;
+        self.update_mirror_sponsors()?;
         self.push_action(Action::RetryRefused);
         self.push_action(Action::Community(CommunityAction::CheckUsers(
             user_ids.to_vec(),
@@ -173,7 +173,7 @@ impl App {
         let limits = limits.merge_with(self.read_explicit_limits()?);
         self.store.put_row(EXPLICIT_LIMITS, &(), &limits)?;
         self.load_storage_policy()?;
-        self.update_mirror_capacities()?;
+        self.update_mirror_sponsors()?;
         self.push_action(Action::RetryRefused);
         self.push_action(Action::Community(CommunityAction::Update));
         self.get_storage_status()
@@ -243,7 +243,7 @@ impl App {
                 }
             }
         } else {
-            self.update_mirror_capacities()?;
+            self.update_mirror_sponsors()?;
             self.restore_contact(user_id)?;
             self.resume_invitations(user_id)?;
             self.push_action(Action::RetryRefused);

@@ -112,6 +112,7 @@ impl App {
             }
             let record = self.get_stored_group(group_id)?;
             if matches!(state, GroupState::Excluded | GroupState::Left)
+                || self.is_user_unserved(sponsor_id.unwrap_or(founder_id))?
                 || record.member_count == record.mirror_count
             {
                 self.mark_hosted_group_changed(group_id);
@@ -365,6 +366,39 @@ impl App {
         Ok(Decision::Holding(inventory))
     }
 
+    /// A closed relay takes a group's new messages only while it admits one of the members. It therefore
+    /// charges the group to such a member if there is one, and otherwise to one whom it does not serve.
+    pub(super) fn reassign_sponsor(&mut self, group_id: GroupId) -> Result<()> {
+        let Some(sponsor_id) = self.groups.mirrors.quotas.get_sponsor_id(group_id) else {
+            return Ok(());
+        };
+        if !self.store.get_policy().admitted_only
+            || self.store.is_disk_nearly_full()
+            || self.get_stored_group(group_id)?.state != GroupState::Member
+        {
+            return Ok(());
+        }
+        let history = self.load_membership_history(group_id)?;
+        let members = (history.roster.iter_members()).filter(|(_, role)| *role != Role::Mirror);
+        let member_ids = Vec::from_iter(members.map(|(membership, _)| membership.user_id));
+        let is_sponsor_served = !self.is_user_unserved(sponsor_id)?;
+        if is_sponsor_served && member_ids.contains(&sponsor_id) {
+            return Ok(());
+        }
+        let mut served_ids = Vec::new();
+        for &user_id in &member_ids {
+            if !self.is_user_unserved(user_id)? && !self.store.is_blocked(&user_id)? {
+                served_ids.push(user_id);
+            }
+        }
+        let new_id = match (is_sponsor_served, served_ids.is_empty()) {
+            (false, false) => self.select_sponsor(group_id, &served_ids),
+            (true, true) => self.select_sponsor(group_id, &member_ids),
+            _ => None,
+        };
+        new_id.map_or(Ok(()), |user_id| self.set_sponsor(group_id, user_id))
+    }
+
     fn set_sponsor(&mut self, group_id: GroupId, user_id: UserId) -> Result<()> {
         self.release_group_charge(group_id)?;
         self.store.put_row(SPONSORS, &group_id, &user_id)?;
@@ -489,6 +523,7 @@ impl App {
                     }
                 }
                 GroupState::Member => {
+                    self.reassign_sponsor(group_id)?;
                     self.notify_secret_holders(group_id)?;
                     self.groups.registry.set_cached_history(group_id, None);
                 }

@@ -198,6 +198,45 @@ impl App {
         self.update_capacity(sponsor_id)
     }
 
+    /// Whether this node is a closed relay that does not admit `user_id`.
+    pub(super) fn is_user_unserved(&self, user_id: UserId) -> Result<bool> {
+        Ok(self.config.is_relay
+            && self.store.get_policy().admitted_only
+            && user_id != self.get_user_id()
+            && !self.store.is_admitted(&user_id)?)
+    }
+
+    /// Called when the store's limits or its admission list change.
+    pub(in crate::app) fn update_mirror_sponsors(&mut self) -> Result<()> {
+        let mut groups = Vec::new();
+        for (sponsor_id, account) in &self.groups.mirrors.quotas.accounts {
+            if self.is_user_unserved(*sponsor_id)? {
+                let is_available = account.capacity == GroupCapacity::Available;
+                groups.extend(account.sizes.keys().map(|id| (*id, is_available)));
+            }
+        }
+        for (group_id, is_available) in groups {
+            // Only a group that is about to be refused is worth loading its roster at once.
+            if is_available {
+                self.reassign_sponsor(group_id)?;
+            }
+            self.mark_hosted_group_changed(group_id);
+        }
+        self.update_mirror_capacities()
+    }
+
+    /// Returns the one of `user_ids` with the most free quota, if the group fits there without an eviction.
+    pub(super) fn select_sponsor(&self, group_id: GroupId, user_ids: &[UserId]) -> Option<UserId> {
+        let quotas = &self.groups.mirrors.quotas;
+        let size = quotas.get_account(group_id)?.sizes.get(&group_id)?;
+        let get_used_bytes =
+            |id: &UserId| quotas.accounts.get(id).map_or(0, Account::get_used_bytes);
+        let user_id = user_ids.iter().copied().min_by_key(get_used_bytes)?;
+        let total_bytes =
+            get_used_bytes(&user_id) + size.log_bytes + size.file_bytes + GROUP_OVERHEAD_BYTES;
+        (total_bytes <= self.config.mirrors.quota_bytes).then_some(user_id)
+    }
+
     /// Whether the quota of `user_id` has room for one more group.
     pub(super) fn has_quota_for_group(&self, user_id: UserId) -> Result<bool> {
         let account = self.groups.mirrors.quotas.accounts.get(&user_id);
@@ -275,7 +314,7 @@ impl App {
         Ok(self.store.get_row(HISTORY_ENDS, &group_id)?)
     }
 
-    /// Called when the store's limits or admission list change, or its budget starts or stops refusing data.
+    /// Called when an input of [`Self::compute_capacity`] other than a group's size changes.
     pub(in crate::app) fn update_mirror_capacities(&mut self) -> Result<()> {
         let sponsor_ids = Vec::from_iter(self.groups.mirrors.quotas.accounts.keys().copied());
         sponsor_ids
@@ -415,6 +454,7 @@ impl App {
         };
         if log_bytes < quota_bytes
             && shared_bytes < shared_limit
+            && !self.is_user_unserved(sponsor_id)?
             && self.store.check_budget(&sponsor_id)?.is_none()
         {
             return Ok(GroupCapacity::Available);

@@ -6,3 +6,4 @@ mod enrolment;
 mod fixture;
 mod office;
 mod relays;
+mod withdrawals;
