@@ -66,7 +66,7 @@ export default {
   approvePosterUseHint: "The poster then admits this person too, beyond its limit.",
   approveUse: "Approve",
   approveUseHint:
-    "The card then belongs to this account. The account that used it first loses its membership for good, and is removed from the village’s groups.",
+    "The card then belongs to this account. The account that used it first loses its membership for good, is no longer an officer, and is removed from the village’s groups.",
   archiveChat: "Archive",
   archiveLink: "Archive ({count})",
   archivedChats: "Archive",
@@ -1025,10 +1025,10 @@ export default {
     "Posts and private chats, kept on this phone. Read and write without a network; they are exchanged through your relay while this app is open.",
   withdrawCard: "Withdraw the card",
   withdrawCardHint:
-    "The card stops working for good, and those who used it are removed from the village’s groups.",
+    "The card stops working for good, and those who used it are removed from the village’s groups. An officer without another card is dismissed.",
   withdrawMember: "Withdraw",
   withdrawMemberHint:
-    "This account loses its membership for good, and is removed from the village’s groups. It needs a new card to return.",
+    "This account loses its membership for good, is no longer an officer, and is removed from the village’s groups. It needs a new card to return.",
   withdrawSignUp: "Withdraw",
   writeMessage: "Write a message",
   writePost: "Write a post",

@@ -59,7 +59,8 @@ const messages = {
   appointAdminHint: "{user} 将可以邀请和移除成员、隐藏消息，并设置其他管理员。",
   approvePosterUseHint: "此人将在海报的人数上限之外获准加入。",
   approveUse: "批准",
-  approveUseHint: "此卡将归这个账号所有。先用此卡的账号将永久失去社员资格，并被移出村群。",
+  approveUseHint:
+    "此卡将归这个账号所有。先用此卡的账号将永久失去社员资格，不再担任干部，并被移出村群。",
   archiveChat: "归档",
   archiveLink: "已归档（{count}）",
   archivedChats: "已归档",
@@ -916,9 +917,9 @@ const messages = {
   welcomeBrowser:
     "动态和私密聊天都保存在这部手机上。没有网络也能看、能写；打开本应用并连上中继站时才会收发。",
   withdrawCard: "注销此卡",
-  withdrawCardHint: "此卡将永久失效，用过此卡的人将被移出村群。",
+  withdrawCardHint: "此卡将永久失效，用过此卡的人将被移出村群；没有其他有效卡的干部将被免职。",
   withdrawMember: "注销资格",
-  withdrawMemberHint: "这个账号将永久失去社员资格并被移出村群，重新加入需要新卡。",
+  withdrawMemberHint: "这个账号将永久失去社员资格，不再担任干部，并被移出村群，重新加入需要新卡。",
   withdrawSignUp: "退出接龙",
   writeMessage: "输入消息",
   writePost: "写点什么",
