@@ -1,12 +1,13 @@
 //! The message logs that the receiver of a handover stores and accepts.
 
 use std::collections::BTreeMap;
+use std::ops::{ControlFlow, RangeInclusive};
 
 use shardfeed_core::codec::encode_value;
 use shardfeed_core::group::{Author, CutOff, OperationBody, Role, Standing, Visibility};
 use shardfeed_core::replica::{HeadChange, Replica};
 use shardfeed_core::{LogId, Topic, UserId};
-use shardfeed_store::{LogKind, LogRow, Scope};
+use shardfeed_store::{LogKind, LogRow, Scope, Store};
 
 use super::GroupValue;
 use super::message::{GapStart, ManifestLog, Receipt};
@@ -17,6 +18,7 @@ use crate::app::control::{
 };
 use crate::app::identity::DeviceState;
 use crate::app::membership::MAX_CUT_OFFS;
+use crate::app::messages::is_annotation;
 use crate::{App, Result};
 
 /// The sender for which this device has appended a witness follows it in the name of a topic's record.
@@ -87,6 +89,19 @@ pub(super) fn find_gap(
         .get_head_hash(&log.topic, &log.head.log_id, offered.sequence)?
         .map(|hash| blind_id(&session.handshake_hash, &hash.0));
     Ok((hash != Some(offered.hash)).then_some(GapStart::FirstEntry))
+}
+
+/// Whether `sequences` of `log` has an entry other than a record, on which nobody decides.
+fn needs_decision(store: &Store, log: &LogRow, sequences: RangeInclusive<u64>) -> Result<bool> {
+    let mut is_needed = false;
+    store.visit_entries(log.key, sequences, |entry| {
+        is_needed = !is_annotation(&entry);
+        match is_needed {
+            true => ControlFlow::Break(()),
+            false => ControlFlow::Continue(()),
+        }
+    })?;
+    Ok(is_needed)
 }
 
 impl LogImporter {
@@ -288,8 +303,9 @@ impl LogImporter {
         // offering what awaits a decision.
         let is_undecided = match log.filter(|_| !self.is_sender_trusted) {
             Some(log) => {
-                offered.accepted_sequence.min(log.head.sequence)
-                    > app.find_accepted_sequence(session.group_id, log)?
+                let accepted_sequence = app.find_accepted_sequence(session.group_id, log)?;
+                let last_sequence = offered.accepted_sequence.min(log.head.sequence);
+                needs_decision(&app.store, log, accepted_sequence + 1..=last_sequence)?
             }
             None => false,
         };

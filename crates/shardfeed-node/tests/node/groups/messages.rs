@@ -299,6 +299,21 @@ fn late_records_of_a_revoked_device_have_no_effect_even_where_they_were_shown() 
 }
 
 #[test]
+fn revoked_device_awaits_no_decision_on_a_late_vote() {
+    let mut fixture = Fixture::new(15);
+    let phone = fixture.link_device(FOUNDER, RIGHT_RELAY);
+    fixture.add_member(LEFT_RELAY);
+    let poll_id = create_poll(&mut fixture);
+    fixture.network.disconnect(phone, RIGHT_RELAY);
+    revoke_device(&mut fixture, FOUNDER, phone);
+    run_operation(&mut fixture, phone, |app| app.set_vote(poll_id, &[2]));
+    fixture.network.connect(phone, RIGHT_RELAY);
+    fixture.network.run_for(DELIVERY_TIMEOUT * 2);
+    assert_eq!(fixture.get_view(phone).unwrap().waiting_for, None);
+    assert_eq!(count_votes(&mut fixture, FOUNDER, poll_id), [0, 0, 0]);
+}
+
+#[test]
 fn undoing_a_revoked_devices_deletion_restores_the_edited_text() {
     let mut fixture = Fixture::new(14);
     let phone = fixture.link_device(FOUNDER, RIGHT_RELAY);
