@@ -12,14 +12,22 @@ A member could not tell the admins about a message, and an admin could only hide
 
 Only the last was built. Its costs: other members' devices see that someone wrote a report, and later admins and devices cannot read it.
 
+A report first named only the message, so its author could replace the reported text with an edit, and a deletion removed the author too. A copy of the text in the report could be forged
+by the reporter, and would outlive a deletion. The report therefore names the edit that the reporter saw, and the admin reads that signed entry. An erased entry still has its log, and so its author.
+
 ## Mutes
 
-A mute must stop messages, so it is an operation of the membership log and reuses the deadline of "only admins post". That alone was not enough: a device witnesses the late messages that it has shown,
+A mute must stop messages, so it is an operation of the membership log. It first reused the deadline of "only admins post". That alone was not enough: a device witnesses the late messages that it has shown,
 its own included, so the muted member's device would have published them for everyone. A muted user is therefore no witness of its own logs.
 
 A mute names a user and not a membership, because leaving and joining again would otherwise end it. An appointment ends it, because a later demotion would otherwise hide all that the user wrote as an admin.
 
-The deadline is a logical clock, which a modified client chooses. Such a client can keep writing with an old clock, at an old position of the chat; the remedies are hiding its author and exclusion.
+The deadline was a logical clock, which a modified client chooses, so it could keep writing with an old clock. A mute now has cut-offs, like an exclusion. The cost is that an honest message
+that the admin lacked is marked late, and waits for the end of the mute unless another member had shown it.
+
+"Only admins post" keeps the clock. Its cut-offs would have to name every log of the group, which does not fit in an entry above 1,024 logs, and a message with an old clock equals one that was written
+offline before the restriction. A member's own witness counts there too, twice per removal or restriction. It could name a sequence that did not exist yet, which lifted the restriction for ever;
+such a prefix now counts only once its last entry is stored with the named hash.
 
 ## Last copies
 

@@ -92,6 +92,7 @@ struct Report {
     reason: String,
     timestamp: u64,
     message: Quote,
+    is_edited: bool,
 }
 
 #[uniffi::remote(Record)]

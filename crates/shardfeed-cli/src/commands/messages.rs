@@ -233,7 +233,7 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
             context.print_list(&path, page, "reports", |reports| {
                 let mut rows = reports.to_vec();
                 for row in &mut rows {
-                    for key in ["entry_id", "author", "text"] {
+                    for key in ["entry_id", "author", "state", "text"] {
                         row[key] = row["message"][key].take();
                     }
                 }
@@ -245,6 +245,8 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
                         "reason",
                         "entry_id",
                         "author",
+                        "state",
+                        "is_edited",
                         "text",
                     ],
                 )

@@ -37,7 +37,7 @@ pub use invite_url::{GroupLink, InviteToken, JoinRefusal, JoinRequest, OpenedReq
 pub use keys::{EpochId, EpochKey, EpochKeys, SEALED_OVERHEAD_BYTES};
 pub use moderation::{Moderation, Mute, WitnessedPrefix};
 pub use operation::{
-    AdminAction, Author, CutOff, HiddenContent, MAX_PREDECESSORS, Membership, Operation,
+    AdminAction, Author, CutOff, HiddenContent, MAX_PREDECESSORS, Membership, MuteOrder, Operation,
     OperationBody, OperationError, Role, encode_founding_operations,
 };
 pub use removal_proof::RemovalProof;

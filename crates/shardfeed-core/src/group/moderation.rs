@@ -21,15 +21,22 @@ pub struct WitnessedPrefix {
     pub requires_own_log: bool,
 }
 
-/// An admin's order that a user writes no further message.
+/// The effect of the [`MuteOrder`](super::MuteOrder)s since a user was last free to write.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mute {
-    /// The user's messages with a greater logical clock are late.
-    pub logical_clock: u64,
+    /// Those of the first order. The user's messages beyond them are late.
+    pub cut_offs: Vec<CutOff>,
     /// The admin who sealed the reason.
     pub admin: UserId,
     /// The reason, sealed like a message.
     pub sealed_reason: Vec<u8>,
+}
+
+impl Mute {
+    /// Returns `None` if all of the log is late.
+    pub fn get_cut_off(&self, log_id: &LogId) -> Option<&CutOff> {
+        (self.cut_offs.iter()).find(|cut_off| cut_off.log_id == *log_id)
+    }
 }
 
 /// Witnessed prefixes, hidden messages and the restriction of posting.
@@ -113,12 +120,12 @@ impl Moderation {
                         .max(Some(clock))
                         .filter(|_| is_restricted);
                 }
-                AdminAction::SetMuted(user_id, Some(ref sealed_reason)) => {
-                    let previous = self.mutes.get(&user_id);
+                AdminAction::SetMuted(user_id, Some(ref order)) => {
+                    let previous = self.mutes.remove(&user_id);
                     let mute = Mute {
-                        logical_clock: previous.map_or(clock, |mute| mute.logical_clock.min(clock)),
+                        cut_offs: previous.map_or(order.cut_offs.clone(), |mute| mute.cut_offs),
                         admin: author.membership.user_id,
-                        sealed_reason: sealed_reason.clone(),
+                        sealed_reason: order.sealed_reason.clone(),
                     };
                     self.mutes.insert(user_id, mute);
                 }
@@ -211,16 +218,10 @@ impl Moderation {
     }
 
     /// Returns the logical clock after which the messages of `membership`, which is not an admin,
-    /// are late because only admins may post, or because its user is muted.
+    /// are late because only admins may post.
     pub fn get_posting_deadline(&self, membership: &Membership) -> Option<u64> {
         let demotion_clock = self.demotion_clocks.get(membership).copied();
-        let restriction_clock = (self
-            .restriction_clock
-            .filter(|_| !self.is_poster(membership)))
-        .map(|clock| clock.max(demotion_clock.unwrap_or(0)));
-        let mute_clock = self
-            .get_mute(&membership.user_id)
-            .map(|mute| mute.logical_clock);
-        restriction_clock.into_iter().chain(mute_clock).min()
+        let restriction_clock = (self.restriction_clock).filter(|_| !self.is_poster(membership))?;
+        Some(restriction_clock.max(demotion_clock.unwrap_or(0)))
     }
 }

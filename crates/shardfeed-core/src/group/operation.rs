@@ -103,8 +103,17 @@ pub enum AdminAction {
     KeepMessages(Vec<CutOff>),
     /// Stops asking admins about the late messages of an ended membership.
     DismissMessages(Membership),
-    /// Stops a user's messages, for a reason that is sealed like a message. `None` ends that.
-    SetMuted(UserId, Option<Vec<u8>>),
+    /// Stops a user's messages. `None` ends that.
+    SetMuted(UserId, Option<MuteOrder>),
+}
+
+/// An admin's order that a user writes no further message.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MuteOrder {
+    /// The reason, sealed like a message.
+    pub sealed_reason: Vec<u8>,
+    /// The heads of the user's logs that the admin held. Other logs are cut at zero.
+    pub cut_offs: Vec<CutOff>,
 }
 
 /// What an operation does.

@@ -195,6 +195,7 @@ interface MessageReport {
   reason: string;
   timestamp: number;
   message: Quote;
+  is_edited: boolean;
 }
 
 interface ChatFileUsage {

@@ -55,27 +55,33 @@ fn find_late_prefixes(
         Visibility::Until(cut_off) => Some(measure_prefix(store, log, &cut_off)?),
         Visibility::Hidden => Some(0),
     };
-    let posting_cut_off = match moderation.get_posting_deadline(&author.membership) {
-        Some(deadline) if roster.get_role(&author.membership) == Some(Role::Member) => {
-            find_posting_cut_off(store, log, deadline)?
+    let is_member = roster.get_role(&author.membership) == Some(Role::Member);
+    let restriction_cut_off = match moderation.get_posting_deadline(&author.membership) {
+        Some(deadline) if is_member && log.activity_ms > deadline => {
+            find_posting_cut_off(store, log, 0, deadline.saturating_add(1))?
         }
         _ => None,
     };
+    let mute_cut_off = match moderation.get_mute(&log.author) {
+        Some(mute) if is_member => {
+            let cut_off = mute.get_cut_off(&log.head.log_id);
+            let length = cut_off.map_or(Ok(0), |cut_off| measure_prefix(store, log, cut_off))?;
+            find_posting_cut_off(store, log, length, 0)?
+        }
+        _ => None,
+    };
+    let posting_cut_off = restriction_cut_off.into_iter().chain(mute_cut_off).min();
     let Some(cut_off) = removal_cut_off.into_iter().chain(posting_cut_off).min() else {
         return Ok(None);
-    };
-    let mute_cut_off = match moderation
-        .get_mute(&log.author)
-        .filter(|_| posting_cut_off.is_some())
-    {
-        Some(mute) => find_posting_cut_off(store, log, mute.logical_clock)?,
-        None => None,
     };
     let mut agreed = cut_off;
     for prefix in moderation.get_witnessed_prefixes(&log.head.log_id) {
         if is_prefix_valid(store, roster, (author, log), prefix)? {
-            // A member that may not post must not do so through a device that it has revoked.
-            let limit = posting_cut_off.filter(|_| prefix.requires_own_log);
+            // A member that may not post must not do so through a device that it has revoked, or
+            // through a prefix that ends at a sequence that it has yet to write.
+            let is_limited = prefix.requires_own_log
+                || removal_cut_off.is_none() && !has_last_entry(store, log, &prefix.head)?;
+            let limit = posting_cut_off.filter(|_| is_limited);
             // A muted one must not do so as its own witness either.
             let limit =
                 limit.or(mute_cut_off.filter(|_| prefix.witness.membership.user_id == log.author));
@@ -116,9 +122,13 @@ fn is_prefix_valid(
         return Ok(false);
     }
     // Before its removal, a party could name a sequence that it writes only afterwards.
-    Ok(roster.may_hold_keys(&prefix.witness)
-        || (store.list_entries_at(log, prefix.head.sequence)?.iter())
-            .any(|entry| entry.hash == prefix.head.hash))
+    Ok(roster.may_hold_keys(&prefix.witness) || has_last_entry(store, log, &prefix.head)?)
+}
+
+/// Whether `log` or one of its branches has the entry that `prefix` names.
+fn has_last_entry(store: &Store, log: &LogRow, prefix: &CutOff) -> Result<bool> {
+    let entries = store.list_entries_at(log, prefix.sequence)?;
+    Ok(entries.iter().any(|entry| entry.hash == prefix.hash))
 }
 
 /// Returns the length of the prefix of `log` that `prefix` names.
@@ -129,24 +139,31 @@ fn measure_prefix(store: &Store, log: &LogRow, prefix: &CutOff) -> Result<u64> {
     Ok(prefix.sequence.saturating_sub(is_on_branch.into()))
 }
 
-/// Returns the sequence before the first message of `log` whose clock is after `deadline`.
-fn find_posting_cut_off(store: &Store, log: &LogRow, deadline: u64) -> Result<Option<u64>> {
+/// Returns the sequence before the first message of `log` that follows `sequence` and has a logical
+/// clock of at least `clock_min`.
+fn find_posting_cut_off(
+    store: &Store,
+    log: &LogRow,
+    sequence: u64,
+    clock_min: u64,
+) -> Result<Option<u64>> {
     let mut cut_off = None;
-    if log.activity_ms > deadline {
-        store.visit_entries(log.key, 1..=log.head.sequence, |entry| {
-            match PayloadHeader::split_payload(&entry.payload) {
-                Ok((header, _))
-                    if !entry.is_erased
-                        && header.kind == EntryKind::Content
-                        && header.logical_clock > deadline =>
-                {
-                    cut_off = Some(entry.sequence - 1);
-                    ControlFlow::Break(())
-                }
-                _ => ControlFlow::Continue(()),
+    let sequences = sequence.saturating_add(1)..=log.head.sequence;
+    store.visit_entries(
+        log.key,
+        sequences,
+        |entry| match PayloadHeader::split_payload(&entry.payload) {
+            Ok((header, _))
+                if !entry.is_erased
+                    && header.kind == EntryKind::Content
+                    && header.logical_clock >= clock_min =>
+            {
+                cut_off = Some(entry.sequence - 1);
+                ControlFlow::Break(())
             }
-        })?;
-    }
+            _ => ControlFlow::Continue(()),
+        },
+    )?;
     Ok(cut_off)
 }
 

@@ -128,8 +128,10 @@ impl App {
         };
         let membership = self.get_log_author(log)?.membership;
         let roster = &self.load_membership_history(group_id)?.roster;
+        let moderation = roster.get_moderation();
         Ok(roster.get_role(&membership) == Some(Role::Member)
-            && (roster.get_moderation().get_posting_deadline(&membership)).is_some())
+            && (moderation.get_posting_deadline(&membership).is_some()
+                || moderation.get_mute(&log.author).is_some()))
     }
 
     /// Applies the names and settings in `sequences` of `log`, and the records up to `record_limit`. It

@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use shardfeed_core::group::{
-    AdminAction, Change, GroupKind, HiddenContent, MAX_GROUP_NAME_BYTES, Mute, Role, Roster,
-    Standing, Statement, VerifiedOperation,
+    AdminAction, Change, GroupKind, HiddenContent, MAX_GROUP_NAME_BYTES, Mute, MuteOrder, Role,
+    Roster, Standing, Statement, VerifiedOperation,
 };
 use shardfeed_core::{GroupId, UserId};
 use shardfeed_store::Table;
@@ -151,13 +151,16 @@ impl App {
     ) -> Result<()> {
         self.require_group_admin(group_id)?;
         let roster = &self.load_membership_history(group_id)?.roster;
-        let sealed_reason = match (reason, roster.get_user_standing(&user_id)) {
+        let order = match (reason, roster.get_user_standing(&user_id)) {
             (None, _) if roster.get_moderation().get_mute(&user_id).is_none() => return Ok(()),
             (None, _) => None,
-            (Some(reason), Standing::Active(_, Role::Member)) => Some(
-                self.seal_group_content(group_id, parse_reason(reason)?.as_bytes())?
-                    .1,
-            ),
+            (Some(reason), Standing::Active(_, Role::Member)) => {
+                let reason = parse_reason(reason)?.as_bytes();
+                Some(MuteOrder {
+                    sealed_reason: self.seal_group_content(group_id, reason)?.1,
+                    cut_offs: self.list_cut_offs(group_id, user_id, |_| true)?,
+                })
+            }
             (Some(_), Standing::Active(_, Role::Admin)) => {
                 return Err(Error::Forbidden(format!(
                     "user_id {user_id} is an admin of group {group_id}; demote it first"
@@ -165,7 +168,7 @@ impl App {
             }
             (Some(_), _) => return Err(create_non_member_error(group_id, user_id)),
         };
-        self.administer_group(group_id, AdminAction::SetMuted(user_id, sealed_reason))
+        self.administer_group(group_id, AdminAction::SetMuted(user_id, order))
     }
 
     /// Returns an empty reason if this device cannot decrypt it.

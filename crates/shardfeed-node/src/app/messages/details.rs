@@ -13,6 +13,10 @@ use crate::{App, Result};
 
 const QUOTE_CHARACTER_COUNT_MAX: usize = 200;
 
+pub(super) fn shorten_quote(text: &str) -> String {
+    text.chars().take(QUOTE_CHARACTER_COUNT_MAX).collect()
+}
+
 /// The parts of a group message that depend on other entries. They are empty for a public entry.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, ToSchema)]
 pub struct MessageDetails {
@@ -50,7 +54,7 @@ pub struct Quote {
     /// The quoted message.
     #[schema(value_type = String)]
     pub entry_id: Hash,
-    /// The other fields are null unless this is `shown`.
+    /// The other fields are null unless this is `shown`, except the author in a report.
     pub state: QuoteState,
     /// Its author.
     #[schema(value_type = Option<String>)]
@@ -170,7 +174,7 @@ impl App {
         Ok(Quote {
             author: Some(entry.author),
             author_name: self.get_member_name(Some(group_id), entry.author)?,
-            text: text.map(|text| text.chars().take(QUOTE_CHARACTER_COUNT_MAX).collect()),
+            text: text.map(shorten_quote),
             media_type: attachment.map(|file| file.get_media_type().unwrap_or_default().into()),
             ..create_quote(QuoteState::Shown)
         })

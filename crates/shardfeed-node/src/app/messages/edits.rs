@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 
 use shardfeed_core::group::Role;
-use shardfeed_core::{GroupId, Hash, Topic};
+use shardfeed_core::{GroupId, Hash, LogId, Topic};
 use shardfeed_store::{ContentEntry, EntryCursor, Store};
 
 use super::indexing::list_annotations;
@@ -23,6 +23,8 @@ shardfeed_store::define_tables! {
 pub(in crate::app) struct Edit {
     pub(in crate::app) version: u64,
     pub(in crate::app) text: String,
+    /// The log and the sequence of its entry.
+    pub(super) position: (LogId, u64),
 }
 
 /// Called for each edit of this user that is indexed.
@@ -156,7 +158,11 @@ impl App {
                     value: RecordValue::Edit(text),
                     ..
                 },
-            )) => Some(Edit { version, text }),
+            )) => Some(Edit {
+                version,
+                text,
+                position: (stored.log_id, stored.sequence),
+            }),
             _ => None,
         })
     }
@@ -167,9 +173,13 @@ impl App {
             return Ok(false);
         }
         let roster = &self.load_membership_history(stored.group_id)?.roster;
-        let deadline = roster.get_moderation().get_posting_deadline(&stored.author);
-        Ok(roster.get_role(&stored.author) == Some(Role::Member)
-            && deadline.is_some_and(|deadline| stored.logical_clock > deadline))
+        let moderation = roster.get_moderation();
+        let is_restricted = (moderation.get_posting_deadline(&stored.author))
+            .is_some_and(|deadline| stored.logical_clock > deadline);
+        let is_muted = (moderation.get_mute(&stored.author.user_id)).is_some_and(|mute| {
+            (mute.get_cut_off(&stored.log_id)).is_none_or(|head| stored.sequence > head.sequence)
+        });
+        Ok(roster.get_role(&stored.author) == Some(Role::Member) && (is_restricted || is_muted))
     }
 
     /// Lists the entries with this user's edits of `entry_id`. The index has only each log's last one.

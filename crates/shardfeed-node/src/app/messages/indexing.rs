@@ -145,10 +145,19 @@ impl App {
             log_id: stored.log_id,
             sequence: stored.sequence,
         };
+        self.read_record(stored.group_id, address)
+    }
+
+    /// Returns `None` unless the entry at `address` is a stored record that a held key opens.
+    pub(super) fn read_record(
+        &self,
+        group_id: GroupId,
+        address: EntryAddress,
+    ) -> Result<Option<(ContentEntry, Record)>> {
         let Some(item) = self.get_stored_entry(address)? else {
             return Ok(None);
         };
-        let annotation = self.open_annotation(stored.group_id, &item.log, &item.entry)?;
+        let annotation = self.open_annotation(group_id, &item.log, &item.entry)?;
         let record = annotation.and_then(|(_, plaintext)| Record::decode(&plaintext));
         Ok(record.map(|record| (item, record)))
     }

@@ -8,7 +8,7 @@ use shardfeed_core::crypto::{
     DecryptionKey, EncryptionKey, MultiRecipientCiphertext, compute_hash,
 };
 use shardfeed_core::group::{Role, Roster};
-use shardfeed_core::{GroupId, Hash, SeededRng, UserId};
+use shardfeed_core::{GroupId, Hash, LogId, SeededRng, UserId};
 use shardfeed_store::Store;
 
 use super::record::{RecordKind, RecordValue};
@@ -25,6 +25,8 @@ const REPORT_COUNT_MAX: usize = 200;
 pub(super) struct ReportBody {
     pub(super) entry_id: Hash,
     pub(super) reason: String,
+    /// The log and the sequence of the edit that the reporter saw.
+    pub(super) edit_position: Option<(LogId, u64)>,
 }
 
 /// Binds a ciphertext to its group and its reporter, so that no other member can submit a copy.

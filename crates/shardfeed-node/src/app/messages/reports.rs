@@ -7,11 +7,14 @@ use serde::Serialize;
 use shardfeed_core::crypto::EncryptionKey;
 use shardfeed_core::group::Role;
 use shardfeed_core::{GroupId, Hash, Topic, UserId};
+use shardfeed_store::EntryFilter;
 
-use super::details::Quote;
-use super::record::{RecordKind, RecordValue};
+use super::details::{Quote, QuoteState, shorten_quote};
+use super::record::{Record, RecordKind, RecordValue};
 use super::record_index::{RecordIndex, StoredRecord};
 use super::report_index::{ReportBody, compute_report_id};
+use crate::app::attachments::EntryAddress;
+use crate::app::feed::EntryQuery;
 use crate::app::membership::administration::parse_reason;
 use crate::{App, Error, Reason, Result};
 
@@ -33,8 +36,10 @@ pub struct Report {
     pub reason: String,
     /// The reporter's wall clock, in milliseconds since the Unix epoch. It is not verified.
     pub timestamp: u64,
-    /// The reported message.
+    /// The reported message, with the text that the reporter saw.
     pub message: Quote,
+    /// Whether its author has changed that text since.
+    pub is_edited: bool,
 }
 
 impl Report {
@@ -48,10 +53,14 @@ impl App {
     /// Reports a message to the present admins of its group. The other members' devices learn only that
     /// this user has written a report.
     pub fn report_message(&mut self, entry_id: Hash, reason: &str) -> Result<()> {
-        let (group_id, reason) = (
-            self.find_message(entry_id)?.group_id,
-            parse_reason(reason)?.into(),
-        );
+        let message = self.find_message(entry_id)?;
+        let edit = self.find_edit(&message.item, &message.content)?;
+        let body = ReportBody {
+            entry_id,
+            reason: parse_reason(reason)?.into(),
+            edit_position: edit.map(|edit| edit.position),
+        };
+        let group_id = message.group_id;
         if self.get_group(group_id)?.direct_user_id.is_some() {
             return Err(Error::InvalidArgument(format!(
                 "entry {entry_id} is in a direct conversation, which has no admins to report to"
@@ -65,7 +74,7 @@ impl App {
             )));
         }
         let origin = (group_id, self.get_user_id());
-        let value = ReportBody { entry_id, reason }.seal(origin, recipients, &mut self.rng);
+        let value = body.seal(origin, recipients, &mut self.rng);
         let subject = Hash(self.rng.random());
         self.set_register(group_id, subject, value)
     }
@@ -125,17 +134,84 @@ impl App {
         self.require_group_admin(group_id)?;
         let mut reports = Vec::new();
         for (stored, body) in self.open_reports(group_id)? {
+            let (message, is_edited) = self.describe_reported_message(group_id, &body)?;
             reports.push(Report {
                 report_id: compute_report_id(&stored),
                 reporter: stored.author.user_id,
                 reporter_name: self.get_member_name(Some(group_id), stored.author.user_id)?,
                 reason: body.reason,
                 timestamp: stored.record.version,
-                message: self.describe_quote(group_id, body.entry_id)?,
+                message,
+                is_edited,
             });
         }
         reports.sort_by_key(Report::get_sort_key);
         Ok(reports)
+    }
+
+    /// Returns the message as its reporter saw it, and whether an edit has replaced that text. The text
+    /// comes from the author's signed entries, so the reporter cannot forge it.
+    fn describe_reported_message(
+        &mut self,
+        group_id: GroupId,
+        body: &ReportBody,
+    ) -> Result<(Quote, bool)> {
+        let mut quote = self.describe_quote(group_id, body.entry_id)?;
+        if quote.state != QuoteState::Shown {
+            quote.author = self.find_stored_author(group_id, &body.entry_id)?;
+            if let Some(author) = quote.author {
+                quote.author_name = self.get_member_name(Some(group_id), author)?;
+            }
+            return Ok((quote, false));
+        }
+        let message = self.find_message(body.entry_id)?;
+        let edit = self.find_edit(&message.item, &message.content)?;
+        if edit.map(|edit| edit.position) == body.edit_position {
+            return Ok((quote, false));
+        }
+        let Some((log_id, sequence)) = body.edit_position else {
+            quote.text = message.content.get_text().map(shorten_quote);
+            return Ok((quote, true));
+        };
+        let address = EntryAddress {
+            topic: Topic::Group(group_id),
+            log_id,
+            sequence,
+        };
+        quote.text = match self.read_record(group_id, address)? {
+            Some((
+                item,
+                Record {
+                    subject,
+                    value: RecordValue::Edit(text),
+                    ..
+                },
+            )) if (item.log.author, subject) == (message.entry.author, body.entry_id) => {
+                Some(shorten_quote(&text))
+            }
+            _ => None,
+        };
+        let is_edited = quote.text.is_some();
+        if !is_edited {
+            (quote.state, quote.media_type) = (QuoteState::Missing, None);
+        }
+        Ok((quote, is_edited))
+    }
+
+    /// Returns the author of the group's message `entry_id`, also if it is hidden or erased.
+    fn find_stored_author(&self, group_id: GroupId, entry_id: &Hash) -> Result<Option<UserId>> {
+        let filter = EntryFilter {
+            include_hidden: true,
+            ..self.create_entry_filter(&EntryQuery {
+                group_id: Some(group_id),
+                ..EntryQuery::default()
+            })
+        };
+        let log = match self.store.find_entry(entry_id, &filter, None)?.items.pop() {
+            Some(item) => Some(item.log),
+            None => self.store.find_erased_entry_log(entry_id)?,
+        };
+        Ok((log.filter(|log| log.get_group_id() == Some(group_id))).map(|log| log.author))
     }
 
     /// Marks a report as handled, for all admins.

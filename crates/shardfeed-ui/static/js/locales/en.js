@@ -785,6 +785,8 @@ export default {
   replyTo: "Reply to {name}",
   reportCount: "Reports: {count}",
   reportedAt: "Reported: {time}",
+  reportedAuthor: "Wrote the reported message",
+  reportedMessageEdited: "This is the reported text. Its author has edited it since.",
   reportHint: "Only the admins can read which message you report, and why. They see your name.",
   reportMessage: "Report to admins",
   reportReason: "Reason (optional)",

@@ -703,6 +703,8 @@ const messages = {
   replyTo: "回复 {name}",
   reportCount: "{count} 条举报",
   reportedAt: "举报于 {time}",
+  reportedAuthor: "被举报消息的作者",
+  reportedMessageEdited: "这是被举报时的内容，作者之后修改过。",
   reportHint: "只有管理员能看到你举报的消息和理由。他们会看到你的名字。",
   reportMessage: "向管理员举报",
   reportReason: "理由（选填）",

@@ -18,7 +18,7 @@ import { html } from "../ui.js";
  * @param {Member[]} members
  */
 function renderReport(
-  { report_id, reporter, reporter_name, reason, timestamp, message },
+  { report_id, reporter, reporter_name, reason, timestamp, message, is_edited },
   group,
   members,
 ) {
@@ -33,6 +33,12 @@ function renderReport(
       ${renderUserLink(reporter, reporter_name, detail, group_id)}
       ${reason && html`<p class="text" dir="auto">${reason}</p>`}
       ${renderQuote(message, group, (entryId) => location.assign(`#/groups/${group_id}/${entryId}`))}
+      ${is_edited && html`<p class="muted">${translate("reportedMessageEdited")}</p>`}
+      ${
+        message.state !== "shown" &&
+        message.author &&
+        renderUserLink(message.author, message.author_name, translate("reportedAuthor"), group_id)
+      }
       <div class="row wrap toolbar">
         ${author && renderCommand(createMuteCommand(group, author))}
         ${message.state === "shown" && renderCommand(createHideCommand(group, message.entry_id))}

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use serde_json::json;
 use shardfeed_core::group::{CutOff, OperationBody};
+use shardfeed_core::log::EntryKind;
 use shardfeed_core::{GroupId, Hash};
 
 use crate::app::feed::{Audience, Entry, EntryQuery, NewEntry, PageRequest};
-use crate::app::membership::NewGroup;
+use crate::app::membership::{GroupUpdate, NewGroup};
 use crate::testing::{Network, NodeIndex};
 use crate::{App, Result};
 
@@ -122,4 +123,26 @@ fn member_cannot_keep_the_messages_of_another_user() {
         app.append_operation(id, OperationBody::KeepOwnMessages(vec![prefix]))
     });
     assert_eq!(group.count_shown_and_late_messages(), (0, 1));
+}
+
+#[test]
+fn witness_of_an_unwritten_sequence_does_not_lift_a_restriction_on_posting() {
+    let mut group = Group::new();
+    let first = group.send_message();
+    let update = GroupUpdate {
+        only_admins_post: Some(true),
+        ..GroupUpdate::default()
+    };
+    group.call(group.admin, |app, id| app.update_group(id, &update));
+    for sequence in [first.sequence + 2, 1000] {
+        let witness = OperationBody::Witness(vec![CutOff { sequence, ..first }]);
+        group.call(group.author, |app, id| app.append_operation(id, witness));
+    }
+    group.call(group.author, |app, id| {
+        let (spec, body) = app.seal_group_content(id, br#"{"text":"b"}"#)?;
+        app.append_entries(&spec, EntryKind::Content, &[body.clone(), body])
+    });
+    for node in [group.admin, group.member] {
+        assert_eq!(group.list_entries(node).len(), 1);
+    }
 }

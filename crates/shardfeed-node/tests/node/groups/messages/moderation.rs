@@ -178,3 +178,68 @@ fn mute_outlasts_a_departure_and_ends_with_an_appointment() {
     fixture.network.run_for(DELIVERY_TIMEOUT);
     assert!(fixture.get_view(member).unwrap().can_post);
 }
+
+#[test]
+fn report_keeps_its_text_after_an_edit_and_its_author_after_a_deletion() {
+    for earlier_edit in [None, Some("cheaper loans")] {
+        let mut fixture = Fixture::new(6);
+        let [author, reporter] = [LEFT_RELAY, RIGHT_RELAY].map(|relay| fixture.add_member(relay));
+        let author_id = Some(fixture.get_user_id(author));
+        let entry_id = publish_content(&mut fixture, author, json!({"text": "cheap loans"}));
+        if let Some(text) = earlier_edit {
+            run_operation(&mut fixture, author, |app| app.edit_message(entry_id, text));
+        }
+        run_operation(&mut fixture, reporter, |app| {
+            app.report_message(entry_id, "fraud")
+        });
+        let get_report = |fixture: &mut Fixture| fixture.call(FOUNDER, App::list_reports).remove(0);
+        assert!(!get_report(&mut fixture).is_edited);
+
+        run_operation(&mut fixture, author, |app| {
+            app.edit_message(entry_id, "good morning")
+        });
+        let report = get_report(&mut fixture);
+        assert_eq!(
+            report.message.text.as_deref(),
+            earlier_edit.or(Some("cheap loans"))
+        );
+        assert!(report.is_edited);
+
+        run_operation(&mut fixture, author, |app| app.delete_entry(entry_id));
+        let message = get_report(&mut fixture).message;
+        assert_eq!(
+            (message.state, message.author, message.text),
+            (QuoteState::Deleted, author_id, None)
+        );
+    }
+}
+
+#[test]
+fn message_and_edit_with_a_clock_before_the_mute_have_no_effect() {
+    let mut fixture = Fixture::new(7);
+    let member = fixture.add_member(RIGHT_RELAY);
+    let message_id = publish_content(&mut fixture, member, json!({"text": "before"}));
+    fixture.start_partition();
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    set_muted(&mut fixture, FOUNDER, member, Some(""));
+    fixture.network.set_wall_clock(member, 0);
+    run_operation(&mut fixture, member, |app| {
+        app.edit_message(message_id, "edited")
+    });
+    fixture.send_message(member, "backdated");
+    fixture.network.disconnect(member, RIGHT_RELAY);
+    fixture.end_partition();
+    fixture.network.connect(member, RIGHT_RELAY);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    // A new reason must not accept what the admin has stored since.
+    set_muted(&mut fixture, FOUNDER, member, Some("spam"));
+    assert_eq!(
+        fixture.count_ciphertexts(FOUNDER),
+        fixture.count_ciphertexts(member)
+    );
+    fixture.wait_for_texts(FOUNDER, &["before"]);
+    assert_eq!(
+        get_details(&mut fixture, FOUNDER, message_id).edited_text,
+        None
+    );
+}
