@@ -74,6 +74,9 @@ start, end and CPU time of each. On two cores that is one at a time, beside thos
 The critical paths are the build and then `backup_outlasts_response_timeout`, which waits 630 s, and the build of 0.2.0 and then two scripts that download for 8 minutes.
 Those three start as early as they can. Their timeouts are the subject of the tests, so they were not shortened.
 
+With every stage started as early as possible, the tests in real time shared the machine with compilers and with each other, and the last four minutes were idle.
+They now wait in four groups: the Rust tests, the browser tests, the light stages and the reproductions. Replaying the stage durations of a 940 s run in that order gives about 1,000 s.
+
 ### Fixtures instead of earlier releases
 
 Not done, because they remove almost no build:

@@ -25,6 +25,8 @@ class Stage:
     dependencies: tuple[str, ...] = ()
     is_idle: bool = False
     """Whether the command only waits, so that it does not count against the number of jobs."""
+    predecessors: tuple[str, ...] = ()
+    """Stages that end before this one starts, if they are selected. They need not pass."""
 
 
 def list_old_releases() -> list[str]:
@@ -48,6 +50,14 @@ BROWSER_STAGES = ("binaries", "engine", "test-tools", "npm")
 BACKUP_SCRIPT = "backup_outlasts_response_timeout"
 UPGRADE_SCRIPTS = "app_upgrade_completes_on_slow_link slow_link_never_upgrades_app"
 
+# Tests in real time fail on a saturated machine, so each group waits for the groups before it.
+# They all fit into the time that the idle stages wait.
+HEAVY_STAGES = ("engine", *OLD_RELEASES, "bindings", "rustdoc", "lint-packages", "500-seeds")
+BEFORE_WEB_TESTS = (*HEAVY_STAGES, "rust-tests")
+BEFORE_LIGHT_TESTS = (*BEFORE_WEB_TESTS, "web-tests")
+SCENARIOS = ("village-faults", "village-rejoin")
+BEFORE_REPRODUCTIONS = (*BEFORE_LIGHT_TESTS, "lan-tests", "binding-tests", *SCENARIOS)
+
 # Stages start in this order. The two idle ones take about 9 and 11 minutes. `nice` marks work that
 # they do not depend on and that has no timeout.
 STAGES = {
@@ -67,18 +77,31 @@ STAGES = {
     ),
     **OLD_RELEASES,
     "bindings": Stage("nice scripts/build-bindings", ("binaries",)),
-    "rust-tests": Stage("scripts/test-rust", ("binaries", "system-tools")),
-    "web-tests": Stage("SHARDFEED_TEST_ENGINE=release scripts/test-web", BROWSER_STAGES),
-    "lan-tests": Stage("SHARDFEED_TEST_ENGINE=release scripts/test-lan", BROWSER_STAGES),
+    "rust-tests": Stage(
+        "scripts/test-rust", ("binaries", "system-tools"), predecessors=HEAVY_STAGES
+    ),
+    "web-tests": Stage(
+        "SHARDFEED_TEST_ENGINE=release scripts/test-web",
+        BROWSER_STAGES,
+        predecessors=BEFORE_WEB_TESTS,
+    ),
+    "lan-tests": Stage(
+        "SHARDFEED_TEST_ENGINE=release scripts/test-lan",
+        BROWSER_STAGES,
+        predecessors=BEFORE_LIGHT_TESTS,
+    ),
     "reproductions": Stage(
         f"{REPRODUCE} --exclude {BACKUP_SCRIPT} {UPGRADE_SCRIPTS}",
         (*BROWSER_STAGES, "bindings", *OLD_RELEASES),
+        predecessors=BEFORE_REPRODUCTIONS,
     ),
     **{
         name: Stage(
-            f'{LAB} run scenarios/{name}.toml --report "$TARGET"/{name}.json', ("binaries",)
+            f'{LAB} run scenarios/{name}.toml --report "$TARGET"/{name}.json',
+            ("binaries",),
+            predecessors=BEFORE_LIGHT_TESTS,
         )
-        for name in ("village-faults", "village-rejoin")
+        for name in SCENARIOS
     },
     "file-crowd": Stage(
         "cargo test --locked --workspace --test node -- --ignored one_photo_reaches_150_readers",
@@ -105,9 +128,17 @@ STAGES = {
         '--cache-dir "$TARGET"/mypy crates/shardfeed-ffi/tests',
         ("bindings", "lint-scripts"),
     ),
-    "binding-tests": Stage("scripts/test-bindings", ("bindings", "test-tools")),
-    "android-tests": Stage("android/test-java", ("binaries", "system-tools", "test-tools")),
-    "full-disk-tests": Stage("scripts/test-full-disk", ("binaries",)),
+    "binding-tests": Stage(
+        "scripts/test-bindings", ("bindings", "test-tools"), predecessors=BEFORE_LIGHT_TESTS
+    ),
+    "android-tests": Stage(
+        "android/test-java",
+        ("binaries", "system-tools", "test-tools"),
+        predecessors=BEFORE_LIGHT_TESTS,
+    ),
+    "full-disk-tests": Stage(
+        "scripts/test-full-disk", ("binaries",), predecessors=BEFORE_LIGHT_TESTS
+    ),
     "mass-enrolment": Stage(
         "nice cargo test --workspace --locked --test node five_hundred_members_who_scan"
         " -- --ignored",
@@ -123,7 +154,7 @@ SUITES = {
     "test": (
         *("rust-tests", "full-disk-tests", "binding-tests", "web-tests", "lan-tests", "500-seeds"),
         *("android-tests", "mass-enrolment", "file-crowd"),
-        *("reproductions", "slow-backup", "slow-upgrade", "village-faults", "village-rejoin"),
+        *("reproductions", "slow-backup", "slow-upgrade", *SCENARIOS),
     ),
 }
 
@@ -159,13 +190,23 @@ def start_job(name: str) -> Job:
     return Job(name, process, output_file, time.monotonic())
 
 
+def is_reachable(name: str, failed: set[str]) -> bool:
+    """Returns whether neither the stage nor any direct or indirect dependency is in failed."""
+    dependencies = STAGES[name].dependencies
+    return name not in failed and all(is_reachable(other, failed) for other in dependencies)
+
+
 def run_stages(pending: list[str], job_count: int) -> bool:
     """Returns whether every stage passed. A stage whose dependency failed does not run."""
     start_time = time.monotonic()
     jobs: dict[int, Job] = {}
-    passed, failure_outputs, summaries = set(), [], []
+    failed, failure_outputs, summaries = set(), [], []
+    unfinished = set(pending)
     while True:
-        for name in [name for name in pending if passed.issuperset(STAGES[name].dependencies)]:
+        unfinished = {name for name in unfinished if is_reachable(name, failed)}
+        for name in [name for name in pending if name in unfinished]:
+            if unfinished.intersection(STAGES[name].dependencies + STAGES[name].predecessors):
+                continue
             busy_count = sum(not STAGES[job.name].is_idle for job in jobs.values())
             if STAGES[name].is_idle or busy_count < job_count:
                 pending.remove(name)
@@ -185,8 +226,8 @@ def run_stages(pending: list[str], job_count: int) -> bool:
         )
         if status:
             failure_outputs.append(f"Output of {job.name}:\n{output}")
-        else:
-            passed.add(job.name)
+            failed.add(job.name)
+        unfinished.remove(job.name)
         print(output + summaries[-1], flush=True)
     summaries += [f"{name}: NOT RUN, because a dependency failed" for name in pending]
     print("", *failure_outputs, *summaries, sep="\n")
