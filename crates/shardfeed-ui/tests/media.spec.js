@@ -8,6 +8,8 @@ import {
   test,
 } from "./fixtures.js";
 
+/** @typedef {import("./fixtures.js").TestNode} TestNode */
+
 /**
  * Draws a JPEG of 12 megapixels with the grain of a camera's sensor.
  * @param {import("./fixtures.js").Page} page
@@ -47,12 +49,25 @@ function waitForDraftWrites(page) {
   );
 }
 
+/**
+ * Starts an author and a follower that dials it. Without the author's relay, the follower would be asked
+ * to keep each file half a second after its post.
+ * @param {{startNode: (option: string) => Promise<TestNode>, startMember: (name: string, ...peers: TestNode[]) => Promise<TestNode>}} cluster
+ */
+async function startAuthorAndReader(cluster) {
+  const relay = await cluster.startNode("--relay");
+  const author = await cluster.startMember("Mei");
+  await author.callApi("POST", "/v1/peers", { address: relay.endpoint.listen });
+  await relay.waitForProfiles(author);
+  const reader = await cluster.startMember("Lan", author);
+  await reader.followUser(author);
+  return { relay, author, reader };
+}
+
 test("a photo is resized, and its original travels only on request", { tag: "@chromium" }, async ({
   cluster,
 }) => {
-  const author = await cluster.startMember("Mei");
-  const reader = await cluster.startMember("Lan", author);
-  await reader.followUser(author);
+  const { author, reader } = await startAuthorAndReader(cluster);
   const [mei, lan] = [await cluster.openApp(author), await cluster.openApp(reader)];
   const photo = await createPhoto(mei);
   expect(photo.buffer.length).toBeGreaterThan(3e6);
@@ -60,8 +75,13 @@ test("a photo is resized, and its original travels only on request", { tag: "@ch
   await mei.getByLabel("Also send the original").check();
   await clickButton(mei, "Post");
   await expect(lan.getByAltText("photo.jpg")).toHaveJSProperty("naturalWidth", 1440);
+  await expect
+    .poll(() => author.callApi("GET", "/v1/timeline"))
+    .toMatchObject({ entries: [{ stored_elsewhere: true }] });
+  /** @type {{peers: {bytes_received: number}[]}} */
   const { peers } = await reader.callApi("GET", "/v1/status");
-  expect(peers[0].bytes_received).toBeLessThan(photo.buffer.length / 10);
+  const receivedBytes = peers.reduce((sum, peer) => sum + peer.bytes_received, 0);
+  expect(receivedBytes).toBeLessThan(photo.buffer.length / 10);
 
   await lan.getByAltText("photo.jpg").click();
   /** @param {import("@playwright/test").Locator} control */
@@ -88,10 +108,15 @@ test("a voice note is recorded and played", { tag: "@chromium" }, async ({ clust
   await followLinks(lan, "Chats", "[Voice note]");
   const [{ content }] = (await lanNode.callApi("GET", `/v1/entries?group_id=${groupId}`)).entries;
   expect(content.attachments[0].media_type).toMatch(/^audio\/(mp4|mpeg)$/);
-  await lan.getByRole("button", { name: /Voice note 0:/ }).click();
-  await expect
-    .poll(async () => Number(await lan.getByRole("slider").inputValue()), { intervals: [50] })
-    .toBeGreaterThan(0.5);
+  // The slider disappears at the end of the note, so the page watches it from before the start.
+  await Promise.all([
+    lan.waitForFunction(
+      () =>
+        Number(/** @type {HTMLInputElement} */ (document.querySelector("[type=range]"))?.value) >
+        0.5,
+    ),
+    lan.getByRole("button", { name: /Voice note 0:/ }).click(),
+  ]);
 });
 
 test("a voice note keeps its sound in a format that iOS 16.4 plays, also if the AAC encoder fails", async ({
@@ -160,13 +185,12 @@ test("a recording has a player under each type that browsers report for it", asy
 });
 
 test("a picture appears as soon as its holder is back", async ({ cluster }) => {
-  const author = await cluster.startMember("Mei");
-  const reader = await cluster.startMember("Lan", author);
-  await reader.followUser(author);
+  const { relay, author, reader } = await startAuthorAndReader(cluster);
   const mei = await cluster.openApp(author);
   await submitComposer(mei, "Hills", [await createPicture(mei)]);
   await reader.waitForEntries("purpose=posts", 1);
   await author.stop();
+  await relay.stop();
   const lan = await cluster.openApp(reader);
   // With timers stopped, only the event of the new link can start the next attempt.
   await lan.addInitScript(() => {
