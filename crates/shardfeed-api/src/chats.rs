@@ -106,16 +106,35 @@ struct FreeQuery {
     include_last_copies: bool,
 }
 
-/// Delete a chat's files from this device only. The response describes the deleted ones.
+#[derive(Serialize, utoipa::ToSchema)]
+struct FreedChatFiles {
+    /// The number of deleted files.
+    file_count: u64,
+    /// Their size on disk.
+    file_bytes: u64,
+    /// The number of files that were kept, because they may be the last copy.
+    kept_count: u64,
+    /// The size of those.
+    kept_bytes: u64,
+}
+
+/// Delete a chat's files from this device only.
 #[utoipa::path(delete, path = "/v1/storage/chats/{group_id}", tag = "storage",
-    params(("group_id" = String, Path), FreeQuery), responses((status = OK, body = ChatFileUsage)))]
+    params(("group_id" = String, Path), FreeQuery), responses((status = OK, body = FreedChatFiles)))]
 async fn free_chat_files(
     State(node): State<Node>,
     Path(group_id): Path<GroupId>,
     Query(query): Query<FreeQuery>,
-) -> ApiResult<ChatFileUsage> {
-    Ok(Json(
-        node.free_chat_files(group_id, query.include_last_copies)
-            .await?,
-    ))
+) -> ApiResult<FreedChatFiles> {
+    let deleted = (node.free_chat_files(group_id, query.include_last_copies)).await?;
+    let mut chats = node.list_chat_file_usage().await?.into_iter();
+    let kept = chats
+        .find(|chat| chat.group_id == group_id)
+        .unwrap_or_default();
+    Ok(Json(FreedChatFiles {
+        file_count: deleted.file_count,
+        file_bytes: deleted.file_bytes,
+        kept_count: kept.last_copy_count,
+        kept_bytes: kept.last_copy_bytes,
+    }))
 }

@@ -141,7 +141,14 @@ fn run_storage_command(context: &Context, command: StorageCommand) -> Result<()>
                 format!("/v1/storage/chats/{group_id}?include_last_copies={include_last_copies}");
             let response = client.delete(&path)?;
             let (file_count, file_bytes) = (&response["file_count"], &response["file_bytes"]);
-            let text = format!("Deleted {file_count} files with {file_bytes} bytes");
+            let mut text = format!("Deleted {file_count} files with {file_bytes} bytes");
+            let (kept_count, kept_bytes) = (&response["kept_count"], &response["kept_bytes"]);
+            if kept_count != 0 {
+                text += &format!(
+                    "\nKept {kept_count} files with {kept_bytes} bytes, because this device may have the last copy.\n\
+                     To delete those too, and possibly lose them: shardfeed storage free {group_id} --include-last-copies"
+                );
+            }
             return context.print_response(&response, &text);
         }
         StorageCommand::Check => (

@@ -227,6 +227,11 @@ fn freeing_a_chat_keeps_a_last_copy_unless_it_is_included() {
         "No chats."
     );
     assert_eq!(free_files(&keeper, &[]), 0);
+    let text = keeper.run_text_command(&["storage", "free", &group_id]);
+    assert!(
+        text.contains("Kept 1 files") && text.contains("--include-last-copies"),
+        "{text}"
+    );
     let (path, mut bytes) = (
         format!("/v1/blobs/{}", get_string(&blob, "blob_id")),
         String::new(),
