@@ -115,7 +115,7 @@ pub enum Record {
         card_id: CardId,
         holder: Option<HolderTag>,
     },
-    /// Keeps the official posts up to `heads` that `user_id` wrote as `officer`, whose term has ended.
+    /// Permanently ends the term of `user_id` as `officer`, and keeps its official posts up to `heads`.
     EndedTerm {
         user_id: UserId,
         officer: Officer,
@@ -179,7 +179,9 @@ pub struct CommunityState {
     pub name: Option<String>,
     /// The present officers.
     pub officers: BTreeMap<UserId, Officer>,
-    /// The former officers who had posted, by user and term, with the ends of their posts.
+    /// Maps a user and the term of a repeated appointment to the term that it continues.
+    repeated_terms: BTreeMap<(UserId, u64), u64>,
+    /// The former officers, by user and term, with the ends of their posts.
     pub ended_terms: BTreeMap<(UserId, u64), (Officer, BTreeSet<TermHead>)>,
     /// The present relays.
     pub relays: BTreeMap<UserId, Relay>,
@@ -187,6 +189,8 @@ pub struct CommunityState {
     pub retirements: BTreeMap<UserId, Retirement>,
     /// The public keys of the relay codes that have not been used.
     pub relay_code_keys: BTreeSet<Hash>,
+    /// The public keys of those that have.
+    pub used_relay_code_keys: BTreeSet<Hash>,
     /// The villages.
     pub villages: BTreeMap<u32, Village>,
     /// The batches.
@@ -222,9 +226,10 @@ impl CommunityState {
             state.version = version;
             match record {
                 Record::Charter { name } => state.name = Some(name),
-                Record::Officer { user_id, officer } => {
-                    set_or_remove(&mut state.officers, user_id, officer)
-                }
+                Record::Officer { user_id, officer } => match officer {
+                    Some(officer) => state.apply_appointment(user_id, officer),
+                    None => _ = state.officers.remove(&user_id),
+                },
                 Record::Relay { user_id, relay } => {
                     set_or_remove(&mut state.relays, user_id, relay)
                 }
@@ -233,7 +238,10 @@ impl CommunityState {
                     retirement,
                 } => set_or_remove(&mut state.retirements, user_id, retirement),
                 Record::RelayCode { key, is_open: true } => _ = state.relay_code_keys.insert(key),
-                Record::RelayCode { key, .. } => _ = state.relay_code_keys.remove(&key),
+                Record::RelayCode { key, .. } => {
+                    state.relay_code_keys.remove(&key);
+                    state.used_relay_code_keys.insert(key);
+                }
                 Record::Village {
                     village_id,
                     village,
@@ -248,12 +256,39 @@ impl CommunityState {
                     officer,
                     heads,
                 } => {
-                    let ended = state.ended_terms.entry((user_id, officer.term));
+                    let term = state.resolve_term(user_id, officer.term);
+                    if (state.officers.get(&user_id)).is_some_and(|held| held.term == term) {
+                        state.officers.remove(&user_id);
+                    }
+                    let ended = state.ended_terms.entry((user_id, term));
                     ended.or_insert((officer, BTreeSet::new())).1.extend(heads)
                 }
             }
         }
         state
+    }
+
+    /// The writer may have missed an appointment, which this one then continues, or the end of the term,
+    /// which stays.
+    fn apply_appointment(&mut self, user_id: UserId, mut officer: Officer) {
+        officer.term = self.resolve_term(user_id, officer.term);
+        if self.ended_terms.contains_key(&(user_id, officer.term)) {
+            return;
+        }
+        if let Some(held) = self.officers.get(&user_id)
+            && held.village_id == officer.village_id
+            && held.term != officer.term
+        {
+            self.repeated_terms
+                .insert((user_id, officer.term), held.term);
+            officer.term = held.term;
+        }
+        self.officers.insert(user_id, officer);
+    }
+
+    /// Returns the term of `user_id` that `term` continues, or `term` itself.
+    pub fn resolve_term(&self, user_id: UserId, term: u64) -> u64 {
+        *self.repeated_terms.get(&(user_id, term)).unwrap_or(&term)
     }
 
     /// Returns the listed relay that has replaced `user_id`, after any further retirements.

@@ -99,7 +99,8 @@ impl ChannelScope {
 
     /// Lists the office, and the present and former officers who may have written to these channels.
     pub(super) fn list_authors(&self, state: &CommunityState) -> BTreeSet<UserId> {
-        let former = (state.ended_terms.iter()).map(|((id, _), (officer, _))| (id, officer));
+        let former = (state.ended_terms.iter()).filter(|(_, (_, heads))| !heads.is_empty());
+        let former = former.map(|((id, _), (officer, _))| (id, officer));
         let officers = state.officers.iter().chain(former);
         let officers = officers.filter(|(_, officer)| self.covers_village(officer.village_id));
         (officers.map(|(id, _)| *id).chain([state.community_id])).collect()
@@ -202,6 +203,7 @@ impl ChannelReader<'_> {
         chain: &[EntryRow],
         entry: &EntryRow,
     ) -> Option<&Officer> {
+        let term = self.state.resolve_term(author, term);
         let present = self.state.officers.get(&author);
         present.filter(|officer| officer.term == term).or_else(|| {
             let (officer, heads) = self.state.ended_terms.get(&(author, term))?;

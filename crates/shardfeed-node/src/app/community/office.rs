@@ -130,13 +130,16 @@ impl App {
             })
         };
         let officer = officer.map(parse_officer).transpose()?;
+        if held.is_none() && officer.is_none() {
+            return Err(Error::NotFound(format!(
+                "user_id {user_id} is no officer in the records that this device has"
+            )));
+        }
         if held == officer.as_ref() {
             return Ok(());
         }
         let heads = list_term_heads(&self.store, user_id)?;
-        let ended = held.filter(|held| {
-            !heads.is_empty() && officer.as_ref().is_none_or(|new| new.term != held.term)
-        });
+        let ended = held.filter(|held| officer.as_ref().is_none_or(|new| new.term != held.term));
         let ended = ended.cloned().map(|officer| Record::EndedTerm {
             user_id,
             officer,

@@ -459,3 +459,68 @@ fn keeping_a_late_notice_does_not_restore_the_deleted_one_before_it() {
     assert_eq!(count_late_entries(&mut fixture), 0);
     assert_eq!(fixture.list_texts(member), ["kept"]);
 }
+
+impl Fixture {
+    /// Returns a second device of the office that has synced, and is offline from now on.
+    fn add_stale_office_device(&mut self) -> NodeIndex {
+        let laptop = self.link_device(OFFICE);
+        self.network.run_for(DELIVERY_TIMEOUT);
+        self.network.disconnect(laptop, RELAY);
+        laptop
+    }
+
+    /// Appoints the head on `device`, in a record that outranks the next few of the other office device.
+    fn write_newer_appointment(&mut self, device: NodeIndex, title: &str) {
+        let officer = NewOfficer {
+            name: HEAD_NAME.into(),
+            title: title.into(),
+            village_id: Some(self.village_id),
+        };
+        let head_id = self.get_user_id(HEAD);
+        self.call(device, |app| {
+            (0..5).try_for_each(|index| app.add_village(&format!("{index}村")).map(drop))?;
+            app.set_officer(head_id, Some(officer))
+        });
+    }
+}
+
+#[test]
+fn an_appointment_that_a_stale_office_device_repeats_hides_no_notice() {
+    let mut fixture = Fixture::new(15);
+    let laptop = fixture.add_stale_office_device();
+    fixture.appoint_officer(HEAD, Some(fixture.village_id));
+    fixture.publish_post(HEAD, "1", true);
+    fixture.write_newer_appointment(laptop, "村长");
+    fixture.network.connect(laptop, RELAY);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.publish_post(HEAD, "2", true);
+    fixture.wait_for_texts(laptop, &["1", "2"]);
+    let head_id = fixture.get_user_id(HEAD);
+    fixture.call(laptop, |app| app.set_officer(head_id, None));
+    fixture.publish_post(HEAD, "late", true);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    assert_eq!(fixture.list_texts(OFFICE), ["1", "2"]);
+}
+
+#[test]
+fn a_new_title_from_a_stale_office_device_does_not_undo_a_dismissal() {
+    let (mut fixture, member) = Fixture::with_officer(16);
+    let (laptop, head_id) = (fixture.add_stale_office_device(), fixture.get_user_id(HEAD));
+    fixture.call(OFFICE, |app| app.set_officer(head_id, None));
+    fixture.publish_post(HEAD, "late", true);
+    fixture.write_newer_appointment(laptop, "村长");
+    fixture.network.connect(laptop, RELAY);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    let community = fixture.call(member, App::get_community).unwrap();
+    assert_eq!((community.villages.len(), community.officers), (6, vec![]));
+    assert_eq!(fixture.list_posts(member), []);
+}
+
+#[test]
+fn a_stale_office_device_does_not_report_a_dismissal_without_effect() {
+    let mut fixture = Fixture::new(17);
+    let (laptop, head_id) = (fixture.add_stale_office_device(), fixture.get_user_id(HEAD));
+    fixture.appoint_officer(HEAD, None);
+    let result = (fixture.network).call(laptop, |app| app.set_officer(head_id, None));
+    assert!(matches!(result, Err(Error::NotFound(_))), "{result:?}");
+}
