@@ -4,7 +4,7 @@ use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use shardfeed_core::UserId;
 use shardfeed_node::Node;
-use shardfeed_node::app::community::RelayOverview;
+use shardfeed_node::app::community::{RelayListing, RelayOverview};
 use utoipa::ToSchema;
 
 use super::{ApiResult, ApiRouter, Empty, Json, Path};
@@ -16,6 +16,11 @@ pub(super) fn create_router() -> ApiRouter {
         .routes(routes!(create_relay_code))
         .routes(routes!(join_community))
         .routes(routes!(retire_relay))
+}
+
+#[derive(Serialize, ToSchema)]
+struct RelayJoinResult {
+    relay_listing: RelayListing,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -68,14 +73,17 @@ async fn create_relay_code(
 }
 
 /// Make this relay serve a community.
+///
+/// It waits up to 10 s for the community's records, and fails if they show that the code has been used.
+/// `GET /v1/community` has later values of `relay_listing`.
 #[utoipa::path(put, path = "/v1/relay/community", tag = "community", request_body = RelayCode,
-    responses((status = OK, body = Empty)))]
+    responses((status = OK, body = RelayJoinResult)))]
 async fn join_community(
     State(node): State<Node>,
     Json(request): Json<RelayCode>,
-) -> ApiResult<Empty> {
-    node.join_community(request.code).await?;
-    Ok(Json(Empty {}))
+) -> ApiResult<RelayJoinResult> {
+    let relay_listing = node.join_community(request.code).await?;
+    Ok(Json(RelayJoinResult { relay_listing }))
 }
 
 /// Retire a relay, so that members' devices and chats move to its successor.

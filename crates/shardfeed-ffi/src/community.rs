@@ -4,7 +4,7 @@ use shardfeed_core::{GroupId, UserId, community::CardId};
 use shardfeed_node::app::community::{
     Badge, CardList, CardPreview, CardQuery, CardState, CardUse, CardView, CommunityRelay,
     CommunityView, EnrolmentState, EnrolmentView, IssuedCards, NewOfficer, OfficerView,
-    VillageGroup, VillageUpdate, VillageView,
+    RelayListing, VillageGroup, VillageUpdate, VillageView,
 };
 use shardfeed_node::app::{feed::PageRequest, groups::GroupState};
 
@@ -68,6 +68,7 @@ struct CommunityView {
     relays: Vec<CommunityRelay>,
     villages: Vec<VillageView>,
     enrolment: Option<EnrolmentView>,
+    relay_listing: Option<RelayListing>,
 }
 
 #[uniffi::remote(Record)]

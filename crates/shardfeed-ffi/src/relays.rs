@@ -1,7 +1,8 @@
 //! Running a community's relays.
 
 use shardfeed_core::UserId;
-use shardfeed_node::app::community::{RelayOverview, RelayStatus, RetirementState};
+use shardfeed_node::app::community::{RelayListing, RelayOverview, RelayStatus, RetirementState};
+use shardfeed_node::app::groups::AwaitedGroup;
 
 use crate::{error::Result, node::Node};
 
@@ -21,7 +22,25 @@ struct RelayStatus {
     refused_for_space_count: u64,
     refused_by_policy_count: u64,
     mirror_group_count: u64,
+    awaited_groups: Vec<AwaitedGroup>,
     synced_successor_id: Option<UserId>,
+}
+
+#[uniffi::remote(Record)]
+struct AwaitedGroup {
+    user_id: UserId,
+    user_name: Option<String>,
+    is_own_devices: bool,
+    member_count: u32,
+}
+
+#[uniffi::remote(Enum)]
+enum RelayListing {
+    WaitingForCommunity,
+    WaitingForOffice,
+    Listed,
+    CodeUsed,
+    Unlisted,
 }
 
 #[uniffi::remote(Enum)]
@@ -52,8 +71,9 @@ impl Node {
         Ok(self.0.create_relay_code(neighbour_id).await?)
     }
 
-    /// Makes this relay serve the community that made `code`, or whose user id it is.
-    async fn join_community(&self, code: String) -> Result<()> {
+    /// Makes this relay serve the community that made `code`, or whose user id it is. It waits up to 10 s for
+    /// the community's records, and fails if they show that the code has been used.
+    async fn join_community(&self, code: String) -> Result<RelayListing> {
         Ok(self.0.join_community(code).await?)
     }
 

@@ -128,6 +128,8 @@ define_reasons! {
     OtherCommunity: Conflict,
     /// The office has withdrawn the card.
     CardWithdrawn: Forbidden,
+    /// The relay code has been used.
+    RelayCodeUsed: Conflict,
     /// The successor of a retiring relay must be another listed relay with an address.
     InvalidSuccessor: InvalidArgument,
     /// The file is not a register of members. The message names the line.

@@ -130,6 +130,9 @@ fn format_community(response: &Value) -> String {
     for key in ["name", "community_id", "is_office", "is_forked"] {
         fields[key] = community[key].clone();
     }
+    if !community["relay_listing"].is_null() {
+        fields["relay_listing"] = community["relay_listing"].clone();
+    }
     if !enrolment.is_null() {
         let mut villages = community["villages"].as_array().into_iter().flatten();
         let village = villages.find(|village| village["village_id"] == enrolment["village_id"]);

@@ -136,7 +136,7 @@ fn relays_join_with_codes_and_one_retires() {
             code.trim(),
         ]);
         relay.restart();
-        relay.get_user_id()
+        (relay.get_user_id(), code)
     };
     let wait_for_relays = |count| {
         wait_until("the relays are listed and have reported", || {
@@ -145,18 +145,33 @@ fn relays_join_with_codes_and_one_retires() {
             relays.len() == count && relays.iter().all(|relay| relay["is_silent"] == false)
         })
     };
-    let old_id = set_up_relay(&mut old);
+    let (old_id, _) = set_up_relay(&mut old);
     // The first code names no relay.
     office.run_text_command(&["peer", "add", &old.address()]);
     wait_for_relays(1);
     let mut new = TestNode::new(&[]);
-    let new_id = set_up_relay(&mut new);
+    let (new_id, used_code) = set_up_relay(&mut new);
     wait_for_relays(2);
     let table = office.run_text_command(&["relay", "list"]);
     assert!(
         table.contains(&new.address()) && table.contains(env!("CARGO_PKG_VERSION")),
         "{table}"
     );
+
+    let copy = TestNode::start_relay(&[]);
+    // The command succeeds only if the records are late, and then says so.
+    let output = copy.run_command(&["relay", "join", used_code.trim()]);
+    let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    let expected = match output.status.success() {
+        true => "The code is not checked yet",
+        false => "the code has been used",
+    };
+    assert!(text.contains(expected), "{text}");
+    wait_until("doctor reports the used code", || {
+        String::from_utf8_lossy(&copy.run_command(&["doctor"]).stdout)
+            .contains("code has been used")
+    });
+    drop(copy);
 
     old.run_text_command(&["storage", "limit", "--admitted-only"]);
     let outsider = TestNode::start_device(&[&old]);

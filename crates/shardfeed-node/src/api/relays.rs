@@ -5,13 +5,15 @@ use std::time::Duration;
 use shardfeed_core::UserId;
 
 use crate::app::api_tokens::ApiToken;
-use crate::app::community::RelayOverview;
+use crate::app::community::{RelayListing, RelayOverview};
 use crate::engine::RelayHostInfo;
 use crate::{Node, Result};
 
 const ANSWER_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The page of relays waits for fresh reports for this many intervals, which is 3 s.
 const MAX_ANSWER_POLL_COUNT: u32 = 30;
+/// A joining relay waits for the community's records for this many intervals, which is 10 s.
+const MAX_LISTING_POLL_COUNT: u32 = 100;
 
 impl Node {
     /// Creates a single-use code with which a relay joins this community. It and the listed relay
@@ -21,9 +23,21 @@ impl Node {
             .await
     }
 
-    /// Makes this relay serve the community that made `code`, or whose user id it is.
-    pub async fn join_community(&self, code: String) -> Result<()> {
-        self.call(move |app| app.join_community(&code)).await
+    /// Makes this relay serve the community that made `code`, or whose user id it is. If it has a peer, it
+    /// waits up to 10 s for the community's records, and fails if they show that the code has been used.
+    pub async fn join_community(&self, code: String) -> Result<RelayListing> {
+        self.call(move |app| app.join_community(&code)).await?;
+        for _ in 0..MAX_LISTING_POLL_COUNT {
+            match self.call(|app| app.find_relay_listing()).await? {
+                Some(RelayListing::WaitingForCommunity) | None => {}
+                Some(listing) => return listing.reject_used_code(),
+            }
+            crate::handle::sleep(ANSWER_POLL_INTERVAL).await;
+            if (self.call_engine(|engine| Ok(engine.list_peers().is_empty()))).await? {
+                break;
+            }
+        }
+        Ok(RelayListing::WaitingForCommunity)
     }
 
     /// Sets what this relay's reports say about its host.

@@ -24,8 +24,8 @@ pub use super::membership::{
     RefusedMember, RemovalKind, UndecidedKind, UndecidedMember, WaitingFor,
 };
 pub use super::mirrors::{
-    DefaultMirrors, HostedGroupList, HostedGroupView, HostingTotals, MAX_MIRRORS, MirrorChange,
-    MirrorConfig, MirrorPolicy, MirrorState,
+    AwaitedGroup, DefaultMirrors, HostedGroupList, HostedGroupView, HostingTotals, MAX_MIRRORS,
+    MirrorChange, MirrorConfig, MirrorPolicy, MirrorState,
 };
 pub use super::settings::{ChatSettings, ChatSettingsUpdate};
 use super::{Action, App, control, handover, invitations, membership, mirrors};

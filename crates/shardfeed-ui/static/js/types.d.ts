@@ -368,6 +368,14 @@ interface RelayStatus {
   refused_for_space_count: number;
   refused_by_policy_count: number;
   mirror_group_count: number;
+  awaited_groups: AwaitedGroup[];
+}
+
+interface AwaitedGroup {
+  user_id: string;
+  user_name: string | null;
+  is_own_devices: boolean;
+  member_count: number;
 }
 
 interface RelayOverview {

@@ -152,8 +152,27 @@ fn collect_findings(data_directory: &Path) -> Result<Vec<Finding>> {
     findings.extend(peers::check_peers(&client)?);
     findings.extend(peers::check_incompatible_hosts(&status)?);
     findings.extend(mirrors::check_mirrors(&client, &status)?);
+    findings.extend(check_relay_listing(&client)?);
     findings.extend(check_subscriptions(&client, &status)?);
     Ok(findings)
+}
+
+fn check_relay_listing(client: &Client) -> Result<Option<Finding>> {
+    let listing = &client.get("/v1/community")?["community"]["relay_listing"];
+    let message = super::relay::describe_listing(listing);
+    Ok(listing.as_str().map(|state| match state {
+        "code_used" => Finding::error(
+            "relay_code_used",
+            message,
+            "Ask the office for a new code, and run `shardfeed relay join CODE`.",
+        ),
+        "waiting_for_community" | "waiting_for_office" => Finding::warning(
+            "relay_not_listed",
+            message,
+            "The office must be online, and connected to this relay or to one of its neighbours.",
+        ),
+        _ => Finding::ok("relay_listing", message),
+    }))
 }
 
 fn check_node(client: &Client, status: &Value) -> Result<Vec<Finding>> {

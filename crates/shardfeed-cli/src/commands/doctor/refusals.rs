@@ -92,7 +92,7 @@ pub(super) fn check_local_refusals(refused: &[RefusedTopics]) -> Vec<Finding> {
         Finding::warning(
             "mirror_quota_reached",
             format!("This mirror has no room for the new messages of some groups, and only forwards them. Peers affected: {count}."),
-            "Raise `mirror_quota_mib`, or the budget with `shardfeed storage limit`.",
+            "Raise `mirror_quota_mib`, or the budget with `shardfeed storage limit`. With `admitted_only`, a group also needs a member whom this relay admits.",
         )
     });
     [store_full, author_quota, not_admitted, mirror_full]

@@ -5,7 +5,7 @@ mod setup;
 
 use anyhow::Result;
 use clap::Subcommand;
-use serde_json::json;
+use serde_json::{Value, json};
 use shardfeed_core::UserId;
 
 use super::context::Context;
@@ -53,13 +53,30 @@ pub(super) enum Command {
 
 const COMMUNITY_PATH: &str = "/v1/relay/community";
 
+/// Describes a value of `relay_listing`.
+pub(super) fn describe_listing(listing: &Value) -> &'static str {
+    match listing.as_str() {
+        Some("listed") => "The community lists this relay.",
+        Some("waiting_for_office") => {
+            "The community does not list this relay yet. The code is unused, and the office lists the first relay that shows it."
+        }
+        Some("code_used") => "The community does not list this relay, and its code has been used.",
+        Some("unlisted") => {
+            "This relay serves the community, which lists it once the office runs `community add-relay`."
+        }
+        _ => {
+            "The code is not checked yet, because the community's records have not reached this relay."
+        }
+    }
+}
+
 pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
     match command {
         Command::Setup { code, overrides } => setup::set_up_relay(context, *overrides, code),
         Command::Join { code } => {
             let response =
                 (context.create_client()?).put(COMMUNITY_PATH, &json!({"code": code}))?;
-            context.print_response(&response, "This relay serves the community")
+            context.print_response(&response, describe_listing(&response["relay_listing"]))
         }
         Command::Code { neighbour_id } => {
             let request = json!({"neighbour_id": neighbour_id});

@@ -63,20 +63,41 @@ pub(super) fn print_relays(context: &Context) -> Result<()> {
     })
 }
 
+fn describe_awaited_groups(relay: &Value) -> String {
+    let status = &relay["status"];
+    let groups = status["awaited_groups"].as_array().into_iter().flatten();
+    let rows = Vec::from_iter(groups.map(|group| {
+        let kind = match group["is_own_devices"] == true {
+            true => "the settings of its devices".into(),
+            false => format!("a chat of {} members", group["member_count"]),
+        };
+        json!({"waits_for": group["user_name"], "user_id": group["user_id"], "group": kind})
+    }));
+    format!(
+        "Keep it running: it mirrors {} groups, and {} devices are connected to it. A group moves when an admin who has enrolled is online.\n\n\
+         {}\n\n\
+         To go on without those users, unplug the relay, keep its data directory, and run `shardfeed community remove-relay {}`.\n\
+         Their groups then lack this mirror until an admin returns and reaches another relay. Whatever only this relay\n\
+         holds of them is unavailable until you start it again, and is lost if you delete that directory.",
+        status["mirror_group_count"],
+        status["device_count"],
+        format_table(&rows, &["waits_for", "group", "user_id"]).trim_end(),
+        format_cell(&relay["user_id"]),
+    )
+}
+
 fn describe_retirement(relay: &Value) -> String {
-    let count = |key| format_cell(&relay["status"][key]);
     match relay["retirement"].as_str() {
         Some("safe_to_unplug") => {
             "It is safe to unplug the relay. Then run `community remove-relay`, and print the unused cards again.".into()
         }
         Some("waiting_for_successor") => "Keep it running: it has not synced with its successor.".into(),
-        Some("waiting_for_groups") => format!(
-            "Keep it running: it mirrors {} groups. Each moves when one of its admins is online.",
-            count("mirror_group_count")
+        Some("waiting_for_groups") => describe_awaited_groups(relay),
+        Some("waiting_for_devices") => format!(
+            "Keep it running: {} devices are connected to it.\n\
+             `shardfeed peer list` on the relay shows them. A device stays if it has not enrolled, or if its configuration names the relay.",
+            format_cell(&relay["status"]["device_count"])
         ),
-        Some("waiting_for_devices") => {
-            format!("Keep it running: {} devices are connected to it.", count("device_count"))
-        }
         _ => "Keep it running: it has not reported recently.".into(),
     }
 }

@@ -7,11 +7,11 @@ use std::{
 };
 
 use anyhow::{Context as _, Result, ensure};
-use serde_json::json;
+use serde_json::{Value, json};
 use shardfeed_core::{PeerKey, UserId};
 use shardfeed_node::{
     Node, NodeConfig,
-    engine::{PeerAddress, PeerCode},
+    engine::{PeerAddress, PeerCode, RelayHostInfo},
 };
 
 use crate::{
@@ -43,14 +43,25 @@ pub(super) fn set_up_relay(
     let unit = render_unit(&executable, &directory)?;
 
     create_data_directory(&directory)?;
-    let (key, user_id) = match fetch_running_identity(&directory) {
-        Some(identity) => {
-            if let Some(code) = code {
-                (context.create_client()?).put(super::COMMUNITY_PATH, &json!({"code": code}))?;
-            }
-            identity
+    // The address that the running relay would report.
+    let format_listed_address = |key: PeerKey| {
+        let address = format!("{key}@{public_address}");
+        (web_url
+            .as_ref()
+            .filter(|_| shardfeed_web::list_files().is_some()))
+        .map(|url| PeerCode::format_url(url, &address))
+        .or(config.public_address.is_some().then_some(address))
+    };
+    let ((key, user_id), listing) = match (fetch_running_identity(&directory), code) {
+        (Some(identity), Some(code)) => {
+            let (client, request) = (context.create_client()?, json!({"code": code}));
+            (
+                identity,
+                client.put(super::COMMUNITY_PATH, &request)?["relay_listing"].take(),
+            )
         }
-        None => initialize_store(node_config, code)?,
+        (Some(identity), None) => (identity, Value::Null),
+        (None, code) => initialize_store(node_config, code, format_listed_address)?,
     };
     let (config_path, unit_path) = (
         Config::get_default_path(&directory),
@@ -79,7 +90,7 @@ pub(super) fn set_up_relay(
         None => "To let members use the app on a phone, add --web-url; docs/relay.md explains it."
             .into(),
     };
-    let text = format!(
+    let mut text = format!(
         "{phone_text}\n\n\
          Give members who run the program this address. They scan it under Settings > Network, or pass it to --peer.\n\n\
          {qr_code}\n{address}\n\n\
@@ -92,7 +103,13 @@ pub(super) fn set_up_relay(
          sudo systemctl enable --now {UNIT_NAME}",
         qr_code = format_qr_code(&address)?,
     );
-    let response = json!({"address": address, "user_id": user_id, "web_url": web_url, "config_path": config_path, "unit_path": unit_path});
+    if !listing.is_null() {
+        let state = super::describe_listing(&listing);
+        text += &format!(
+            "\n\n{state}\nOnce the relay runs, `shardfeed doctor` says whether it is listed."
+        );
+    }
+    let response = json!({"address": address, "user_id": user_id, "relay_listing": listing, "web_url": web_url, "config_path": config_path, "unit_path": unit_path});
     context.print_response(&response, &text)
 }
 
@@ -122,22 +139,34 @@ fn fetch_running_identity(data_directory: &Path) -> Option<(PeerKey, UserId)> {
     Some((address.key?, status["user_id"].as_str()?.parse().ok()?))
 }
 
-/// Opens the store without networking, which creates the keys on first use, and joins with `code`.
+/// Opens the store, which creates the keys on first use, and joins with `code`. It dials only to check the
+/// code. The second result is the `relay_listing`, or null without a code.
 #[tokio::main(flavor = "current_thread")]
 async fn initialize_store(
     mut config: NodeConfig,
     code: Option<String>,
-) -> Result<(PeerKey, UserId)> {
+    format_listed_address: impl FnOnce(PeerKey) -> Option<String>,
+) -> Result<((PeerKey, UserId), Value)> {
     config.listen_address = None;
     config.discovery = false;
     config.engine.peers.clear();
     let node = Node::start(config).await?;
-    let status = match code {
-        Some(code) => node.join_community(code).await.and(node.get_status().await),
-        None => node.get_status().await,
-    };
+    let key = node.get_peer_key();
+    let result = async {
+        let mut listing = None;
+        if let Some(code) = code {
+            let info = RelayHostInfo {
+                address: format_listed_address(key),
+                certificate_expires_at: None,
+            };
+            node.set_relay_host_info(info).await?;
+            listing = Some(node.join_community(code).await?);
+        }
+        Ok(((key, node.get_status().await?.user_id), json!(listing)))
+    }
+    .await;
     node.shut_down().await;
-    Ok((node.get_peer_key(), status?.user_id))
+    result
 }
 
 fn render_unit(executable: &Path, data_directory: &Path) -> Result<String> {

@@ -42,6 +42,7 @@ pub use self::register_file::{RegisterRow, parse_register};
 pub(crate) use self::relay_members::{AdmissionChanges, RelayMembers, read_member_log};
 pub use self::relay_reports::{RelayOverview, RelayStatus, RetirementState};
 pub(crate) use self::relay_reports::{RelayReport, SignedReport};
+pub use self::relays::RelayListing;
 pub(crate) use self::relays::can_read_reports;
 pub use self::views::{
     CardPreview, CommunityRelay, CommunityView, EnrolmentState, EnrolmentView, OfficerView,

@@ -10,6 +10,7 @@ use shardfeed_store::Store;
 use utoipa::ToSchema;
 
 use crate::Result;
+use crate::app::groups::AwaitedGroup;
 
 shardfeed_store::define_tables! {
     /// The last report of each relay, and when it was made on this device's clock.
@@ -52,6 +53,8 @@ pub struct RelayStatus {
     pub refused_by_policy_count: u64,
     /// The groups that it mirrors, or has yet to hand over.
     pub mirror_group_count: u64,
+    /// While it retires, up to 8 of those groups: the chats with the most members, then devices' settings.
+    pub awaited_groups: Vec<AwaitedGroup>,
     /// While it retires, the successor if that is connected and holds all of its public entries.
     #[schema(value_type = Option<String>)]
     pub synced_successor_id: Option<UserId>,
@@ -116,7 +119,7 @@ pub enum RetirementState {
     WaitingForReport,
     /// It has not yet synced its public entries with the successor.
     WaitingForSuccessor,
-    /// It still mirrors groups. Each moves when a device of one of its admins is online.
+    /// It still mirrors groups; see `awaited_groups`. Each moves when a device of an enrolled admin is online.
     WaitingForGroups,
     /// Devices are still connected to it.
     WaitingForDevices,

@@ -29,6 +29,43 @@ pub(crate) fn can_read_reports(state: &CommunityState, user_id: UserId) -> bool 
         || (state.officers.get(&user_id)).is_some_and(|officer| officer.village_id.is_none())
 }
 
+/// Whether a community lists a relay that serves it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize, utoipa::ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum RelayListing {
+    /// The community's record of the code has not reached the relay, so the code is unchecked.
+    WaitingForCommunity,
+    /// The code is unused. The office lists the first relay that shows it.
+    WaitingForOffice,
+    /// The community lists it.
+    Listed,
+    /// It is not listed, and its code has been used.
+    CodeUsed,
+    /// It is not listed, and has joined without a code.
+    Unlisted,
+}
+
+impl RelayListing {
+    fn compute(state: &CommunityState, relay_id: UserId, code: Option<&RelayCodeUse>) -> Self {
+        match code {
+            _ if state.relays.contains_key(&relay_id) => Self::Listed,
+            Some(code) if state.used_relay_code_keys.contains(&code.key) => Self::CodeUsed,
+            Some(code) if state.relay_code_keys.contains(&code.key) => Self::WaitingForOffice,
+            None if state.name.is_some() => Self::Unlisted,
+            _ => Self::WaitingForCommunity,
+        }
+    }
+
+    pub(crate) fn reject_used_code(self) -> Result<Self> {
+        match self {
+            Self::CodeUsed => Err(Reason::RelayCodeUsed.to_error(
+                "the code has been used, so the community does not list this relay; ask the office for a new one",
+            )),
+            listing => Ok(listing),
+        }
+    }
+}
+
 impl App {
     /// Creates a single-use code with which a relay joins this community and is listed. The new relay and
     /// the listed relay `neighbour_id`, by default any that has an address, then dial each other.
@@ -54,27 +91,42 @@ impl App {
 
     /// Makes this relay serve a community. With a `code` from [`App::create_relay_code`], it also dials its
     /// neighbour and asks the office to list it. The community's user id is a code that does neither.
+    /// It refuses a code that the stored records show as used; [`App::find_relay_listing`] has later results.
     pub fn join_community(&mut self, code: &str) -> Result<()> {
         if !self.config.is_relay {
             return Err(Error::Forbidden("this node is no relay".into()));
         }
-        let row = match (code.parse::<UserId>(), RelayCode::parse_code(code)) {
-            (Ok(community_id), _) => (community_id, None),
-            (_, Ok(code)) => {
-                if let Ok(neighbour) = code.neighbour_address.parse() {
-                    self.push_action(Action::AddRelay(neighbour));
-                }
-                (
-                    code.community_id,
-                    Some(code.bind_relay(&self.get_user_id())),
-                )
-            }
+        let relay_id = self.get_user_id();
+        let (row, neighbour) = match (code.parse::<UserId>(), RelayCode::parse_code(code)) {
+            (Ok(community_id), _) => ((community_id, None), None),
+            (_, Ok(code)) => (
+                (code.community_id, Some(code.bind_relay(&relay_id))),
+                code.neighbour_address.parse().ok(),
+            ),
             (_, Err(error)) => {
                 return Err(Reason::InvalidCode.to_error(format!("code is no relay code: {error}")));
             }
         };
+        let state = self.get_community_state(row.0)?;
+        RelayListing::compute(&state, relay_id, row.1.as_ref()).reject_used_code()?;
+        if let Some(neighbour) = neighbour {
+            self.push_action(Action::AddRelay(neighbour));
+        }
         self.store.put_row(RELAY_COMMUNITY, &(), &row)?;
         self.report_community_change()
+    }
+
+    /// Returns whether its community lists this relay, or `None` if it serves none.
+    pub fn find_relay_listing(&mut self) -> Result<Option<RelayListing>> {
+        let Some((community_id, code)) = self.read_relay_community()? else {
+            return Ok(None);
+        };
+        let state = self.get_community_state(community_id)?;
+        Ok(Some(RelayListing::compute(
+            &state,
+            self.get_user_id(),
+            code.as_ref(),
+        )))
     }
 
     /// Returns the community that this relay serves, and the code with which it joined.
@@ -142,6 +194,10 @@ impl App {
             address: relay.address.clone(),
             successor_id,
         });
+        // `relay retire` is repeated to read the progress.
+        if state.retirements.get(&user_id) == retirement.as_ref() {
+            return Ok(());
+        }
         self.publish_records(vec![Record::Retirement {
             user_id,
             retirement,

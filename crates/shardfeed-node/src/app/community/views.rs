@@ -126,6 +126,8 @@ pub struct CommunityView {
     pub villages: Vec<VillageView>,
     /// This user's enrolment, or null for the office.
     pub enrolment: Option<EnrolmentView>,
+    /// On a relay, whether the community lists it.
+    pub relay_listing: Option<super::RelayListing>,
 }
 
 /// What a code states, before it is verified.
@@ -194,6 +196,7 @@ impl App {
             officers: officers.collect(),
             relays: relays.collect(),
             villages: list_villages(&state),
+            relay_listing: self.find_relay_listing()?,
             enrolment: (self.read_enrolment()?.filter(|_| !is_office))
                 .map(|enrolment| self.describe_enrolment(&state, &enrolment))
                 .transpose()?,

@@ -1,8 +1,10 @@
 //! What an operator sees of the groups that a node mirrors.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use shardfeed_core::group::{GroupKind, Role};
 use shardfeed_core::{GroupId, UserId};
 use utoipa::ToSchema;
 
@@ -59,7 +61,50 @@ pub struct HostedGroupList {
     pub totals: HostingTotals,
 }
 
+/// A group that keeps a retiring relay from being unplugged.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AwaitedGroup {
+    /// A user who can move it: an admin, or the user who asked for it if the relay knows none.
+    #[schema(value_type = String)]
+    pub user_id: UserId,
+    /// The start of the name in that user's public profile.
+    pub user_name: Option<String>,
+    /// Whether it holds the settings that this user's devices share, and is no chat.
+    pub is_own_devices: bool,
+    /// The users on the roster, without mirrors.
+    pub member_count: u32,
+}
+
+/// With these limits, a relay's report stays within its own.
+const MAX_AWAITED_GROUP_COUNT: usize = 8;
+const MAX_AWAITED_NAME_CHARACTERS: usize = 12;
+
 impl App {
+    /// Describes the mirrored groups with the most members, chats first.
+    pub(crate) fn list_awaited_groups(&mut self) -> Result<Vec<AwaitedGroup>> {
+        let mut groups = Vec::new();
+        for (group_id, user_id, _) in self.iter_hosted_groups() {
+            let record = self.get_stored_group(group_id)?;
+            let group = AwaitedGroup {
+                user_id,
+                user_name: None,
+                is_own_devices: record.descriptor.kind == GroupKind::OwnDevices,
+                member_count: (record.member_count - record.mirror_count) as u32,
+            };
+            groups.push((group_id, group));
+        }
+        groups.sort_by_key(|(_, group)| (group.is_own_devices, Reverse(group.member_count)));
+        groups.truncate(MAX_AWAITED_GROUP_COUNT);
+        for (group_id, group) in &mut groups {
+            let history = self.load_membership_history(*group_id)?;
+            let admin = (history.roster.iter_members()).find(|(_, role)| *role == Role::Admin);
+            group.user_id = admin.map_or(group.user_id, |(membership, _)| membership.user_id);
+            group.user_name = (self.get_profile(group.user_id)?.name)
+                .map(|name| name.chars().take(MAX_AWAITED_NAME_CHARACTERS).collect());
+        }
+        Ok(groups.into_iter().map(|(_, group)| group).collect())
+    }
+
     /// Lists the groups that this node mirrors, the largest first.
     pub fn list_hosted_groups(&mut self, page: &PageRequest) -> Result<HostedGroupList> {
         let bytes_by_requester = self.sum_bytes_by_requester();

@@ -27,7 +27,7 @@ pub(crate) mod tombstones;
 
 pub(super) use self::awaited_default::await_default_mirrors;
 pub use self::choice::{DefaultMirrors, MAX_MIRRORS};
-pub use self::hosted_views::{HostedGroupList, HostedGroupView, HostingTotals};
+pub use self::hosted_views::{AwaitedGroup, HostedGroupList, HostedGroupView, HostingTotals};
 pub(super) use self::hosting::MAX_MIRRORED_GROUPS;
 pub use self::hosting::{MirrorConfig, MirrorPolicy};
 pub(super) use self::key_packages::{KeyPackage, MAX_NAMED_RECIPIENTS};

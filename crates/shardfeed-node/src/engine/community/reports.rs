@@ -349,6 +349,10 @@ impl Engine {
             refused_by_policy_count: count_peers(&|peer| peer.refused_from_peer.not_admitted > 0),
             mirror_group_count: self.app.compute_hosting_totals().group_count,
             synced_successor_id: successor_id.filter(has_synced),
+            awaited_groups: match successor_id {
+                Some(_) => self.app.list_awaited_groups()?,
+                None => Vec::new(),
+            },
         })
     }
 }

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use serde_json::json;
 use shardfeed_core::{Topic, UserId};
-use shardfeed_node::app::community::{EnrolmentState, RelayOverview, RetirementState};
+use shardfeed_node::app::community::{
+    EnrolmentState, RelayListing, RelayOverview, RetirementState,
+};
 use shardfeed_node::app::feed::{Audience, EntryQuery, NewEntry, PageRequest, StorageLimits};
 use shardfeed_node::app::groups::{GroupState, NewGroup};
 use shardfeed_node::engine::{AdmissionRefusal, Engine, RelayHostInfo};
@@ -467,4 +469,99 @@ fn an_office_with_a_standby_gets_the_reports_from_the_sibling() {
         fixture.network.run_for(Duration::from_millis(50));
     }
     assert!(read_contact_time(&mut fixture) > previous_time);
+}
+
+#[test]
+fn a_retiring_relay_names_an_offline_member_and_its_data_survives_going_on_without_it() {
+    let mut fixture = Fixture::with_closed_relay(9);
+    let successor = fixture.add_listed_relay(true);
+    let card = fixture.issue_card("李小梅");
+    let member = fixture.add_member(&card);
+    let [old_id, successor_id, member_id, head_id] =
+        [RELAY, successor, member, HEAD].map(|node| fixture.get_user_id(node));
+    let group_id = fixture.call(member, |app| {
+        let group_id = app.create_group(NewGroup {
+            name: "亲戚".into(),
+            mirror_ids: Some(vec![old_id]),
+            ..NewGroup::default()
+        })?;
+        app.invite_member(group_id, head_id).map(|_| group_id)
+    });
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.call(HEAD, |app| app.join_group(group_id));
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    let member_store = fixture.network.stop_node(member);
+    let message = NewEntry::new(Audience::Group(group_id), &json!({"text": "last copy"}));
+    fixture.call(HEAD, |app| app.publish_entry(&message));
+    fixture.call(OFFICE, |app| app.retire_relay(old_id, successor_id));
+    fixture.network.run_for(10 * DELIVERY_TIMEOUT);
+
+    let overview = fixture.find_overview(OFFICE, old_id).unwrap();
+    assert_eq!(overview.retirement, Some(RetirementState::WaitingForGroups));
+    let groups = overview.status.unwrap().awaited_groups;
+    let rows = groups.iter().map(|group| {
+        let user = (group.user_id, group.user_name.as_deref());
+        (user, group.is_own_devices, group.member_count)
+    });
+    let user = (member_id, Some("李小梅"));
+    assert_eq!(Vec::from_iter(rows), [(user, false, 2), (user, true, 1)]);
+
+    // The office goes on, and the message's author never returns.
+    fixture.network.stop_node(HEAD);
+    let old_store = fixture.network.stop_node(RELAY);
+    fixture.call(OFFICE, |app| app.set_community_relay(old_id, None));
+    fixture.network.start_node(member, member_store).unwrap();
+    fixture.network.run_for(3 * DELIVERY_TIMEOUT);
+    assert!(fixture.call(member, |app| Ok(
+        app.has_audited_mirror(group_id, successor_id)
+    )));
+    let count_messages = |fixture: &mut Fixture| {
+        let query = EntryQuery {
+            group_id: Some(group_id),
+            ..EntryQuery::default()
+        };
+        let page = PageRequest::default();
+        (fixture
+            .call(member, |app| app.list_entries(&query, &page))
+            .entries)
+            .len()
+    };
+    assert_eq!(count_messages(&mut fixture), 0);
+    fixture.network.start_node(RELAY, old_store).unwrap();
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.wait_for_value(1, count_messages);
+}
+
+#[test]
+fn a_relay_learns_that_its_code_was_used() {
+    let mut fixture = Fixture::with_closed_relay(10);
+    let code = fixture.call(OFFICE, |app| app.create_relay_code(None));
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    let office_store = fixture.network.stop_node(OFFICE);
+    let wait_for_listing = |fixture: &mut Fixture, relay, expected| {
+        fixture.wait_for_value(Some(expected), |fixture| {
+            fixture.call(relay, App::find_relay_listing)
+        })
+    };
+    let [first, rival] = [(); 2].map(|()| {
+        let relay = fixture.start_relay(&code, true);
+        wait_for_listing(&mut fixture, relay, RelayListing::WaitingForOffice);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        relay
+    });
+    fixture.network.start_node(OFFICE, office_store).unwrap();
+    wait_for_listing(&mut fixture, first, RelayListing::Listed);
+    let late = fixture.start_relay(&code, true);
+    for relay in [rival, late] {
+        wait_for_listing(&mut fixture, relay, RelayListing::CodeUsed);
+        let result = fixture.network.call(relay, |app| app.join_community(&code));
+        assert!(matches!(
+            result,
+            Err(Error::Refused(Reason::RelayCodeUsed, _))
+        ));
+    }
+    fixture.call(first, |app| app.join_community(&code));
+    let new_code = fixture.call(OFFICE, |app| app.create_relay_code(None));
+    fixture.call(late, |app| app.join_community(&new_code));
+    wait_for_listing(&mut fixture, late, RelayListing::Listed);
 }

@@ -242,6 +242,8 @@ export default {
   error_not_office: "Only the community’s office can do this.",
   error_other_community:
     "This account is an office or belongs to another community, or the code is for another one.",
+  error_relay_code_used:
+    "This code has been used, so the community does not list this relay. Ask the office for a new one.",
   error_profile_link_as_address:
     "This link leads to a person, not to a relay. Ask the relay's operator for its code.",
   errorPollOptions: "Enter from 2 to {count} different options, one per line.",
@@ -727,6 +729,12 @@ export default {
   relayLastContact: "Last contact",
   relayLimitHint:
     "At the limit, this relay deletes fetched files, then all public posts of some users. It starts with users who are not admitted or not followed.",
+  relayListing_listed: "The community lists this relay.",
+  relayListing_unlisted: "This relay serves the community. The office has to list it by hand.",
+  relayListing_waiting_for_community:
+    "The code is not checked yet, because the community’s records have not reached this relay.",
+  relayListing_waiting_for_office:
+    "This relay is not listed yet. The office lists the first relay that shows this code.",
   relayLink: "The relay’s profile link or ID",
   relayNeverReported: "No report of it has reached this device.",
   relayOverloaded: "It is overloaded, so backlogs wait.",
@@ -767,6 +775,8 @@ export default {
   removePhoto: "Remove the photo",
   removePoster: "Stop allowing to write",
   removePosterHint: "{user} can no longer write while only admins may.",
+  removeRetiringRelayHint:
+    "It is not safe to unplug yet. If you go on, keep its data directory: whatever only this relay holds is unavailable until it runs again. Devices that return later move to its successor if they reach another relay.",
   removeRetiredRelayHint:
     "It disappears from this page. Devices that return later still move to its successor.",
   removeVillageFollow: "Stop making members follow {name}",
@@ -814,6 +824,8 @@ export default {
   retirement_waiting_for_report: "Retiring: keep it running. It has not reported recently.",
   retirement_waiting_for_successor:
     "Retiring: keep it running. It has not synced with its successor.",
+  retirementAwaitsChat: "It waits for {name}, an admin of a chat. Members: {count}.",
+  retirementAwaitsDevices: "It waits for {name}, whose devices keep their settings there.",
   retireRelay: "Retire",
   retireRelayHint:
     "Members’ devices and chats move to the successor. This page then says when it is safe to unplug the relay.",

@@ -221,6 +221,7 @@ const messages = {
   error_not_enrolled: "请先在“设置”中加入合作社。",
   error_not_office: "只有合作社办公室可以这样做。",
   error_other_community: "此账号是办公室账号或已属于其他合作社，或此码属于其他合作社。",
+  error_relay_code_used: "此加入码已被使用，本中继站未被列入。请向办公室要一个新的。",
   error_profile_link_as_address:
     "这是个人主页的链接，不是中继站的地址。请向中继站的管理者索取它的二维码。",
   errorPollOptions: "请填写 2 到 {count} 个不同的选项，每行一个。",
@@ -651,6 +652,10 @@ const messages = {
   relayLastContact: "最后联系",
   relayLimitHint:
     "达到上限后，本中继站先删除已获取的文件，再删除部分用户的全部公开动态，先删不在名单上或无人关注的用户。",
+  relayListing_listed: "本中继站已被列入。",
+  relayListing_unlisted: "本中继站已开始服务，还需办公室手动列入。",
+  relayListing_waiting_for_community: "还没有收到办公室的记录，加入码尚未核对。",
+  relayListing_waiting_for_office: "本中继站尚未被列入。办公室会列入第一个使用此码的中继站。",
   relayLink: "中继站的个人链接或 ID",
   relayNeverReported: "本设备还没有收到它的报告。",
   relayOverloaded: "它已过载，积压的内容需要排队。",
@@ -687,6 +692,8 @@ const messages = {
   removePhoto: "删除头像",
   removePoster: "取消发言权限",
   removePosterHint: "仅管理员可以发言时，{user} 将不能再发言。",
+  removeRetiringRelayHint:
+    "它还不能安全断电。如果继续，请保留它的数据目录：只存在它上面的内容，要等它再次运行才能取到。之后上线的设备只要连得上别的中继，仍会转到接替它的中继。",
   removeRetiredRelayHint: "它将从本页消失。之后上线的设备仍会转到接替它的中继。",
   removeVillageFollow: "不再让村民关注 {name}",
   removeVillageGroup: "不再让村民加入“{name}”",
@@ -729,6 +736,8 @@ const messages = {
     "正在退役：请保持运行。它还保存着 {count} 个群，每个群会在其管理员上线后迁走。",
   retirement_waiting_for_report: "正在退役：请保持运行。最近没有收到它的报告。",
   retirement_waiting_for_successor: "正在退役：请保持运行。它还没有与接替的中继同步完。",
+  retirementAwaitsChat: "它在等 {name} 上线：此人管理一个 {count} 人的聊天。",
+  retirementAwaitsDevices: "它在等 {name} 上线：此人各设备的设置存在它上面。",
   retireRelay: "退役",
   retireRelayHint: "社员的设备和聊天会转到接替的中继。之后本页会显示何时可以安全断电。",
   reviewDeletions: "查看删除",

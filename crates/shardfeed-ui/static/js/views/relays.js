@@ -5,6 +5,7 @@ import { CodeField, showCodeDialog } from "../components/codes.js";
 import { renderButton, renderHint, renderNotice } from "../components/controls.js";
 import { renderCommand, showFormDialog } from "../components/dialog.js";
 import { Screen } from "../components/screen.js";
+import { showToast } from "../errors.js";
 import { formatBytes, formatTimestamp, language, translate } from "../i18n.js";
 import { sendChange, useQuery } from "../session.js";
 import { html } from "../ui.js";
@@ -81,11 +82,11 @@ function renderActions(relay, relays) {
   const title = translate("retireRelay");
   const showRetireDialog = () =>
     showFormDialog(title, title, fields, (body) => sendChange("PUT", `${path}/successor`, body));
+  const retirementHint =
+    relay.retirement === "safe_to_unplug" ? "removeRetiredRelayHint" : "removeRetiringRelayHint";
   const remove = {
     label: translate("remove"),
-    consequence: translate(
-      relay.retirement ? "removeRetiredRelayHint" : "removeCommunityRelayHint",
-    ),
+    consequence: translate(relay.retirement ? retirementHint : "removeCommunityRelayHint"),
     action: () => sendChange("DELETE", path),
   };
   return html`
@@ -112,8 +113,18 @@ function showListDialog() {
 /** On a relay's own page. */
 export function showJoinCommunityDialog() {
   const field = html`<${CodeField} label=${translate("relayCode")} name="code" />`;
-  showFormDialog(translate("joinCommunityAsRelay"), translate("join"), field, (body) =>
-    sendChange("PUT", "/v1/relay/community", body),
+  showFormDialog(translate("joinCommunityAsRelay"), translate("join"), field, async (body) => {
+    /** @type {{relay_listing: "listed" | "unlisted" | "waiting_for_community" | "waiting_for_office"}} */
+    const { relay_listing } = await sendChange("PUT", "/v1/relay/community", body);
+    showToast(translate(`relayListing_${relay_listing}`));
+  });
+}
+
+/** @param {AwaitedGroup} group */
+function renderAwaitedGroup({ user_id, user_name, is_own_devices, member_count }) {
+  const values = { name: user_name ?? user_id.slice(0, 8), count: member_count };
+  return renderHint(
+    translate(is_own_devices ? "retirementAwaitsDevices" : "retirementAwaitsChat", values),
   );
 }
 
@@ -130,6 +141,7 @@ export function RelaysView() {
       <h2>${formatName(relay)}</h2>
       ${listProblems(relay).map((text) => renderNotice(text))}
       ${relay.retirement && renderNotice(translate(`retirement_${relay.retirement}`, { count: relay.status?.mirror_group_count ?? 0 }))}
+      ${relay.retirement === "waiting_for_groups" && relay.status?.awaited_groups.map(renderAwaitedGroup)}
       ${relay.status && renderStatus(relay.status, Number(relay.last_contact_at))}
       ${isOffice && renderActions(relay, ordered)}
     </section>`;
