@@ -19,4 +19,7 @@ records a decision instead, and a later one is kept as a copy.
 
 The cost is that a serving officer cannot delete a post either.
 
-**Test:** `no_officer_deletes_a_notice_or_a_post` in `crates/shardfeed-node/tests/node/community/channels.rs`, and `tombstones_erase_no_record_post_or_notice` in `src/app/community/tests.rs`.
+Revoking a device from a primary that lacked its notices had the same effect, so the heads of an ended term now outrank a cut-off. A thief's warning that the office
+had received before the dismissal therefore stays, until an all-clear ends it.
+
+**Test:** `no_officer_deletes_a_notice_or_a_post` and `a_dismissed_officer_hides_no_notice_by_revoking_its_device` in `crates/shardfeed-node/tests/node/community/channels.rs`, and `tombstones_erase_no_record_post_or_notice` in `src/app/community/tests.rs`.

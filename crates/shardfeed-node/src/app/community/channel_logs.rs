@@ -176,10 +176,9 @@ impl ChannelReader<'_> {
 
     fn read_log(&self, log: &LogRow, posts: &mut Vec<OfficialPost>) -> Result<()> {
         let last_sequence = get_last_valid_sequence(self.store, log)?;
-        let read_chain = |row: &LogRow, length: u64| {
-            (self.store).read_entries(row.key, 1..=length.min(last_sequence))
-        };
-        let prefix = read_chain(log, log.get_visible_length())?;
+        let read_chain = |row: &LogRow, length: u64| self.store.read_entries(row.key, 1..=length);
+        let common_length = (log.fork_sequence).map_or(u64::MAX, |first| first.saturating_sub(1));
+        let prefix = read_chain(log, log.head.sequence.min(common_length))?;
         let mut chains = vec![prefix.clone()];
         // A fork must not hide a warning, so each branch is listed and flagged.
         if log.fork_sequence.is_some() {
@@ -189,22 +188,25 @@ impl ChannelReader<'_> {
         }
         for chain in &chains {
             for entry in chain.iter().filter(|entry| !entry.is_erased) {
-                posts.extend(self.parse_post(log, chain, entry)?);
+                let is_late = entry.sequence > last_sequence;
+                posts.extend(self.parse_post(log, chain, entry, is_late)?);
             }
         }
         Ok(())
     }
 
-    /// Returns the officer who had authority for `entry` of `chain`.
+    /// Returns the officer who had authority for `entry` of `chain`. The heads of an ended term also cover
+    /// an entry that `is_late`, or a dismissed officer could hide its notices by revoking their device.
     fn find_officer(
         &self,
         author: UserId,
         term: u64,
         chain: &[EntryRow],
         entry: &EntryRow,
+        is_late: bool,
     ) -> Option<&Officer> {
         let term = self.state.resolve_term(author, term);
-        let present = self.state.officers.get(&author);
+        let present = self.state.officers.get(&author).filter(|_| !is_late);
         present.filter(|officer| officer.term == term).or_else(|| {
             let (officer, heads) = self.state.ended_terms.get(&(author, term))?;
             let is_covered = heads.iter().any(|head| {
@@ -221,6 +223,7 @@ impl ChannelReader<'_> {
         log: &LogRow,
         chain: &[EntryRow],
         entry: &EntryRow,
+        is_late: bool,
     ) -> Result<Option<OfficialPost>> {
         let Some((issued_at, content)) = Plaintext::parse_public(&entry.payload).and_then(|held| {
             let content: ChannelContent = serde_json::from_slice(&held.content).ok()?;
@@ -229,10 +232,10 @@ impl ChannelReader<'_> {
             return Ok(None);
         };
         let village_id = content.village_id;
-        let (author_name, author_title) = if log.author == self.state.community_id {
+        let (author_name, author_title) = if log.author == self.state.community_id && !is_late {
             (self.state.name.clone().unwrap_or_default(), None)
         } else {
-            match self.find_officer(log.author, content.term, chain, entry) {
+            match self.find_officer(log.author, content.term, chain, entry, is_late) {
                 Some(officer) if officer.serves_village(village_id) => {
                     (officer.name.clone(), Some(officer.title.clone()))
                 }

@@ -524,3 +524,28 @@ fn a_stale_office_device_does_not_report_a_dismissal_without_effect() {
     let result = (fixture.network).call(laptop, |app| app.set_officer(head_id, None));
     assert!(matches!(result, Err(Error::NotFound(_))), "{result:?}");
 }
+
+#[test]
+fn a_dismissed_officer_hides_no_notice_by_revoking_its_device() {
+    let (mut fixture, member) = Fixture::with_officer(18);
+    let tablet = fixture.link_device(HEAD);
+    let ended_id = fixture.publish_post(HEAD, "ended", true);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    // The primary's revocation will cover none of the tablet's notices.
+    fixture.network.disconnect(HEAD, RELAY);
+    fixture.call(tablet, |app| app.end_warning(ended_id, "all-clear"));
+    fixture.publish_post(tablet, "current", true);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    let (head_id, expected) = (fixture.get_user_id(HEAD), fixture.list_posts(member));
+    assert_eq!(expected.len(), 3);
+    fixture.call(OFFICE, |app| app.set_officer(head_id, None));
+    let device_id = fixture.call(tablet, |app| Ok(app.get_device_id()));
+    fixture.call(HEAD, |app| app.revoke_device(device_id));
+    fixture.network.connect(HEAD, RELAY);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    let new_device = fixture.link_device(member);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    for node in [member, new_device] {
+        assert_eq!(fixture.list_posts(node), expected);
+    }
+}
