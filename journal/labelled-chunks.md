@@ -73,4 +73,4 @@ That storm gained nothing, and was not traced. It limits a relay to 2,400 KiB, s
 - Short backlogs are far from their bound of 9 s. Their fills are complete within a second; they then wait for credit and for the failed relay.
 - `backlog.rs` stays. Without it, a [large write during removals](bugs/large_write_during_concurrent_removals.md) takes 38.0 s on average instead of 32.8 s, and 22 of 100 seeds take 45 s or more instead of 7. The test allows 8.
   A later build had 10 such seeds, and 3 once no fill or publication started while such a backlog is retained.
-- [Members that stall](bugs/stalling_members_delay_repair.md) still delay a repair.
+- [Members that stall](bugs/stalling_members_delay_repair.md) still delayed a repair.

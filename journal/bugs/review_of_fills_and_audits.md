@@ -5,7 +5,7 @@ The reviewer had written none of the code.
 ## Fixed
 
 - The only source of a fill had no time limit while 16 fills were open. One member of 8 groups kept two others apart for over 600 s. The exemption now needs a congested relay, or no other
-  subscribers that may differ. It was introduced for `valley-storm-400`, where the change is not measured.
+  subscribers that may differ. It was introduced for `valley-storm-400`, where the change is not measured. Under congestion, the waiting ports [bypass the source](stalling_members_delay_repair.md).
 - Devices had the relay's limit of 384 MiB on held chunks. They have 128 MiB again.
 - Every node listened on IPv6, where no NAT hides a device, and any peer can test whom the user follows. Listening only on IPv4 broke discovery on a LAN without IPv4.
   A device with default settings now closes connections from global IPv6 addresses outside its /64. Only the classification of addresses has a test.
@@ -20,7 +20,6 @@ These rest on reading, and have no test.
 
 | Fault | Proposed fix |
 |---|---|
-| The first fault remains while the relay is congested. | |
 | Any datagram that starts like a DTLS handshake takes one of 256 pending sessions, before the cookie. One host now evicts only its own, but forged source addresses evict any. | Check the cookie before a session exists. |
 | A relay with waiting downloads forwards no `Keep` to a device, so files of unmirrored groups get no second copy meanwhile. | |
 | Former members can use up a group's 512 copied revocations, and cause as many epochs. | |

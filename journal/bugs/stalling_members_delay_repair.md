@@ -1,6 +1,6 @@
 # Stalling members delay a repair beyond 60 s
 
-**Status:** open. Four attempts failed.
+**Status:** fixed for members that leave a circuit unanswered. Dozens that answer and store nothing remain a known issue.
 
 **Found by:** an independent check of the documented shortfalls at fc745e9, by a model that wrote none of the code.
 
@@ -10,7 +10,12 @@
 **Cause:** If the stalling members copy the digests of the honest ones, only one of the n × m pairs of ports helps, and a forwarder cannot tell which end of a circuit failed.
 After one pass a repair tries one pair per 40 s, and does not see a new port behind another relay. Under congestion each round lasts 24 s, and the first three try six partners.
 
-**Fix:** None was kept.
+**Fix:** A forwarder can tell which end failed after all: the one whose record is due. It counts such circuits per port, and persistent rounds get further circuits between the
+ports with the lowest counts. The ordinary rounds are unchanged, so a false count starves nobody, and nothing is added in a channel without stalls. In a circuit between two stalling members only
+the one that answers the handshake is counted. The best near port therefore meets every far subscriber if most near ports have stalled.
+All 24 seeds pass with 48 members, with 96, and with 48 under congestion. A member that completes its sessions and reports a false digest is not counted, so by reading the n × m search remains for those.
+
+These attempts failed earlier:
 
 | Attempt | Result |
 |---|---|
@@ -24,9 +29,10 @@ A fill has one source at a time, and a port under repair gets none.
 
 One member of 8 groups was enough while the only source of a fill had no time limit: it kept 16 fills open with one chunk a second, and two honest members had not
 converged after 600 s. That exemption now needs a congested relay, or no other subscribers that may differ (`members_converge_beside_a_source_that_never_ends_the_fills_of_8_groups`).
-The effect on `valley-storm-400` was not measured. By reading, the attack still works while the relay is congested.
+The effect on `valley-storm-400` was not measured. Under congestion the attack still worked. Cancelling the fill there would repair every port of an honest, queued source, so the fill
+stays open, and after 32 s its ports get one circuit each to the other waiting subscribers.
 
 Not tried: during a persistent repair, asking every port for a summary and then for the fill, which takes n + m requests. Members that answer with an empty fill would defeat it.
 
-**Test:** `router::tests::stalling_members::stalling_members_delay_repair`, expected to fail. Since a congested relay [has the same timeouts](../credit.md) as another,
-`members_of_two_congested_relays_converge_beside_3_that_stall` passes with all 24 seeds.
+**Test:** `router::tests::stalling_members`. Without the fix, the tests with 48 and 96 members, with 48 under congestion, and of the endless fills under congestion fail.
+Two of them keep only the first 4 and 8 seeds, which include a failing one.

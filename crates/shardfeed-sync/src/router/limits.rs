@@ -7,6 +7,8 @@ pub const MAX_UPDATE_BYTES: usize = 160 * 1024;
 pub const MAX_FILL_BYTES: usize = 8 << 20;
 /// The most fills of one channel at a time. Ports with further bases wait.
 pub(super) const MAX_FILLS_PER_CHANNEL: usize = 64;
+/// The further fills that a channel may have for waiting users.
+pub(super) const RESERVED_URGENT_FILLS: usize = 4;
 
 /// The most labels that are kept for a port. It is sent the chunks with further ones again.
 pub(super) const MAX_HELD_LABELS: usize = 32 * 1024;

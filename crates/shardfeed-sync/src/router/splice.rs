@@ -79,6 +79,11 @@ impl Router {
                     self.handle_tunnel_removed(id);
                     self.handle_lan_circuit_removed(id, is_finished);
                 }
+                CircuitEvent::Stalled(channel, link) => {
+                    if let Some(entry) = self.channels.get_mut(channel) {
+                        entry.state.record_stalled_circuit(PortId::Link(link));
+                    }
+                }
                 // The splicing node judges a repair by the digests that it has when the circuit ends.
                 CircuitEvent::Finishing(link) => {
                     if let Some(uplink) = self.uplinks.get_mut(link) {

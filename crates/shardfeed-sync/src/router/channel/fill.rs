@@ -21,7 +21,7 @@ use super::port::{Port, PortId, PortKind, PortSyncState};
 use super::repair::MAX_SMALL_PORT_COUNT;
 use super::{Channel, Declaration, Host};
 use crate::router::fill_budget::{OpenFills, SizeClass};
-use crate::router::limits::{MAX_FILL_BYTES, MAX_FILLS_PER_CHANNEL};
+use crate::router::limits::{MAX_FILL_BYTES, MAX_FILLS_PER_CHANNEL, RESERVED_URGENT_FILLS};
 use crate::router::outbox::Class;
 use crate::{LinkId, Priority};
 
@@ -94,6 +94,8 @@ pub(super) struct Fill {
     /// When the stage began, and when a chunk last arrived.
     changed_at: Instant,
     active_at: Instant,
+    /// When its ports were last paired with others, because it was overdue.
+    bypassed_at: Option<Instant>,
     /// The version that the last port among its sources had acknowledged when it was asked.
     pub(super) version: Version,
     pub(super) chunks: Vec<HeldChunk>,
@@ -299,6 +301,7 @@ impl Fills {
             stage: Stage::Unassigned,
             changed_at: now,
             active_at: now,
+            bypassed_at: None,
             version,
             chunks: Vec::new(),
             byte_count: 0,
@@ -312,9 +315,14 @@ impl Fills {
         })
     }
 
+    /// On credit, the fills of a mass return are held for minutes. A join must not wait for one to end.
+    fn has_capacity(&self, is_urgent: bool) -> bool {
+        self.fills.len() < MAX_FILLS_PER_CHANNEL + usize::from(is_urgent) * RESERVED_URGENT_FILLS
+    }
+
     /// Returns the class in which a fill for `port` may be requested now.
     fn admit_fill(&self, port: &Port, host: &mut impl Host) -> Option<SizeClass> {
-        if self.fills.len() >= MAX_FILLS_PER_CHANNEL {
+        if !self.has_capacity(port.is_urgent()) {
             return None;
         }
         if port.is_urgent() || port.kind == PortKind::Backhaul {
@@ -369,9 +377,12 @@ impl Channel {
     ) {
         let now = host.get_time();
         match message {
-            FillMessage::Request { id, summary, .. }
-                if summary.is_empty() || self.fills.fills.len() >= MAX_FILLS_PER_CHANNEL =>
-            {
+            FillMessage::Request {
+                id,
+                is_urgent,
+                summary,
+                ..
+            } if summary.is_empty() || !self.fills.has_capacity(is_urgent) => {
                 let outcome = FillOutcome::Refused;
                 let message = FillMessage::End { id, outcome };
                 self.send_fill_message(peer, Priority::Control, message, host);
@@ -588,7 +599,7 @@ impl Channel {
         let update_count = updates.count();
         if waiting_count.min(update_count) >= threshold
             && waiting_count * update_count * COMPACTION_GAIN_BYTES >= byte_count
-            && self.fills.fills.len() < MAX_FILLS_PER_CHANNEL
+            && self.fills.has_capacity(false)
             && !host.is_memory_short()
         {
             self.fills.compacted_version = self.head.version;
@@ -609,7 +620,7 @@ impl Channel {
             && !self.may_retain_backlog(host.get_time())
             && !self.is_outdated(self.head.version, host)
             && self.parent.report.format != BatchFormat::Unsupported
-            && self.fills.fills.len() < MAX_FILLS_PER_CHANNEL
+            && self.fills.has_capacity(false)
             && self.ports.iter().any(|port| self.can_describe_head(port));
         let needs_memory = self.ports[index].kind == PortKind::Backhaul;
         if is_possible && (!needs_memory || host.admit_fill(SizeClass::Unlimited)) {
@@ -753,6 +764,7 @@ impl Channel {
         let port = index.map(|index| &self.ports[index]);
         let link = peer.or_else(|| find_link(None, host).map(PortId::Link));
         let activity = link.map(|id| host.get_activity(id)).unwrap_or_default();
+        let mut is_overdue = false;
         let is_stalled = match (fill.stage, port) {
             (Stage::Describing { .. }, Some(port)) => {
                 // Only another port with this base can lose by the wait.
@@ -768,7 +780,8 @@ impl Channel {
                 let mut timeout = config.stall_timeout * (1 + u32::from(is_extended))
                     + 2 * activity.round_trip_time;
                 let mut uploaded_at = activity.uploaded_at;
-                if host.is_inbound_busy() {
+                // A source sends an urgent fill before its others.
+                if host.is_inbound_busy() && !fill.is_urgent {
                     (timeout, uploaded_at) = (timeout.max(BUSY_TIMEOUT), activity.active_at);
                 }
                 // Its own progress extends a fill for longer than that of other channels does.
@@ -785,6 +798,9 @@ impl Channel {
                 let is_queued = host.is_inbound_busy()
                     && (host.is_congested() || !self.may_others_differ(port.id, host))
                     && self.select_source(fill, host).is_none();
+                let bypass_at = (fill.bypassed_at.map(|time| time + config.retry_interval))
+                    .unwrap_or(fill.changed_at + timeout + config.max_stall_extension);
+                is_overdue = is_queued && host.can_forward() && host.has_passed(bypass_at);
                 let since = match (is_queued, is_only_path) {
                     (true, _) => fill.active_at.max(uploaded_at),
                     (_, true) => fill.active_at,
@@ -803,6 +819,11 @@ impl Channel {
             && !host.is_inbound_busy()
             && self.select_source(fill, host).is_some();
         if !is_stalled && !is_replaceable {
+            if let Some(source) = peer.filter(|_| is_overdue) {
+                fill.bypassed_at = Some(host.get_time());
+                let targets = (self.ports.iter()).filter(|port| fill.is_useful_to(port));
+                self.bypass_source(source, targets.map(|port| port.id).collect(), host);
+            }
             return;
         }
         if let Stage::Arriving(source) = fill.stage {

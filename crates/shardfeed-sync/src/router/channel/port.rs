@@ -106,6 +106,8 @@ pub(super) struct Port {
     pub(super) has_parent_fill: bool,
     /// Whether it has let a request for a summary or a fill time out.
     pub(super) has_stalled: bool,
+    /// The circuits that have waited in vain for its next record.
+    pub(super) stalled_circuit_count: u16,
     /// Whether its link has left a request unanswered.
     pub(super) is_silent: bool,
     pub(super) delivery: Delivery,
@@ -156,6 +158,7 @@ impl Port {
             refill: Refill::Unused,
             has_parent_fill: false,
             has_stalled: false,
+            stalled_circuit_count: 0,
             is_silent: false,
             // A relay waits for an answer even if it is in step.
             delivery: match report.demand {

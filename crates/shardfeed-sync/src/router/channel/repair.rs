@@ -12,6 +12,7 @@ use shardfeed_core::Instant;
 use super::log::Version;
 use super::message::{BatchFormat, Demand, Digest};
 use super::port::{Delivery, Port, PortId, PortKind, PortSyncState};
+use super::stalls::list_responsive_partners;
 use super::{Channel, Declaration, Host};
 use crate::LinkId;
 
@@ -75,6 +76,8 @@ pub(in crate::router) enum PartnerChoice {
     Any,
     /// The same, for an [audit](super::audit). The subscriber publishes what it gains.
     Audit,
+    /// One of those that have [stalled](super::stalls) the fewest circuits.
+    Responsive,
 }
 
 /// The sort key of a partner within one pass over all.
@@ -398,6 +401,13 @@ impl Channel {
                 && (can_forward || port.id == PortId::Local)
         });
         let has_parent = can_forward && matches!(host.get_declaration(), Declaration::Declared(_));
+        let responsive_partners = match repair.is_persistent() {
+            true => {
+                let is_wide = round % PERSISTENT_ROUND == 0 || next_partner.is_none();
+                list_responsive_partners(target, others.clone(), is_wide, random, host)
+            }
+            false => Vec::new(),
+        };
         let partners: Vec<Option<PortId>> = if round == 0
             && has_parent
             && (self.is_parent_ahead(target.id) || self.has_only_applicants())
@@ -480,7 +490,16 @@ impl Channel {
             partners
         };
         let (target, is_urgent) = (Some(target.id), target.is_urgent());
-        for &partner in &partners {
+        let choice = match round {
+            0 => PartnerChoice::Head,
+            _ => PartnerChoice::Any,
+        };
+        let partners = Vec::from_iter(
+            (responsive_partners.into_iter())
+                .map(|id| (Some(id), PartnerChoice::Responsive))
+                .chain(partners.into_iter().map(|partner| (partner, choice))),
+        );
+        for &(partner, choice) in &partners {
             tracing::trace!(?target, ?partner, round, "pairing two ports");
             let partner_index = partner.and_then(|id| self.find_port(id));
             let is_urgent =
@@ -490,11 +509,7 @@ impl Channel {
                 target,
                 partner,
                 round,
-                choice: if round == 0 {
-                    PartnerChoice::Head
-                } else {
-                    PartnerChoice::Any
-                },
+                choice,
                 is_urgent,
             };
             if let Some(index) = pairing.find_local_peer().and_then(|id| self.find_port(id)) {
@@ -511,7 +526,7 @@ impl Channel {
                 round,
                 changed_at: now,
                 circuit_count,
-                partner: partners[0].filter(|_| circuit_count == 1),
+                partner: partners[0].0.filter(|_| circuit_count == 1),
                 next_partner,
                 retry_count: (repair.next_partner)
                     .map_or(repair.retry_count.saturating_add(1), |_| 0),
@@ -652,6 +667,9 @@ impl Channel {
         }
         let others = self.ports.iter().filter(|port| Some(port.id) != origin);
         let port = match origin {
+            _ if choice == PartnerChoice::Responsive => {
+                others.min_by_key(|port| port.rank_responsiveness(seed))
+            }
             Some(origin) if choice == PartnerChoice::SameDigest => {
                 let origin = &self.ports[self.find_port(origin)?];
                 let is_current = |port: &Port| {

@@ -25,6 +25,8 @@ use crate::{CircuitId, LinkId, Priority, Role};
 /// This many initial bytes of every circuit are interactive, so a queue is not mistaken for a stall.
 const INITIAL_INTERACTIVE_BYTES: usize = 400;
 const SWEEP_INTERVAL: Duration = Duration::from_secs(5);
+/// A side that has not answered for this time at a sweep has stalled.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 /// A circuit without any traffic for this time is reset.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(45);
 
@@ -75,6 +77,10 @@ struct Circuit {
     uncredited_bytes: [usize; 2],
     is_finished: [bool; 2],
     active_at: Instant,
+    /// The records in both directions, up to the maximum of the type.
+    record_count: u8,
+    /// The side whose record is due next, unless its stall has been reported.
+    awaited_side: Option<usize>,
     /// Until when the circuit counts against its target's limit of repairs. A stalled partner would
     /// otherwise keep the target from trying another.
     counted_until: Option<Instant>,
@@ -93,6 +99,9 @@ impl Circuit {
             && self.uncredited_bytes[sender] < WINDOW_BYTES
             && length <= MAX_RECORD_BYTES;
         self.uncredited_bytes[sender] += length;
+        self.record_count = self.record_count.saturating_add(1);
+        // The side that answers the handshake also opens the session.
+        self.awaited_side = Some(sender ^ usize::from(self.record_count != 2));
         is_allowed
     }
 
@@ -106,7 +115,10 @@ impl Circuit {
                     .inspect(|remaining| self.uncredited_bytes[1 - sender] = *remaining)
                     .is_some()
             }
-            Signal::Finish => !std::mem::replace(&mut self.is_finished[sender], true),
+            Signal::Finish => {
+                self.awaited_side = Some(1 - sender);
+                !std::mem::replace(&mut self.is_finished[sender], true)
+            }
             Signal::Reset => false,
         }
     }
@@ -175,6 +187,8 @@ pub(super) enum CircuitEvent {
         repair: Option<Repair>,
         is_finished: bool,
     },
+    /// The subscriber behind this link has left a circuit of the channel unanswered.
+    Stalled(ChannelId, LinkId),
     /// A `Finish` is about to leave on this link.
     Finishing(LinkId),
     ProbeAnswered(Vec<u8>),
@@ -296,7 +310,8 @@ impl Circuits {
     ) -> CircuitId {
         let id = CircuitId(self.next_circuit_id);
         self.next_circuit_id += 1;
-        for side in &mut sides {
+        let mut awaited_side = None;
+        for (index, side) in sides.iter_mut().enumerate() {
             match side {
                 Side::Local(end) => {
                     channel = end.get_channel();
@@ -311,6 +326,7 @@ impl Circuits {
                         .unsent_request
                         .take_if(|request| request.starts_handshake)
                     {
+                        awaited_side = Some(index);
                         io.outbox.send_control(
                             leg.link,
                             &Frame::Open {
@@ -330,6 +346,8 @@ impl Circuits {
             uncredited_bytes: [0; 2],
             is_finished: [false; 2],
             active_at: io.now,
+            record_count: 0,
+            awaited_side,
             counted_until: repair.map(|_| io.now + SWEEP_INTERVAL / 2),
         };
         for leg in circuit.iter_legs() {
@@ -522,7 +540,7 @@ impl Circuits {
         Some(circuit)
     }
 
-    /// Resets idle circuits, if that is due.
+    /// Reports stalled circuits and resets idle ones, if that is due.
     pub(super) fn sweep_circuits(&mut self, io: &mut CircuitIo<'_>) {
         let mut idle_circuits = Vec::new();
         if self
@@ -557,6 +575,11 @@ impl Circuits {
                 circuit.active_at = io.now;
             } else if io.now - circuit.active_at >= IDLE_TIMEOUT {
                 idle_circuits.push(*id);
+            } else if io.now - circuit.active_at >= ANSWER_TIMEOUT
+                && let Some(index) = circuit.awaited_side.take()
+                && let (Some(channel), Side::Link(leg)) = (circuit.channel, &circuit.sides[index])
+            {
+                (self.events).push_back(CircuitEvent::Stalled(channel, leg.link));
             }
         }
         for id in idle_circuits {

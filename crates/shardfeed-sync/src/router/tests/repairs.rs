@@ -469,3 +469,23 @@ fn a_congested_relay_staggers_the_circuits_for_a_change_unless_it_is_urgent() {
         assert!(network.is_converged(0));
     }
 }
+
+#[test]
+fn a_joiner_does_not_wait_for_the_held_fills_of_other_bases() {
+    let mut network = Network::new(1);
+    let relay = network.add_relay(&[]);
+    network.add_member(&[relay], &Vec::from_iter(0..100));
+    network.run_for(seconds(5));
+    (network.nodes[relay].router).set_waiting_link_count(network.now, 1000);
+    network.run_for(seconds(2));
+    for entry_count in 1..=70 {
+        let member = network.add_member(&[relay], &Vec::from_iter(0..entry_count));
+        network.nodes[member].dropped_offer_count = usize::MAX;
+    }
+    network.run_for(seconds(5));
+    let joiner = network.add_member(&[relay], &[]);
+    let node = &mut network.nodes[joiner];
+    (node.router).set_urgent(network.now, node.channels[&0], true);
+    network.run_for(seconds(3));
+    assert_eq!(network.count_entries(joiner), 100);
+}
