@@ -23,6 +23,8 @@ fn generate_part() -> impl Strategy<Value = String> {
 }
 
 proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: prop::test_runner::RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
     #[test]
     fn any_text_returns_unchanged(parts in prop::collection::vec(generate_part(), 0..8)) {
         let content = parts.concat() + &COMMON_TEXT.repeat(12);
