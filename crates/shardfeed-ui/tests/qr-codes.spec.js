@@ -1,4 +1,4 @@
-/** The scanner reads dense codes, of which a single attempt of the decoder misses about a quarter. */
+/** Showing and reading QR codes. A single attempt of the decoder misses about a quarter of dense ones. */
 
 import { createHash } from "node:crypto";
 import { clickButton, expect, test } from "./fixtures.js";
@@ -78,4 +78,19 @@ test("a camera that does not move reads a dense code at any angle", async ({ clu
     const canvas = await page.evaluateHandle(drawCode, { text, degrees: 31 * index });
     expect(await canvas.evaluate(scanCanvas)).toBe(text);
   }
+});
+
+test("a dialog's buttons do not move when its code arrives", async ({ cluster }) => {
+  const page = await cluster.openApp(await cluster.startMember("Mei"));
+  /** @type {import("@playwright/test").Route[]} */
+  const routes = [];
+  await page.route("**/app/qr/encode", (route) => routes.push(route));
+  await page.goto("/#/settings");
+  await clickButton(page, "Share link");
+  await expect.poll(() => routes.length).toBe(1);
+  const button = page.getByRole("button", { name: "Close" });
+  const initialBox = await button.boundingBox();
+  await routes[0].continue();
+  await page.locator("img.qr-code").waitFor();
+  expect(await button.boundingBox()).toEqual(initialBox);
 });

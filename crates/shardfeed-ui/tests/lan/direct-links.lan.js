@@ -31,7 +31,9 @@ async function waitUntilRelayIsLost(phone) {
  * @param {string} buttonName
  */
 async function scanCode(scanner, other, buttonName) {
-  await expect(other.page.locator(".qr-code")).toBeInViewport({ ratio: 1 });
+  const code = other.page.locator(".qr-code");
+  await expect(code).toBeInViewport({ ratio: 1 });
+  await expect(code).toHaveJSProperty("complete", true);
   const screenshot = [...(await other.page.screenshot())];
   const luminance = await scanner.page.evaluate(async (screenshot) => {
     const image = await createImageBitmap(new Blob([new Uint8Array(screenshot)]));

@@ -36,13 +36,19 @@ export function showCodeDialog(title, hint, text) {
 
 /** @param {{text: string, className?: string}} props */
 export function QrCode({ text, className = "" }) {
-  const [url, setUrl] = useState("");
+  // It is `undefined` until the response, and empty if `text` is too long.
+  const [url, setUrl] = useState(/** @type {string | undefined} */ (undefined));
   useEffect(() => {
     sendRequest("POST", "/app/qr/encode", JSON.stringify({ text })).then(
       async (response) => setUrl(`data:image/svg+xml,${encodeURIComponent(await response.text())}`),
-      (error) => console.info("the text has no QR code", error),
+      (error) => {
+        console.info("the text has no QR code", error);
+        setUrl("");
+      },
     );
   }, [text]);
+  // Otherwise the buttons below would move during a tap.
+  if (url === undefined) return html`<div class="qr-placeholder ${className}" />`;
   return url && html`<img class="qr-code ${className}" alt=${translate("qrCode")} src=${url} />`;
 }
 
