@@ -103,9 +103,6 @@ pub struct EgressScheduler {
     /// The links that share the uplink, and some that were removed.
     probe_order: VecDeque<LinkId>,
     bandwidth_limit: Option<TokenBucket>,
-    /// What that limit passes in half a second, or one turn. No queue builds up behind the limit, so the
-    /// uplink's window does not shrink to it.
-    max_window_bytes: u64,
     /// When the links that wait for the bandwidth limit may continue.
     bandwidth_deadline: Option<Instant>,
 }
@@ -140,11 +137,9 @@ impl EgressScheduler {
             deadlines: BTreeSet::new(),
             scheduler: Scheduler::new(config.quantum_bytes, weights),
             are_sessions_paused: false,
-            uplink: UplinkWindow::new(&config),
+            uplink: UplinkWindow::new(&config, max_bytes_per_second),
             probe_order: VecDeque::new(),
             bandwidth_limit: max_bytes_per_second.map(|rate| TokenBucket::new(rate, rate / 10)),
-            max_window_bytes: max_bytes_per_second
-                .map_or(u64::MAX, |rate| (rate / 2).max(config.turn_bytes as u64)),
             bandwidth_deadline: None,
             config,
         }
@@ -281,9 +276,7 @@ impl EgressScheduler {
             is_backhaul: false,
         });
         let session_bytes = session_turn_count * self.config.turn_bytes;
-        let mut load = (self.uplink).get_load(waiting_bytes as u64, session_bytes as u64);
-        load.window_bytes = load.window_bytes.min(self.max_window_bytes);
-        load
+        (self.uplink).get_load(waiting_bytes as u64, session_bytes as u64)
     }
 
     /// While set, sessions get no turn except on backhaul links.

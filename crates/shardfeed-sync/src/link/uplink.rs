@@ -79,6 +79,9 @@ impl LinkShare {
 pub(super) struct UplinkWindow {
     window_bytes: u64,
     min_window_bytes: u64,
+    /// What the bandwidth limit passes in half a second, or one turn. No queue builds up behind the limit,
+    /// so `window_bytes` does not shrink to it.
+    limited_window_bytes: u64,
     in_flight_bytes: u64,
     /// When the window was last full.
     limited_at: Option<Instant>,
@@ -96,10 +99,12 @@ pub(super) struct UplinkWindow {
 }
 
 impl UplinkWindow {
-    pub(super) fn new(config: &TransportConfig) -> Self {
+    pub(super) fn new(config: &TransportConfig, max_bytes_per_second: Option<u64>) -> Self {
         Self {
             window_bytes: config.initial_uplink_window_bytes,
             min_window_bytes: config.min_uplink_window_bytes,
+            limited_window_bytes: max_bytes_per_second
+                .map_or(u64::MAX, |rate| (rate / 2).max(config.turn_bytes as u64)),
             in_flight_bytes: 0,
             limited_at: None,
             next_probe_at: Instant::ZERO,
@@ -120,7 +125,8 @@ impl UplinkWindow {
 
     pub(super) fn get_load(&self, waiting_bytes: u64, session_bytes: u64) -> UplinkLoad {
         UplinkLoad {
-            window_bytes: self.window_bytes.max(self.min_window_bytes),
+            window_bytes: (self.window_bytes.max(self.min_window_bytes))
+                .min(self.limited_window_bytes),
             pending_bytes: self.in_flight_bytes + waiting_bytes,
             session_bytes,
         }
@@ -182,9 +188,11 @@ impl UplinkWindow {
         }
     }
 
-    /// Returns when the next probe is due. A window that is mostly unused needs no steering.
+    /// Returns when the next probe is due. A window that is mostly unused needs no steering. The load counts
+    /// against `limited_window_bytes`, and the bytes in flight on slow links leave it only after probes.
     pub(super) fn poll_timeout(&self) -> Option<Instant> {
-        (self.in_flight_bytes >= self.window_bytes / 2).then_some(self.next_probe_at)
+        let window_bytes = self.window_bytes.min(self.limited_window_bytes);
+        (self.in_flight_bytes >= window_bytes / 2).then_some(self.next_probe_at)
     }
 
     /// Whether to send a probe now.

@@ -44,6 +44,7 @@ impl Star {
             DEVICE_COUNT,
             uplink_bytes_per_second,
             access_bytes_per_second,
+            None,
         )
     }
 
@@ -51,10 +52,11 @@ impl Star {
         device_count: usize,
         uplink_bytes_per_second: usize,
         access_bytes_per_second: usize,
+        max_bytes_per_second: Option<u64>,
     ) -> Self {
         let mut star = Self {
             now: Instant::ZERO,
-            relay: EgressScheduler::new(Arc::default(), None),
+            relay: EgressScheduler::new(Arc::default(), max_bytes_per_second),
             devices: Vec::new(),
             uplink_bytes_per_second,
             access_bytes_per_second,
@@ -297,7 +299,7 @@ fn bulk_keeps_a_share_while_many_links_flood_interactive_messages() {
 
 #[test]
 fn four_thousand_links_fill_50_mbit_and_leave_room_for_live_messages() {
-    let mut star = Star::start_with(4000, 6_250_000, FAST_ACCESS_BYTES_PER_SECOND);
+    let mut star = Star::start_with(4000, 6_250_000, FAST_ACCESS_BYTES_PER_SECOND, None);
     star.run_for(Duration::from_secs(2));
     let utilization = star.run_for(Duration::from_secs(4));
     assert!(utilization > 0.95, "utilization is {utilization}");
@@ -321,4 +323,18 @@ fn slow_links_on_a_quiet_uplink_do_not_delay_its_next_ramp_up() {
     star.run_for(Duration::from_secs(1));
     let utilization = star.run_for(Duration::from_secs(1));
     assert!(utilization > 0.8, "utilization is {utilization}");
+}
+
+#[test]
+fn bytes_in_flight_on_slow_links_leave_the_load_of_a_limited_uplink() {
+    let mut star = Star::start_with(40, 6_250_000, 3_000, Some(125_000));
+    star.backlogged_link_count = 8;
+    star.run_for(Duration::from_secs(10));
+    let is_overloaded = |_: &usize| {
+        star.run_for(Duration::from_millis(100));
+        let load = star.relay.get_uplink_load();
+        load.pending_bytes > load.window_bytes
+    };
+    let overloaded_count = (0..200).filter(is_overloaded).count();
+    assert!(overloaded_count < 150, "{overloaded_count} of 200 samples");
 }
