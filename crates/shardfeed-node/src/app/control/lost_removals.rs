@@ -323,6 +323,17 @@ impl App {
         Ok(is_signer && roster.may_hold_keys(&peer.author) && !roster.is_removed(&membership))
     }
 
+    /// Whether the roster has removed the device that signed the refusal, or its user. That device can
+    /// no longer accept this one, and no member may ever take the removal from it.
+    pub(super) fn is_refusal_signer_removed(&mut self, group_id: GroupId) -> Result<bool> {
+        let history = self.load_membership_history(group_id)?;
+        let source = self.find_unconfirmed_source(group_id)?;
+        Ok(source.is_some_and(|RefusalSource { signer, .. }| {
+            history.roster.is_device_barred(&signer.author)
+                || history.roster.is_removed(&signer.author.membership)
+        }))
+    }
+
     /// Whether joining would move this device back to an admission whose end its roster merely lacks.
     pub(super) fn would_resume_ended_admission(&mut self, group_id: GroupId) -> Result<bool> {
         let standing = self

@@ -192,6 +192,7 @@ impl App {
         if is_accepted && self.is_departure_void(group_id, &history, is_lost)? {
             return self.cancel_departure(group_id);
         }
+        let is_signer_removed = self.is_refusal_signer_removed(group_id)?;
         let record = self.get_stored_group(group_id)?;
         if is_lost && record.state == GroupState::Joining {
             self.delete_refusal_source(group_id)?;
@@ -205,7 +206,9 @@ impl App {
         let (MembershipHistory { roster, graph, .. }, own) = (&*history, record.membership);
         let is_void_remover = |remover: Author| {
             if is_invitation_void {
-                return !roster.may_hold_keys(&remover) || history.has_removed_inviter(own);
+                return !roster.may_hold_keys(&remover)
+                    || history.has_removed_inviter(own)
+                    || is_signer_removed;
             }
             roster.is_overruled(graph, &remover, &own) || history.has_removal_of(own)
         };

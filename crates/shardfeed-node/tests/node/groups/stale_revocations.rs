@@ -393,3 +393,21 @@ fn admin_that_a_revoked_device_appointed_delivers_no_exclusion() {
         );
     }
 }
+
+#[test]
+fn invitee_returns_if_only_a_revoked_device_holds_the_exclusion_of_its_inviter() {
+    let mut fixture = Fixture::new(47);
+    let inviter = fixture.add_member(LEFT_RELAY);
+    let stolen = fixture.link_device(FOUNDER, LEFT_RELAY);
+    fixture.disconnect_nodes(&[FOUNDER, stolen]);
+    let invitee = fixture.add_invitee(inviter, LEFT_RELAY);
+    fixture.disconnect_nodes(&[inviter]);
+    fixture.call_with_user(stolen, App::exclude_member, inviter);
+    revoke_device(&mut fixture, FOUNDER, stolen);
+    fixture.network.connect(stolen, LEFT_RELAY);
+    fixture.wait_for_state(invitee, GroupState::Excluded);
+    fixture.network.stop_node(stolen);
+
+    fixture.reconnect_nodes(&[FOUNDER, inviter]);
+    fixture.assert_agreement(&[FOUNDER, inviter, invitee]);
+}
