@@ -93,9 +93,7 @@ impl App {
             return Ok(None);
         }
         // The sender would upload the history that the first sync is transferring.
-        if self.awaits_first_sync(group_id)
-            && self.groups.first_sync_deadlines.get(&group_id) > Some(&self.now)
-        {
+        if self.is_first_sync_running(group_id) {
             return Ok(None);
         }
         session.handover = Handover::Receiving(Box::new(Receiver {
@@ -107,6 +105,12 @@ impl App {
             has_requested_keys: false,
         }));
         Ok(Some(HandoverMessage::Ready))
+    }
+
+    /// Whether this device awaits its first sync, and [`FIRST_SYNC_TIMEOUT`] has started and not expired.
+    pub(super) fn is_first_sync_running(&self, group_id: GroupId) -> bool {
+        self.awaits_first_sync(group_id)
+            && self.groups.first_sync_deadlines.get(&group_id) > Some(&self.now)
     }
 
     /// Starts [`FIRST_SYNC_TIMEOUT`], once per group, if this member has not synced and the accepted

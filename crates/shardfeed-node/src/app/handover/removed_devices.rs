@@ -158,22 +158,29 @@ impl App {
         Ok(record.map_or(state, |record| state.max((&record.status).into())))
     }
 
-    /// Names the deferred cut-offs if the revoked `peer` is this primary's and the roster has no other
-    /// party. No first sync may ever come, and the peer's messages are stored only beyond cut-offs.
+    /// Names the deferred cut-offs if the revoked `peer` is this primary's, because its messages are stored
+    /// only beyond cut-offs and no first sync may ever come. While the roster has other parties, a recovered
+    /// primary keeps waiting: it lacks all that the user wrote, which cut-offs would make late.
     pub(super) fn end_wait_for_first_sync(
         &mut self,
         group_id: GroupId,
         peer: &Author,
     ) -> Result<()> {
         let record = self.get_stored_group(group_id)?;
-        if (record.state, record.has_synced, record.member_count) == (GroupState::Member, false, 1)
-            && peer.membership == record.membership
-            && self.is_primary()
-            && self.is_device_removed(&peer.membership.user_id, &peer.device_id)?
+        let has_other_parties = record.member_count != 1;
+        if (record.state, record.has_synced) != (GroupState::Member, false)
+            || peer.membership != record.membership
+            || !self.is_primary()
+            || !self.is_device_removed(&peer.membership.user_id, &peer.device_id)?
         {
-            self.mark_group_synced(group_id)?;
+            Ok(())
+        } else if !has_other_parties {
+            self.mark_group_synced(group_id)
+        } else if self.is_successor_primary() || self.is_first_sync_running(group_id) {
+            Ok(())
+        } else {
+            self.append_cut_offs_now(group_id)
         }
-        Ok(())
     }
 
     /// Whether the revocation of the session's `peer` has arrived since its hello. The session would

@@ -474,7 +474,18 @@ impl App {
     /// On the primary, names the cut-offs of each revoked device that has none, whoever revoked it. That
     /// waits for the first sync, because a recovered device would otherwise cut the lost one's logs at zero.
     pub(in crate::app) fn append_missing_cut_offs(&mut self, group_id: GroupId) -> Result<()> {
-        if !self.is_primary() || self.list_inactive_device_ids().is_empty() {
+        match self.awaits_first_sync(group_id) {
+            true => Ok(()),
+            false => self.append_cut_offs_now(group_id),
+        }
+    }
+
+    /// Like [`Self::append_missing_cut_offs`], also before the first sync.
+    pub(in crate::app) fn append_cut_offs_now(&mut self, group_id: GroupId) -> Result<()> {
+        if !self.is_primary()
+            || self.list_inactive_device_ids().is_empty()
+            || self.get_stored_group(group_id)?.state != GroupState::Member
+        {
             return Ok(());
         }
         let (user_id, own_id) = (self.get_user_id(), self.get_device_id());
@@ -492,7 +503,7 @@ impl App {
                     && matches!(&operation.change, Change::RevokeDevice(held) if has_cut_offs(held))
             };
             if !history.roster.iter_revocations(&user_id).any(has_cut_offs)
-                && self.may_name_cut_offs(group_id, user_id, revoked_id)?
+                && self.is_revocation_signer(revoked_id)?
                 && !history.graph.iter().any(is_own_attempt)
             {
                 self.append_revocation(group_id, user_id, revoked_id, true)?;
