@@ -84,8 +84,7 @@ impl CallBatch {
 
 impl PendingReplies {
     fn run_call(&mut self, engine: &mut Engine, call: Call) {
-        // A read that shared a transaction with earlier writes would fail with their commit.
-        if engine.needs_commit() && engine.get_store().is_disk_nearly_full() {
+        if engine.needs_commit_before_call() {
             let result = engine.finish_step();
             self.replies
                 .drain(..)

@@ -9,6 +9,9 @@ use crate::database::Database;
 pub use crate::log_row::NewLog;
 use crate::{EntryRow, LogRow, Store, StoreError};
 
+/// SQLite's default and greatest `max_page_count`.
+const MAX_PAGE_COUNT: u32 = u32::MAX - 1;
+
 /// Writes rows without the verification that every other insertion requires.
 pub trait UnverifiedWrites {
     /// Inserts a row. The topic must have no row with this log id.
@@ -116,11 +119,18 @@ impl Store {
         self.database.is_wal_full = is_full;
     }
 
+    /// Whether [`Store::set_size_limit`] has set a limit.
+    pub fn has_size_limit(&self) -> bool {
+        let connection = &self.database.connection;
+        (connection.pragma_query_value(None::<&str>, "max_page_count", |row| row.get::<_, i64>(0)))
+            .is_ok_and(|page_count| page_count < i64::from(MAX_PAGE_COUNT))
+    }
+
     /// Makes writes that grow the database past `size_bytes` fail with [`StoreError::DiskFull`].
     /// `Some(0)` simulates a disk that is full now.
     pub fn set_size_limit(&mut self, size_bytes: Option<u64>) -> Result<(), StoreError> {
         let page_count =
-            (size_bytes.unwrap_or(u64::MAX) / self.page_bytes).clamp(1, u64::from(u32::MAX - 1));
+            (size_bytes.unwrap_or(u64::MAX) / self.page_bytes).clamp(1, u64::from(MAX_PAGE_COUNT));
         Ok(self
             .database
             .connection

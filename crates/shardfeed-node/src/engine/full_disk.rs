@@ -71,6 +71,12 @@ impl DiskProbe {
 }
 
 impl Engine {
+    /// Whether the pending commit will or may fail. A read that shared its transaction would fail with it.
+    pub(crate) fn needs_commit_before_call(&self) -> bool {
+        let store = &self.app.store;
+        store.has_failed_statement() || self.needs_commit() && store.is_disk_nearly_full()
+    }
+
     /// Ends the refusal if a probe is due and succeeds.
     pub(super) fn probe_disk(&mut self) {
         let now = self.app.now;

@@ -170,7 +170,7 @@ impl Network {
         node: NodeIndex,
         operation: impl FnOnce(&mut App) -> Result<T>,
     ) -> Result<T> {
-        self.finish_early_commit(node);
+        self.finish_earlier_writes(node);
         let engine = self.prepare_engine(node);
         let result = engine.call(operation);
         if engine.has_uncommitted_writes() {
@@ -186,6 +186,7 @@ impl Network {
         node: NodeIndex,
         operation: impl FnOnce(&mut Engine) -> Result<T>,
     ) -> Result<T> {
+        self.finish_earlier_writes(node);
         let ((result, has_written), commit_result) = self.run_step(node, |engine| {
             (operation(engine), engine.has_uncommitted_writes())
         });
@@ -353,6 +354,20 @@ impl Network {
             self.drain_outputs(node);
         }
         is_busy
+    }
+
+    /// Commits the writes that a call must not share a transaction with, as a driver does. A store with a
+    /// size limit stands for a disk that is nearly full.
+    fn finish_earlier_writes(&mut self, node: NodeIndex) {
+        self.finish_early_commit(node);
+        let _span = self.enter_span(node);
+        let engine = self.prepare_engine(node);
+        if engine.needs_commit_before_call()
+            || engine.needs_commit() && engine.get_store().has_size_limit()
+        {
+            drop(engine.finish_step());
+            self.drain_outputs(node);
+        }
     }
 
     fn enter_span(&self, node: NodeIndex) -> tracing::span::EnteredSpan {

@@ -7,6 +7,7 @@ use serde_json::json;
 use shardfeed_core::SeededRng;
 use shardfeed_node::app::feed::{Audience, NewEntry, PageRequest, TimelineQuery};
 use shardfeed_node::app::identity::IdentitySource;
+use shardfeed_node::testing::declare_table;
 
 use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY, RIGHT_RELAY};
 use super::mirrors::create_mirrored_group;
@@ -127,4 +128,17 @@ fn only_authors_audit_a_restored_mirror_at_once_through_a_congested_relay() {
     fixture.send_message(FOUNDER, "needs the mirror");
     assert_eq!(run_under_load(fixture, 20), [true, false]);
     assert!(run_under_load(fixture, 150)[1]);
+}
+
+#[test]
+fn a_read_does_not_fail_with_the_deferred_commit_of_an_import_on_a_full_disk() {
+    let mut fixture = Fixture::new(6);
+    let store = fixture.network.get_store(RIGHT_RELAY);
+    // Like an import whose commit the relay has left to its next step. The disk has room again by then.
+    store.set_size_limit(Some(0)).unwrap();
+    let table = declare_table::<(), Vec<u8>>("volatile/disk probe");
+    store.put_row(table, &(), &vec![0; 1 << 20]).unwrap_err();
+    store.set_size_limit(None).unwrap();
+    assert!(store.has_failed_statement() && !store.is_disk_nearly_full());
+    fixture.call(RIGHT_RELAY, |app, _| app.list_groups());
 }
