@@ -10,6 +10,7 @@ use shardfeed_node::App;
 use shardfeed_node::app::community::{NewOfficer, NewOfficialPost, OfficialPostQuery};
 use shardfeed_node::app::feed::{Audience, Entry, MAX_PAGE_LIMIT, POSTS_PURPOSE};
 
+use super::late_data::Decision;
 use super::model::{Actor, Model};
 use super::script::{NodeId, UserIndex};
 use super::{Simulation, require};
@@ -23,6 +24,18 @@ pub(super) struct CommunityModel {
     poster_code: Option<String>,
     /// The writer of each acknowledged warning.
     warnings: BTreeMap<Hash, Actor>,
+    /// Who kept each late warning, or `None` once any device has deleted it.
+    keepers: BTreeMap<Hash, Option<Actor>>,
+}
+
+impl CommunityModel {
+    /// Notes the `decision` of `actor` on the late entry `entry_id`, if that is a warning.
+    pub(super) fn record_decision(&mut self, entry_id: Hash, decision: Decision, actor: Actor) {
+        if self.warnings.contains_key(&entry_id) {
+            let keeper = self.keepers.entry(entry_id).or_insert(Some(actor));
+            keeper.take_if(|_| decision == Decision::Delete);
+        }
+    }
 }
 
 impl Model {
@@ -73,6 +86,7 @@ impl Simulation<'_> {
             office: self.model.nodes[&node].user,
             poster_code: poster.and_then(|poster| poster.code),
             warnings: BTreeMap::new(),
+            keepers: BTreeMap::new(),
         });
         Ok(())
     }
@@ -126,7 +140,7 @@ impl Simulation<'_> {
     }
 
     /// The office and the members list the same officers and warnings. Those include each warning of an
-    /// office device that is live and has lost no data.
+    /// office device, if its writer or the device that kept it is live and has lost no data.
     pub(super) fn check_community(&mut self, nodes: &[NodeId]) -> Result<()> {
         let Some(community) = &self.model.community else {
             return Ok(());
@@ -143,21 +157,17 @@ impl Simulation<'_> {
             let Some(view) = view else {
                 continue;
             };
-            for (
-                entry_id,
-                Actor {
-                    node: author, user, ..
-                },
-            ) in &community.warnings
-            {
+            for (entry_id, author) in &community.warnings {
+                let keeper = community.keepers.get(entry_id).copied().flatten();
+                let mut actors = keeper.into_iter().chain([*author]);
                 require!(
                     self,
                     Delivery,
                     view.1.contains(entry_id)
-                        || *user != community.office
-                        || !self.model.is_live(*author)
-                        || self.model.nodes[author].has_lost_data,
-                    "node {node} lacks the warning {entry_id} of node {author}"
+                        || author.user != community.office
+                        || !actors.any(|actor| self.model.is_decision_durable(actor)),
+                    "node {node} lacks the warning {entry_id} of node {}",
+                    author.node
                 );
             }
             let (other, expected) = first_view.get_or_insert((node, view.clone()));

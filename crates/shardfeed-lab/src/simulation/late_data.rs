@@ -72,8 +72,7 @@ impl Model {
 impl Simulation<'_> {
     /// Returns the late entries of the user of `node`, and records the posts and messages among them.
     fn read_late_entries(&mut self, node: NodeId) -> Result<Vec<LateEntry>> {
-        let mut late = self.read_late_pages(node, App::list_late_entries)?;
-        late.retain(|item| !self.model.is_community_entry(&item.entry));
+        let late = self.read_late_pages(node, App::list_late_entries)?;
         self.model.get_node_mut(node).view.late_entries = self.list_entry_indexes(&late);
         Ok(late)
     }
@@ -168,6 +167,11 @@ impl Simulation<'_> {
             late.len()
         ));
         let actor = self.model.get_actor(node);
+        if let Some(community) = &mut self.model.community {
+            for item in late {
+                community.record_decision(item.entry.entry_id, decision, actor);
+            }
+        }
         for index in self.list_entry_indexes(late) {
             match decision {
                 Decision::Keep => self.model.entries[index].keeper = Some(actor),
@@ -177,7 +181,9 @@ impl Simulation<'_> {
     }
 
     fn list_entry_indexes(&self, late: &[LateEntry]) -> BTreeSet<EntryIndex> {
-        let entries = late.iter().filter(|item| item.kind == LateKind::Entry);
+        let entries = (late.iter()).filter(|item| {
+            item.kind == LateKind::Entry && !self.model.is_community_entry(&item.entry)
+        });
         (entries.map(|item| self.model.entry_indexes[&item.entry.entry_id])).collect()
     }
 
