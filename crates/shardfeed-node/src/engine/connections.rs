@@ -319,7 +319,7 @@ impl Engine {
         self.open_community_link(link, peer.kind);
         self.replicator
             .open_link_session(now, &mut self.app.store, link, &peer);
-        self.send_relay_info(link);
+        self.start_info_exchange(link);
         if peer.kind == LinkKind::Uplink {
             self.send_open_directory_queries(link);
         }

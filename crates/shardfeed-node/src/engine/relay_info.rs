@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shardfeed_core::codec::{DecodeError, decode_value, encode_value};
+use shardfeed_core::crypto::compute_hash;
 use shardfeed_core::{PeerKey, UserId};
 use shardfeed_store::Store;
 use shardfeed_sync::link::Protocol;
@@ -61,19 +62,37 @@ struct UnreachableRelays {
     indirect_count: u32,
 }
 
+/// The start of the hash of a [`RelayInfo`].
+type InfoDigest = [u8; 8];
+
+/// What a device sends to its relay.
+#[derive(Default, Serialize, Deserialize)]
+struct InfoRequest {
+    /// The digest of the device's saved copy. The response omits an equal info.
+    saved_digest: Option<InfoDigest>,
+    /// The mirrors whose start histories the device needs.
+    mirror_prefixes: Vec<MirrorPrefix>,
+}
+
+/// A relay info unless it is omitted, the sender's store id, its unreachable relays and its start hints.
+type InfoMessage = (Option<RelayInfo>, u32, UnreachableRelays, Vec<StartHint>);
+
+fn decode_info_message(bytes: &[u8]) -> Result<InfoMessage, DecodeError> {
+    let message: InfoMessage = decode_value(bytes)?;
+    let is_valid = |RelayInfo { addresses, .. }: &RelayInfo| {
+        addresses.len() <= MAX_ADDRESS_COUNT
+            && addresses.iter().all(|listed| listed.address.is_valid())
+    };
+    match message.0.as_ref().is_none_or(is_valid) {
+        true => Ok(message),
+        false => Err(DecodeError::Invalid("relay info")),
+    }
+}
+
 impl RelayInfo {
-    /// Also returns the sender's store id, its number of unreachable relays and its start hints.
-    fn decode(
-        message: &[u8],
-    ) -> Result<(Self, u32, UnreachableRelays, Vec<StartHint>), DecodeError> {
-        let (relay_info, store_id, unreachable, hints): (Self, _, _, _) = decode_value(message)?;
-        let is_valid = |listed: &RelayAddress| listed.address.is_valid();
-        if relay_info.addresses.len() > MAX_ADDRESS_COUNT
-            || !relay_info.addresses.iter().all(is_valid)
-        {
-            return Err(DecodeError::Invalid("relay info"));
-        }
-        Ok((relay_info, store_id, unreachable, hints))
+    fn compute_digest(&self) -> InfoDigest {
+        let hash = compute_hash("relay info digest", &[&encode_value(self)]);
+        std::array::from_fn(|index| hash.0[index])
     }
 
     pub(super) fn load(store: &Store, key: PeerKey) -> Result<Option<Self>> {
@@ -216,18 +235,46 @@ impl Engine {
         }
     }
 
-    pub(super) fn send_relay_info(&mut self, link: LinkId) {
-        self.send_info_and_histories(link, &[]);
+    /// A device's request arrives with the end of its handshake, so its relay waits for that.
+    pub(super) fn start_info_exchange(&mut self, link: LinkId) {
+        match self.connections.get_peer(link).map(|peer| peer.kind) {
+            Some(LinkKind::Uplink) => self.request_relay_info(link, Vec::new()),
+            Some(LinkKind::Downlink) => {}
+            _ => self.send_relay_info(link),
+        }
     }
 
-    fn send_info_and_histories(&mut self, link: LinkId, mirror_prefixes: &[MirrorPrefix]) {
-        if self.app.config.is_relay
+    fn find_saved_info(&self, link: LinkId) -> Option<&RelayInfo> {
+        let key = self.connections.get_peer(link)?.key;
+        (self.peers.values())
+            .filter(|peer| peer.record.pinned_key == Some(key))
+            .find_map(|peer| peer.relay_info.as_ref())
+    }
+
+    fn request_relay_info(&mut self, link: LinkId, mirror_prefixes: Vec<MirrorPrefix>) {
+        let request = InfoRequest {
+            saved_digest: self.find_saved_info(link).map(RelayInfo::compute_digest),
+            mirror_prefixes,
+        };
+        self.queue_info_message(link, encode_value(&request));
+    }
+
+    fn send_relay_info(&mut self, link: LinkId) {
+        self.send_requested_info(link, &InfoRequest::default());
+    }
+
+    fn send_requested_info(&mut self, link: LinkId, request: &InfoRequest) {
+        if let Ok((relay_info, store_id, unreachable)) = decode_value(&self.relay_info_message)
             && let Some(peer) = self.connections.get_peer(link)
             && (peer.kind != LinkKind::Direct || peer.role == Role::Initiator)
         {
-            let hints = (self.app).list_start_hints(peer.kind.is_peer_relay(), mirror_prefixes);
-            let message = [&self.relay_info_message[..], &encode_value(&hints)].concat();
-            self.queue_info_message(link, message);
+            let relay_info = Some(relay_info).filter(|relay_info: &RelayInfo| {
+                request.saved_digest != Some(relay_info.compute_digest())
+            });
+            let hints =
+                (self.app).list_start_hints(peer.kind.is_peer_relay(), &request.mirror_prefixes);
+            let message: InfoMessage = (relay_info, store_id, unreachable, hints);
+            self.queue_info_message(link, encode_value(&message));
         }
     }
 
@@ -239,12 +286,11 @@ impl Engine {
         }
     }
 
-    /// Answers a device's request for the start histories of mirrors.
-    fn handle_history_request(&mut self, link: LinkId, message: &[u8]) {
-        match decode_value::<Vec<MirrorPrefix>>(message) {
-            Ok(mut prefixes) => {
-                prefixes.truncate(MAX_HINT_COUNT);
-                self.send_info_and_histories(link, &prefixes)
+    fn handle_info_request(&mut self, link: LinkId, message: &[u8]) {
+        match decode_value::<InfoRequest>(message) {
+            Ok(mut request) => {
+                request.mirror_prefixes.truncate(MAX_HINT_COUNT);
+                self.send_requested_info(link, &request)
             }
             Err(error) => self.reject_link(link, &error),
         }
@@ -252,9 +298,9 @@ impl Engine {
 
     pub(super) fn handle_relay_info(&mut self, link: LinkId, message: &[u8]) {
         if (self.connections.get_peer(link)).is_some_and(|peer| peer.kind == LinkKind::Downlink) {
-            return self.handle_history_request(link, message);
+            return self.handle_info_request(link, message);
         }
-        match RelayInfo::decode(message) {
+        match decode_info_message(message) {
             Ok((relay_info, store_id, unreachable, hints)) => {
                 let unreachable_count = match self.app.config.is_relay {
                     true => unreachable.direct_count,
@@ -271,7 +317,7 @@ impl Engine {
                     let (kind, key) = (peer.kind, peer.key);
                     match self.app.handle_start_hints(link, kind, hints) {
                         Ok(prefixes) if kind == LinkKind::Uplink && !prefixes.is_empty() => {
-                            self.queue_info_message(link, encode_value(&prefixes))
+                            self.request_relay_info(link, prefixes)
                         }
                         result => log_failure("apply start hints", result.map(drop)),
                     }
@@ -280,7 +326,10 @@ impl Engine {
                         log_failure("reset receipts", result);
                     }
                 }
-                self.apply_relay_info(link, relay_info)
+                if let Some(relay_info) = relay_info.or_else(|| self.find_saved_info(link).cloned())
+                {
+                    self.apply_relay_info(link, relay_info)
+                }
             }
             Err(error) => self.reject_link(link, &error),
         }

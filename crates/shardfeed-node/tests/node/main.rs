@@ -11,6 +11,7 @@ mod limits;
 #[cfg(target_os = "linux")]
 mod namespaces;
 mod receipts;
+mod reconnection;
 mod refusal_topologies;
 mod refusals;
 mod relay_moves;
