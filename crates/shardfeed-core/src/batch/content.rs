@@ -4,6 +4,7 @@
 //! sender opens the contents and seals them once, as one block. The receiver restores each signed
 //! ciphertext by sealing its content again. Lengths do not depend on what the contents are.
 
+use super::relative::{read_timestamp, write_timestamp};
 use super::{MAX_BATCH_BYTES, tag};
 use crate::codec::{DecodeError, Reader, write_bytes, write_varint};
 use crate::crypto::{TAG_BYTES, open_deterministic, seal_deterministic};
@@ -64,16 +65,16 @@ impl ContentWriter {
         for (header, content) in opened.collect::<Option<Vec<_>>>()? {
             let previous_ms = std::mem::replace(&mut self.last_timestamp_ms, header.timestamp_ms);
             let clock_offset = header.logical_clock - header.timestamp_ms;
-            let flags =
-                u64::from(header.timestamp_ms < previous_ms) << 1 | u64::from(clock_offset > 0);
             let unit_count = (content.len() / get_length_unit(header.is_compressed)) as u64;
             write_varint(
                 &mut headers,
                 unit_count << 1 | u64::from(header.is_compressed),
             );
-            write_varint(
+            write_timestamp(
                 &mut headers,
-                header.timestamp_ms.abs_diff(previous_ms) << 2 | flags,
+                previous_ms,
+                header.timestamp_ms,
+                clock_offset > 0,
             );
             if clock_offset > 0 {
                 write_varint(&mut headers, clock_offset);
@@ -143,22 +144,11 @@ impl ContentReader {
         if length > max_length {
             return Err(DecodeError::Invalid("entry length"));
         }
-        let difference_and_flags = reader.read_varint()?;
-        let timestamp_ms = match difference_and_flags & 2 {
-            0 => self
-                .last_timestamp_ms
-                .checked_add(difference_and_flags >> 2),
-            _ => self
-                .last_timestamp_ms
-                .checked_sub(difference_and_flags >> 2),
-        };
-        let clock_offset = match difference_and_flags & 1 {
-            0 => 0,
-            _ => reader.read_varint()?,
-        };
-        let timestamp_ms = timestamp_ms
-            .filter(|timestamp_ms| timestamp_ms.saturating_add(clock_offset) <= MAX_CLOCK)
-            .ok_or(DecodeError::Invalid("logical clock"))?;
+        let (timestamp_ms, has_offset) = read_timestamp(reader, self.last_timestamp_ms)?;
+        let clock_offset = if has_offset { reader.read_varint()? } else { 0 };
+        if timestamp_ms.saturating_add(clock_offset) > MAX_CLOCK {
+            return Err(DecodeError::Invalid("logical clock"));
+        }
         let header = PayloadHeader {
             kind: EntryKind::Content,
             timestamp_ms,

@@ -44,6 +44,7 @@ pub fn decode_batch_with_key(
     let mut records = Vec::new();
     while !reader.is_empty() {
         match reader.read_u8()? {
+            tag::TOGGLE_RELATIVE => context.relative.is_enabled ^= true,
             tag::HISTORY_START => {
                 let hash = Hash::decode(&mut reader)?;
                 match (reader.read_varint()?, records.last_mut()) {
@@ -114,19 +115,19 @@ fn read_record(
         tag::INBOX_CEILING => BatchRecord::InboxCeiling(Box::new(Record::decode(reader)?)),
         tag::EXPLICIT_RUN => BatchRecord::ExplicitRun(Record::decode(reader)?),
         tag::COMPACT_RUN..=tag::COMPACT_RUN_LAST | tag::COMPACT_ENTRY..=tag::COMPACT_ENTRY_LAST => {
-            BatchRecord::CompactRun(read_compact_run(reader, tag, None)?)
+            BatchRecord::CompactRun(read_compact_run(reader, tag, context, None)?)
         }
         tag::PACKED_RUN..=tag::PACKED_RUN_LAST | tag::PACKED_ENTRY.. if content.is_some() => {
-            BatchRecord::CompactRun(read_compact_run(reader, tag, content)?)
+            BatchRecord::CompactRun(read_compact_run(reader, tag, context, content)?)
         }
         tag::DETACHED_RUN => {
             let previous_hash = Some(Hash::decode(reader)?);
             let run = match reader.read_u8()? {
                 tag @ tag::COMPACT_RUN..=tag::COMPACT_RUN_LAST => {
-                    read_compact_run(reader, tag, None)?
+                    read_compact_run(reader, tag, context, None)?
                 }
                 tag @ tag::PACKED_RUN..=tag::PACKED_RUN_LAST if content.is_some() => {
-                    read_compact_run(reader, tag, content)?
+                    read_compact_run(reader, tag, context, content)?
                 }
                 _ => return Err(DecodeError::Invalid("tag of a detached run")),
             };
@@ -169,12 +170,17 @@ fn read_envelope(reader: &mut Reader<'_>) -> Result<Envelope, DecodeError> {
 fn read_compact_run(
     reader: &mut Reader<'_>,
     tag: u8,
+    Context { relative, .. }: &mut Context,
     mut content: Option<&mut ContentReader>,
 ) -> Result<CompactRun, DecodeError> {
     let epoch_key = content.as_ref().map(|content| content.epoch_key.clone());
     let mut read_entry = |reader: &mut Reader<'_>| match &mut content {
         Some(content) => content.read_entry(reader),
-        None => read_entry(reader),
+        None => match relative.is_enabled {
+            true => relative.read_entry(reader),
+            false => read_entry(reader),
+        }
+        .inspect(|entry| relative.record_entry(entry)),
     };
     let log_prefix = reader
         .read_slice(PREFIX_LENGTHS[usize::from(tag & 3)])?

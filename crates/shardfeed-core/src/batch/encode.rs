@@ -242,6 +242,11 @@ impl BatchWriter {
             None => (tag::COMPACT_ENTRY, tag::COMPACT_RUN),
         };
         let prefix = &run.log_id.0[..PREFIX_LENGTHS[length_code]];
+        let relative = &mut self.context.relative;
+        if headers.is_none() && relative.is_enabled != relative.can_shorten(&run.entries) {
+            relative.is_enabled ^= true;
+            self.output.push(tag::TOGGLE_RELATIVE);
+        }
         if form == RunForm::Detached {
             self.write_record(tag::DETACHED_RUN, &run.previous_hash);
         }
@@ -256,10 +261,20 @@ impl BatchWriter {
             write_varint(&mut self.output, run.first_sequence);
             write_varint(&mut self.output, run.entries.len() as u64);
         }
+        let (output, relative) = (&mut self.output, &mut self.context.relative);
         match headers {
-            Some(headers) => self.output.extend(headers.iter().chain(&run.signature.0)),
-            None => write_signed_entries(&mut self.output, run),
+            Some(headers) => output.extend(headers),
+            None => {
+                for entry in &run.entries {
+                    match relative.is_enabled {
+                        true => relative.write_entry(output, entry),
+                        false => write_entry(output, entry),
+                    }
+                    relative.record_entry(entry);
+                }
+            }
         }
+        output.extend(run.signature.0);
     }
 
     fn write_record(&mut self, tag: u8, record: &impl Record) {
@@ -275,19 +290,17 @@ pub(super) fn write_run(output: &mut Vec<u8>, run: &Run) {
         run.previous_hash.encode(output);
     }
     write_varint(output, run.entries.len() as u64);
-    write_signed_entries(output, run);
+    (run.entries.iter()).for_each(|entry| write_entry(output, entry));
+    output.extend(run.signature.0);
 }
 
 /// A payload always has a header, so the length 0 is free to mark a deleted entry.
-fn write_signed_entries(output: &mut Vec<u8>, run: &Run) {
-    for entry in &run.entries {
-        match entry {
-            RunEntry::Payload(payload) => write_bytes(output, payload),
-            RunEntry::Deleted(digest) => {
-                output.push(0);
-                digest.encode(output);
-            }
+fn write_entry(output: &mut Vec<u8>, entry: &RunEntry) {
+    match entry {
+        RunEntry::Payload(payload) => write_bytes(output, payload),
+        RunEntry::Deleted(digest) => {
+            output.push(0);
+            digest.encode(output);
         }
     }
-    output.extend(run.signature.0);
 }

@@ -11,6 +11,7 @@ mod content;
 mod decode;
 mod delta;
 mod encode;
+mod relative;
 #[cfg(test)]
 mod tests;
 
@@ -59,6 +60,8 @@ mod tag {
     pub(super) const CONTENT_BLOCK: u8 = 13;
     pub(super) const COMPACT_CERTIFICATE: u8 = 14;
     pub(super) const DELTA_ANNOUNCEMENT: u8 = 15;
+    /// Switches the later compact runs to relative entries, or back. It has no fields.
+    pub(super) const TOGGLE_RELATIVE: u8 = 16;
     pub(super) const BRANCH_CERTIFICATE: u8 = 0x3b;
     /// A hash and a varint. With the varint 0 it is an element of `RootHistory::Older`. Bundles of
     /// release 0.2.0 have it with greater values, and those records are skipped.
@@ -201,6 +204,7 @@ impl SequenceHint {
 struct Context {
     device: Option<(UserId, DeviceId)>,
     shard: Option<ShardDescriptor>,
+    relative: relative::RelativeCodec,
 }
 
 impl Context {

@@ -3,8 +3,8 @@ use rand::SeedableRng;
 
 use super::*;
 use crate::codec::{DecodeError, write_varint};
-use crate::group::SEALED_OVERHEAD_BYTES;
-use crate::log::{EntryKind, PayloadDigest, PayloadHeader};
+use crate::crypto::TAG_BYTES;
+use crate::log::{EntryKind, MAX_CLOCK, PayloadDigest, PayloadHeader};
 use crate::tree::{DeviceKeys, LeafSpec, RootState, TreeWriter, UserKeys};
 use crate::{LogId, SeededRng};
 
@@ -34,6 +34,21 @@ fn generate_run() -> impl Strategy<Value = Run> {
         })
 }
 
+/// Generates a run whose payloads often share their kind, or the start of their bodies.
+fn generate_similar_run() -> impl Strategy<Value = Run> {
+    let kind_and_offset = prop_oneof![0..2_u64, any::<u64>()];
+    let timestamp_ms = prop_oneof![0..1000_u64, MAX_CLOCK - 3..MAX_CLOCK + 2];
+    let body = proptest::collection::vec(0..2_u8, 0..4);
+    let entry = (kind_and_offset, timestamp_ms, body).prop_map(|(first, second, body)| {
+        let mut payload = Vec::new();
+        write_varint(&mut payload, first);
+        write_varint(&mut payload, second);
+        RunEntry::Payload([payload, body].concat())
+    });
+    (generate_run(), proptest::collection::vec(entry, 1..4))
+        .prop_map(|(run, entries)| Run { entries, ..run })
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..ProptestConfig::default() })]
 
@@ -51,6 +66,24 @@ proptest! {
                 prop_assert_eq!(header.logical_clock - header.timestamp_ms, offset >> shifts[1]);
             }
             result => prop_assert_eq!(result, Err(&DecodeError::Invalid("logical clock"))),
+        }
+    }
+
+    #[test]
+    fn relative_entries_round_trip_beside_payloads_without_a_header(
+        runs in proptest::collection::vec(prop_oneof![generate_run(), generate_similar_run()], 1..8),
+    ) {
+        let mut writer = BatchWriter::default();
+        for (index, run) in runs.iter().enumerate() {
+            match index % 3 {
+                2 => writer.write_detached_run(run, 2, &AUTHOR),
+                _ => writer.write_compact_run(run, 2),
+            }
+        }
+        let records = decode_batch(&writer.into_bytes())?;
+        prop_assert_eq!(records.len(), runs.len());
+        for (record, expected) in records.iter().zip(&runs) {
+            prop_assert!(matches!(record, BatchRecord::CompactRun(run) if run.entries == expected.entries));
         }
     }
 
@@ -88,6 +121,38 @@ fn compact_entry_matches_its_test_vector() {
         writer.into_bytes(),
         [&[0x94, 0xab, 0xab, 3, 0, 7, b'x'][..], &[9; 64]].concat()
     );
+}
+
+#[test]
+fn relative_entries_match_their_test_vector() {
+    let payloads = [vec![0, 7, 1, 2, b'x'], vec![0, 5, 1, 2, b'y']];
+    let run = Run {
+        entries: payloads.map(RunEntry::Payload).into(),
+        ..create_group_run(&[], &generate_epoch_keys()[0])
+    };
+    let mut writer = BatchWriter::default();
+    writer.write_compact_run(&run, 1);
+    let entries = [4, 0x1d, 1, 1, 2, b'x', 2, 0x0b, 0, b'y'];
+    assert_eq!(
+        writer.into_bytes(),
+        [&[0x10, 0x40, 0xab, 0xab, 1, 2][..], &entries, &[9; 64]].concat()
+    );
+}
+
+#[test]
+fn a_mirror_adds_at_most_24_bytes_to_an_entry_and_its_signature() {
+    let [key, _] = generate_epoch_keys();
+    let create_run = |index: u64| {
+        let header = PayloadHeader::new(EntryKind::Content, 1_800_000_000_000 - index * 200_000, 0);
+        let body = key.seal_content(&AUTHOR, &[index as u8; 200]).unwrap();
+        Run {
+            entries: vec![RunEntry::Payload(header.build_payload(&body))],
+            ..create_group_run(&[], &key)
+        }
+    };
+    let runs = Vec::from_iter((0..100).map(create_run));
+    let overhead = pack_runs(&runs, &key.to_sync_only()).len() / runs.len() - 200 - 64;
+    assert!(overhead <= 24, "{overhead} bytes per entry");
 }
 
 #[test]
@@ -242,10 +307,7 @@ fn a_packed_batch_has_one_seal() {
     let [key, _] = generate_epoch_keys();
     let runs = [create_group_run(&[&b"text"[..]; 20], &key)];
     let saved_bytes = pack_runs(&runs, &key.to_sync_only()).len() - pack_runs(&runs, &key).len();
-    assert!(
-        saved_bytes >= 19 * SEALED_OVERHEAD_BYTES,
-        "{saved_bytes} bytes"
-    );
+    assert!(saved_bytes >= 19 * TAG_BYTES, "{saved_bytes} bytes");
 }
 
 #[test]
