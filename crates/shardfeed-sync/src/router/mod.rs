@@ -7,6 +7,7 @@
 
 mod channel;
 mod circuit;
+mod coalescing;
 mod config;
 mod credit;
 mod fill_budget;
@@ -107,6 +108,7 @@ pub struct Router {
     answer_deadlines: BTreeSet<(Instant, LinkId)>,
     saves: SaveSchedule,
     outbox: Outbox,
+    flush_deadlines: coalescing::FlushDeadlines,
     events: VecDeque<RouterEvent>,
 }
 
@@ -145,6 +147,7 @@ impl Router {
             answer_deadlines: BTreeSet::new(),
             saves: SaveSchedule::default(),
             outbox: Outbox::default(),
+            flush_deadlines: Default::default(),
             events: VecDeque::new(),
         }
     }
@@ -282,6 +285,7 @@ impl Router {
         self.update_credit();
         self.evaluate_channels();
         self.flush_uplink();
+        self.flush_delayable_frames();
         self.saves.handle_timeout(now);
     }
 
@@ -299,6 +303,7 @@ impl Router {
             self.reassembler.poll_timeout(),
             self.channels.poll_timeout(),
             self.uplinks.poll_timeout(),
+            self.flush_deadlines.poll_timeout(),
             self.saves.poll_timeout(),
         ];
         deadlines.into_iter().flatten().min()
@@ -320,6 +325,7 @@ impl Router {
         while let Some(link) = self.outbox.poll_request() {
             self.expect_answer(link);
         }
+        self.flush_delayable_frames();
         self.outbox.poll_ready()
     }
 

@@ -100,6 +100,8 @@ impl LinkQueues {
 pub(super) struct Outbox {
     links: BTreeMap<LinkId, LinkQueues>,
     ready_links: BTreeSet<LinkId>,
+    /// The links that have gained a [delayable](Frame::is_delayable) frame, which does not make them ready.
+    delayable_links: Vec<LinkId>,
     request_links: Vec<LinkId>,
     bulk_bytes: usize,
 }
@@ -167,7 +169,12 @@ impl Outbox {
     pub(super) fn send_frame(&mut self, link: LinkId, priority: Priority, frame: &Frame<'_>) {
         self.request_links
             .extend(frame.is_request().then_some(link));
-        self.send_encoded(link, priority, encode_value(frame));
+        if !frame.is_delayable() || priority != Priority::Interactive {
+            self.send_encoded(link, priority, encode_value(frame));
+        } else if let Some(queues) = self.links.get_mut(&link) {
+            queues.append_frame(priority, encode_value(frame));
+            self.delayable_links.push(link);
+        }
     }
 
     pub(super) fn send_encoded(&mut self, link: LinkId, priority: Priority, frame: Vec<u8>) {
@@ -246,6 +253,14 @@ impl Outbox {
     /// Returns a link that has been sent a request.
     pub(super) fn poll_request(&mut self) -> Option<LinkId> {
         self.request_links.pop()
+    }
+
+    pub(super) fn poll_delayable(&mut self) -> Option<LinkId> {
+        self.delayable_links.pop()
+    }
+
+    pub(super) fn mark_ready(&mut self, link: LinkId) {
+        (self.ready_links).extend(self.links.contains_key(&link).then_some(link));
     }
 
     pub(super) fn poll_ready(&mut self) -> Option<LinkId> {

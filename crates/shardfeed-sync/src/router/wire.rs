@@ -157,6 +157,17 @@ impl<'a> Frame<'a> {
         }
     }
 
+    /// Whether the frame may [wait](super::coalescing) for others.
+    pub(super) fn is_delayable(&self) -> bool {
+        matches!(
+            self,
+            Self::Down {
+                message: ParentMessage::Offer(_) | ParentMessage::InStep(_),
+                ..
+            }
+        )
+    }
+
     pub(super) fn get_cause(&self) -> ByteCause {
         match self {
             Self::Up {

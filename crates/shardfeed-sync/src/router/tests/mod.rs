@@ -1,5 +1,6 @@
 //! Tests of routers joined in memory. A replica is a set of numbers, and a session swaps two sets.
 
+mod coalescing;
 mod credit;
 mod dishonest_root;
 mod failover;
