@@ -5,7 +5,8 @@
 //! second pull would then only fetch a second copy.
 //!
 //! An ignored lock starts a race. If its pulls share a slow link, each slows the others, so the next
-//! check ends all but the fastest, which then counts as a new holder.
+//! check ends all but the fastest, which then counts as a new holder. A race starts with few pulls: the
+//! holder's response may only wait in this node's own queue, which every further one lengthens.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,6 +18,9 @@ use crate::CircuitId;
 
 /// Stands for the router's backlog updates, which hold a lock like a pull.
 const UPDATE_HOLDER: SessionId = SessionId::Circuit(CircuitId(u64::MAX - 1));
+
+/// Each check that ignores a lock multiplies its limit on concurrent pulls by this factor.
+const RACE_GROWTH_FACTOR: usize = 4;
 
 /// What the router's backlog updates have brought of one topic.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -55,9 +59,20 @@ struct Lock {
     /// The stored bytes of all sessions at the start of the interval.
     total_bytes: u64,
     is_ignored: bool,
+    /// The limit on `holders` while the lock is ignored.
+    max_race_size: usize,
 }
 
 impl Lock {
+    fn is_full(&self) -> bool {
+        self.holders.len()
+            >= if self.is_ignored {
+                self.max_race_size
+            } else {
+                1
+            }
+    }
+
     /// Lists the holders that have pulled for half an interval or more, have stored nothing, and are not the fastest.
     /// One that has received nothing is listed only if another has stored `min_winner_bytes`, behind which it may be queued.
     fn list_losers(
@@ -101,8 +116,7 @@ pub(super) struct TopicLocks {
 impl TopicLocks {
     /// Returns `true`, and wakes `session` later, if another session has locked `topic`.
     pub(super) fn wait_if_locked(&mut self, topic: &Topic, session: SessionId) -> bool {
-        let lock =
-            (self.locks.get_mut(topic)).filter(|lock| !lock.is_ignored && !lock.holders.is_empty());
+        let lock = (self.locks.get_mut(topic)).filter(|lock| lock.is_full());
         lock.map(|lock| lock.waiters.insert(session)).is_some()
     }
 
@@ -120,6 +134,7 @@ impl TopicLocks {
                 idle_check_count: 0,
                 total_bytes: self.total_bytes,
                 is_ignored: false,
+                max_race_size: 1,
             }
         });
         lock.waiters.remove(&session);
@@ -284,6 +299,7 @@ impl TopicLocks {
             lock.check_at = now + config.lock_check_interval;
             self.checks.insert((lock.check_at, topic));
             if lock.is_ignored {
+                lock.max_race_size = lock.max_race_size.saturating_mul(RACE_GROWTH_FACTOR);
                 self.wakeups
                     .extend(lock.waiters.iter().map(|waiter| (*waiter, topic)));
             }
@@ -362,6 +378,26 @@ mod tests {
         locks.record_fragment(&topic, second, 50_000);
         assert!(is_locked_at(&mut locks, 34));
         assert_eq!(locks.take_losers(), [(first, topic)]);
+    }
+
+    #[test]
+    fn a_late_holder_starts_a_race_of_few_pulls_that_grows_with_each_check() {
+        let (config, topic) = (SessionConfig::default(), Topic::User(UserId([1; 32])));
+        let mut waiting = Vec::from_iter((0..1000).map(|id| SessionId::Circuit(CircuitId(id))));
+        let mut locks = TopicLocks::default();
+        let pull_counts = [0, 1, 2, 3, 4, 5].map(|check| {
+            let now = Instant::ZERO + config.lock_check_interval * check;
+            locks.handle_timeout(now, &config, true);
+            waiting.retain(|session| {
+                let is_blocked = locks.wait_if_locked(&topic, *session);
+                if !is_blocked {
+                    locks.acquire_lock(topic, *session, now + config.lock_check_interval);
+                }
+                is_blocked
+            });
+            1000 - waiting.len()
+        });
+        assert_eq!(pull_counts, [1, 4, 16, 64, 256, 1000]);
     }
 
     #[test]
