@@ -23,7 +23,7 @@ None was built. The savings are computed from the formats.
 | Schnorr signatures of 48 bytes | 12 | They cannot be verified in batches, and are no standard. |
 | One signature for all logs of a device | Not computed | Its proof would tell one group about the others. |
 | A seal of 8 bytes instead of 16, since the signature authenticates | 8 of each entry that a mirror sends | It needs a construction of our own in place of AES-SIV. Members already omit the seal in packed batches. |
-| Timestamps as differences in batches that are not packed | 2 to 3 of each such entry | About 1%, for a second form of every compact record, which bundles keep for ever. |
+| Timestamps as differences in batches that are not packed | 2 to 3 of each such entry | About 1%. It was [built later](uplink-bytes.md), since bundles have only explicit runs. |
 
 The one change: a packed entry gives a compressed length in units of 8, so it takes one byte up to 504 bytes. An uncompressed length of 64 to 127 now takes two.
 
