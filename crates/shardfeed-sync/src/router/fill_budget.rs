@@ -20,27 +20,33 @@ const MAX_OPEN_COUNT: usize = 1024;
 /// With this many open fills and a chunk within [`IDLE_TIMEOUT`], the inbound link may have a queue.
 const MIN_BUSY_COUNT: usize = 16;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+/// See [`SizeClass::Shared`].
+const MIN_SHARED_PORT_COUNT: usize = 16;
 
 /// The size limit of a fill. Only its source knows the size, so a port tries the classes in this order.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub(super) enum SizeClass {
+    #[default]
     Small,
+    /// Replaces `Medium` in a channel with many ports, where a byte of memory serves the most devices.
+    Shared,
     Medium,
     Unlimited,
 }
 
 impl SizeClass {
-    pub(super) fn get_next(self) -> Self {
+    pub(super) fn get_next(self, port_count: usize) -> Self {
         match self {
+            Self::Small if port_count >= MIN_SHARED_PORT_COUNT => Self::Shared,
             Self::Small => Self::Medium,
-            Self::Medium | Self::Unlimited => Self::Unlimited,
+            Self::Shared | Self::Medium | Self::Unlimited => Self::Unlimited,
         }
     }
 
     pub(super) fn compute_max_bytes(self, max_held_bytes: usize) -> Option<u32> {
         match self {
-            Self::Small => Some((max_held_bytes / 128).min(64 * 1024) as u32),
-            Self::Medium => Some((max_held_bytes / 16).min(512 * 1024) as u32),
+            Self::Small => Some((max_held_bytes / 512).min(16 * 1024) as u32),
+            Self::Shared | Self::Medium => Some((max_held_bytes / 16).min(512 * 1024) as u32),
             Self::Unlimited => None,
         }
     }
@@ -48,8 +54,9 @@ impl SizeClass {
     /// Returns the memory up to which such fills are requested. The rest is for updates and urgent fills.
     fn compute_threshold(self, max_held_bytes: usize) -> usize {
         match self {
-            Self::Small => max_held_bytes / 8 * 7,
-            Self::Medium => max_held_bytes / 4 * 3,
+            Self::Small => max_held_bytes / 16 * 15,
+            Self::Shared => max_held_bytes / 16 * 13,
+            Self::Medium => max_held_bytes / 8 * 5,
             Self::Unlimited => max_held_bytes / 2,
         }
     }
@@ -78,12 +85,14 @@ pub(super) struct FillBudget {
     open_fills: OpenFills,
     /// When a queued channel last got its turn.
     pub(super) admitted_at: Instant,
+    /// When the node last stopped metering, which happens for moments in a long return.
+    pub(super) congested_at: Instant,
     /// When a chunk of any fill last arrived.
     pub(super) received_at: Instant,
     /// The mean of the fills without a limit.
     mean_fill_bytes: usize,
     /// By [`SizeClass`].
-    queues: [LinkedHashSet<ChannelId>; 3],
+    queues: [LinkedHashSet<ChannelId>; 4],
 }
 
 impl Default for FillBudget {
@@ -92,6 +101,7 @@ impl Default for FillBudget {
             held_bytes: 0,
             open_fills: OpenFills::default(),
             admitted_at: Instant::ZERO,
+            congested_at: Instant::ZERO,
             received_at: Instant::ZERO,
             mean_fill_bytes: INITIAL_FILL_BYTES,
             queues: Default::default(),
@@ -147,7 +157,13 @@ impl FillBudget {
         now: Instant,
         max_held_bytes: usize,
     ) -> Option<ChannelId> {
-        let mut classes = [SizeClass::Unlimited, SizeClass::Small, SizeClass::Medium].into_iter();
+        let mut classes = [
+            SizeClass::Unlimited,
+            SizeClass::Small,
+            SizeClass::Shared,
+            SizeClass::Medium,
+        ]
+        .into_iter();
         let class = classes.find(|class| {
             !self.queues[*class as usize].is_empty() && self.has_capacity(*class, max_held_bytes)
         })?;

@@ -125,8 +125,9 @@ impl Router {
         if let Some(deadline) = deadline {
             self.channels.schedule_evaluation(id, deadline);
         }
-        self.channels
-            .update_held_bytes(self.now, id, self.config.repair.max_held_bytes);
+        for id in (self.channels).update_held_bytes(self.now, id, config.max_held_bytes) {
+            self.redeclare_channel(id);
+        }
 
         for _ in 0..acknowledged_count {
             self.acknowledge_update(self.now, id, true);
@@ -204,6 +205,8 @@ impl ChannelHost<'_> {
             },
             // A subscriber exports a fill at once, and requests none.
             ParentMessage::Fill(_) => return None,
+            // It names all labels in each fetch.
+            ParentMessage::LabelsDropped => return None,
         })
     }
 }
@@ -292,12 +295,23 @@ impl Host for ChannelHost<'_> {
         !(self.fill_budget).has_capacity(SizeClass::Unlimited, self.config.max_held_bytes)
     }
 
+    fn is_memory_nearly_full(&self) -> bool {
+        self.fill_budget.held_bytes > self.config.max_held_bytes / 4 * 3
+    }
+
     fn admit_fill(&mut self, class: SizeClass) -> bool {
         (self.fill_budget).admit_fill(self.id, class, self.config.max_held_bytes)
     }
 
     fn get_admission_time(&self) -> Instant {
         self.fill_budget.admitted_at
+    }
+
+    fn get_congestion_time(&self) -> Instant {
+        match self.is_congested {
+            true => self.now,
+            false => self.fill_budget.congested_at,
+        }
     }
 
     fn is_inbound_busy(&self) -> bool {

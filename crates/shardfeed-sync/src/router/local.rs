@@ -270,7 +270,14 @@ impl Router {
             let base = key.compute_digest(base);
             let sealed = (summary.len() <= MAX_UPDATE_BYTES).then(|| key.seal_batch(summary, true));
             let sealed = &sealed.unwrap_or_default();
-            self.send_local_message(channel, ChildMessage::Summary { base, sealed });
+            self.send_local_message(
+                channel,
+                ChildMessage::Summary {
+                    base,
+                    max_bytes: None,
+                    sealed,
+                },
+            );
         }
     }
 

@@ -210,8 +210,9 @@ impl ChannelTable {
         }
     }
 
-    /// Evaluates every channel that waits for a timeout, because the timeouts have become shorter.
+    /// Evaluates every channel that waits for a timeout, because the congestion has ended at `now`.
     pub(super) fn advance_evaluations(&mut self, now: Instant) {
+        self.fill_budget.congested_at = now;
         for (_, id) in self.evaluations.clone() {
             self.request_evaluation(now, id);
         }
@@ -259,9 +260,16 @@ impl ChannelTable {
     }
 
     /// Recounts a channel's sealed data and open fills. Above `max_bytes` in all, the channels with the most lose theirs.
-    pub(super) fn update_held_bytes(&mut self, now: Instant, id: ChannelId, max_bytes: usize) {
+    /// Returns those that need the parent's updates again.
+    pub(super) fn update_held_bytes(
+        &mut self,
+        now: Instant,
+        id: ChannelId,
+        max_bytes: usize,
+    ) -> Vec<ChannelId> {
+        let mut incomplete_ids = Vec::new();
         let Some(entry) = self.entries.get_mut(&id) else {
-            return;
+            return incomplete_ids;
         };
         let previous = std::mem::replace(&mut entry.open_fills, entry.state.count_open_fills());
         (self.fill_budget).replace_open_fills(previous, entry.open_fills);
@@ -277,10 +285,14 @@ impl ChannelTable {
             && let Some((byte_count, id)) = self.holders.pop_last()
             && let Some(entry) = self.entries.get_mut(&id)
         {
-            entry.state.evict_data();
+            let may_fit = byte_count < max_bytes / 4;
+            if entry.state.evict_data(may_fit) && may_fit {
+                incomplete_ids.push(id);
+            }
             entry.held_bytes = 0;
             self.fill_budget.held_bytes -= byte_count;
             self.request_evaluation(now, id);
         }
+        incomplete_ids
     }
 }

@@ -12,7 +12,7 @@ use super::resume::TableChange;
 use super::topology::Parents;
 use super::wire::{Alias, Frame};
 use super::{ChannelId, Router, RouterEvent};
-use crate::LinkId;
+use crate::{LinkId, LinkKind};
 
 pub(super) struct Declaration {
     pub(super) alias: Alias,
@@ -80,6 +80,13 @@ impl Uplink {
         self.declarations
             .insert(id, Declaration { alias, sent_report });
         self.channels_by_alias.insert(alias, id);
+    }
+
+    /// Returns the frame that withdraws the channel, if it was declared.
+    fn remove_declaration(&mut self, id: ChannelId) -> Option<Frame<'static>> {
+        let alias = self.declarations.remove(&id)?.alias;
+        self.channels_by_alias.remove(&alias);
+        Some(Frame::Withdraw(alias))
     }
 
     /// Returns whether the parent can be sent messages about a private channel.
@@ -250,6 +257,23 @@ impl Router {
         }
     }
 
+    /// Makes a pinned parent start a channel afresh. Its next fill then waits for memory here, whereas it
+    /// would answer a reported loss at once, and a second one with circuits.
+    pub(super) fn redeclare_channel(&mut self, id: ChannelId) {
+        let uplink = self.uplinks.find_uplink(&self.channels[id].name);
+        if let Some(link) = uplink.map(|uplink| uplink.link)
+            && self.neighbours[&link].kind == LinkKind::Backhaul
+            && let Some(uplink) = self.uplinks.get_mut(link)
+            && let Some(frame) = uplink.remove_declaration(id)
+            && let Some(entry) = self.channels.get_mut(id)
+        {
+            entry.state.reset_parent();
+            self.outbox.send_control(link, &frame);
+            self.schedule_save(link, TableChange::Aliases);
+            self.queue_report(id);
+        }
+    }
+
     fn queue_link_report(&mut self, link: LinkId, id: ChannelId) {
         let report = self.get_upward_report(link, id);
         let Some(uplink) = self.uplinks.get_mut(link) else {
@@ -308,11 +332,7 @@ impl Router {
                     },
                 },
             },
-            (Some(&mut Declaration { alias, .. }), None) => {
-                uplink.declarations.remove(&id);
-                uplink.channels_by_alias.remove(&alias);
-                Frame::Withdraw(alias)
-            }
+            (Some(_), None) => uplink.remove_declaration(id)?,
             (Some(declaration), Some(report)) => {
                 match declaration.sent_report.replace(report) {
                     Some(sent_report) if sent_report == report => return None,

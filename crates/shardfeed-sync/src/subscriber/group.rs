@@ -184,8 +184,14 @@ impl GroupSubscriber {
     pub(super) fn handle_offer(&mut self, context: &mut Context<'_>, byte_count: usize) {
         tracing::trace!(channel = ?self.channel, byte_count, "a backlog was offered");
         self.progress.confirm_writes(context.now);
-        self.fetch.get_or_insert_default().remaining_bytes = byte_count;
-        self.advance_fetch(context);
+        let fetch = self.fetch.get_or_insert_default();
+        fetch.remaining_bytes = byte_count;
+        if byte_count > 0 || fetch.is_join {
+            self.advance_fetch(context);
+        } else if fetch.claim.take().is_some() {
+            // The relay has nothing yet, and offers the rest when it has.
+            (context.router).release_claim(context.now, self.channel, Claimant::Offer);
+        }
     }
 
     /// Takes the answer to a request after which `remaining_bytes` are left.

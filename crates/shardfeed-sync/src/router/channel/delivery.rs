@@ -16,6 +16,8 @@ pub(super) const TURN_BYTES: usize = 8 * 1024;
 /// A fill that is still arriving is offered once a port lacks this much of it. A smaller offer would
 /// understate its size.
 const MIN_PARTIAL_OFFER_BYTES: usize = 64 * 1024;
+/// A congested relay ends a `Fetch` for which it has had no chunk for this long.
+const IDLE_FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 /// A port with at least this weight gets its backlog before others, because many wait for it.
 const MIN_SHARED_WEIGHT: u8 = 4;
 
@@ -85,7 +87,7 @@ fn is_offer_expired(port: &Port, host: &mut impl Host) -> bool {
     let since = if host.is_congested() {
         host.get_time()
     } else {
-        port.offered_at
+        port.delivery_at
     };
     host.has_passed(since + host.get_config().max_stall_extension)
 }
@@ -189,7 +191,9 @@ impl Channel {
                     _ => port.version == Some(newest),
                 }
             {
-                if port.delivery != Delivery::Offered {
+                if port.delivery != Delivery::Offered
+                    && (byte_count > 0 || port.fetch_bytes.is_some())
+                {
                     self.send_offer(index, byte_count as usize, priority, host);
                 }
                 continue;
@@ -279,7 +283,27 @@ impl Channel {
             let byte_count = self
                 .count_pending_bytes(port, host)
                 .map_or(0, |(count, _)| count);
-            self.send_offer(index, byte_count, Priority::CatchUp, host);
+            self.send_offer(index, byte_count.max(1), Priority::CatchUp, host);
+        }
+    }
+
+    /// Ends the fetches for which a congested relay has had nothing to send, because their chunks wait for
+    /// memory or for another relay. Each occupies the claim window of a phone that has other offers.
+    pub(super) fn end_idle_fetches(&mut self, host: &mut impl Host) {
+        if !host.is_congested() {
+            return;
+        }
+        for index in 0..self.ports.len() {
+            let port = &self.ports[index];
+            if port.fetch_bytes.is_some()
+                && !matches!(port.delivery, Delivery::Queued { .. })
+                && !port.has_backlog_in_flight
+                && is_on_offer(port, host)
+                && host.has_passed(port.delivery_at + IDLE_FETCH_TIMEOUT)
+            {
+                // The next offer must not overtake it.
+                self.send_offer(index, 0, Priority::Interactive, host);
+            }
         }
     }
 
@@ -297,7 +321,11 @@ impl Channel {
             None => (Priority::Interactive, ParentMessage::Offer(byte_count)),
         };
         host.send_to_port(port.id, port.alias, priority, message);
-        (port.delivery, port.offered_at) = (Delivery::Offered, host.get_time());
+        port.delivery_at = host.get_time();
+        port.delivery = match byte_count {
+            0 => Delivery::Unconfirmed,
+            _ => Delivery::Offered,
+        };
     }
 
     /// Whether `port` gets no further backlog until it acknowledges some, because it may be one of the
@@ -424,7 +452,7 @@ impl Channel {
     }
 
     /// Sends the port its next chunks until they have `max_bytes`, and returns their size.
-    fn send_chunks(
+    pub(super) fn send_chunks(
         &mut self,
         index: usize,
         max_bytes: usize,
@@ -448,7 +476,7 @@ impl Channel {
                 port.count_update(host.get_time());
                 (port.has_backlog_in_flight, port.has_unnamed_chunks) = (true, true);
                 sent_bytes += chunk.count_sealed_bytes();
-                self.backlog_at = host.get_time();
+                (self.backlog_at, port.delivery_at) = (host.get_time(), host.get_time());
             }
             true
         };
@@ -493,9 +521,10 @@ impl Channel {
     /// Tells a port with the newest version that it is in step, unless this node is not.
     fn confirm_port(&mut self, index: usize, priority: Priority, host: &mut impl Host) {
         // Each device would take another base, and need a fill of its own.
-        let is_premature = self.ports[index].kind == PortKind::Device
-            && host.is_congested()
-            && self.has_relay_upload();
+        let port = &self.ports[index];
+        let is_premature = host.is_congested()
+            && (port.kind == PortKind::Device && self.has_relay_upload()
+                || self.is_parent_answer_due(host) && !port.is_urgent());
         let port = &mut self.ports[index];
         if self.parent.is_in_step(host.is_relay())
             && !is_premature

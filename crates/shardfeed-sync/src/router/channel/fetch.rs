@@ -39,6 +39,10 @@ impl ParentFetch {
     pub(super) fn finish_backlog(&mut self) {
         *self = Self::default();
     }
+
+    pub(super) fn clear_named_labels(&mut self) {
+        self.named_labels = LabelSet::default();
+    }
 }
 
 /// Inserts `labels` into `set`, and keeps `total_count` up to date.
@@ -69,7 +73,7 @@ impl Channel {
         if !labels.is_empty() {
             add_labels(&mut port.held_labels, &mut self.held_label_count, labels);
         }
-        port.has_unnamed_chunks = false;
+        (port.has_unnamed_chunks, port.delivery_at) = (false, host.get_time());
         port.fetch_bytes = port.fetch_bytes.max(Some(max_bytes));
         match (port.delivery, port.id.as_link()) {
             (Delivery::Queued { .. }, _) => {}

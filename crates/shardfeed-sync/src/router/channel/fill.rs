@@ -104,6 +104,8 @@ pub(super) struct Fill {
     earlier_labels: LabelSet,
     failed_sources: Vec<Peer>,
     failure_cost: u8,
+    /// Whether it has lost its chunks to other channels, so that its ports wait for memory again.
+    is_postponed: bool,
     /// Whether the next source is the parent, because the ports are older than the base.
     needs_parent: bool,
     /// Whether a port has completed it, so that the parent only makes it exact.
@@ -222,6 +224,7 @@ impl Fills {
         now: Instant,
         port: PortId,
         base: Digest,
+        max_bytes: Option<u32>,
         sealed: &[u8],
     ) {
         for fill in &mut self.fills {
@@ -234,6 +237,9 @@ impl Fills {
                         || fill.base == base && !sealed.is_empty() =>
                 {
                     (fill.base, fill.summary, fill.describer) = (base, sealed.into(), Some(port));
+                    if fill.publisher.is_none() {
+                        fill.max_bytes = fill.max_bytes.into_iter().chain(max_bytes).min();
+                    }
                     fill.set_stage(now, Stage::Unassigned);
                 }
                 Stage::Describing { port: asked, .. } if asked == port => {
@@ -269,12 +275,12 @@ impl Fills {
             .retain(|fill| !fill.is_complete() || fill.requester.is_some());
     }
 
-    /// The ports of a complete fill wait for another. One that is arriving may never fit, and fails.
-    pub(super) fn evict_chunks(&mut self) {
+    /// The ports of a fill wait for another. Without `may_fit`, one that is arriving fails.
+    pub(super) fn evict_chunks(&mut self, may_fit: bool) {
         self.remove_complete_fills();
         for fill in &mut self.fills {
             (fill.chunks, fill.byte_count, fill.summary) = Default::default();
-            fill.failure_cost = MAX_FAILURE_COST;
+            (fill.failure_cost, fill.is_postponed) = (MAX_FAILURE_COST, may_fit);
             if fill.is_complete() {
                 fill.stage = Stage::Failed(FillOutcome::Refused);
             }
@@ -308,6 +314,7 @@ impl Fills {
             earlier_labels: LabelSet::default(),
             failed_sources: Vec::new(),
             failure_cost: 0,
+            is_postponed: false,
             needs_parent: false,
             has_port_answer: false,
             is_from_parent: false,
@@ -556,10 +563,8 @@ impl Channel {
                 fill.max_bytes = size_class.compute_max_bytes(host.get_config().max_held_bytes);
             } else {
                 // While the uplink is busy or other channels get their turn, a circuit would only add bytes.
-                let since = match host.is_congested() {
-                    true => now,
-                    false => port.counted_at.max(host.get_admission_time()),
-                };
+                let since = (port.counted_at.max(host.get_admission_time()))
+                    .max(host.get_congestion_time());
                 if host.has_passed(since + host.get_config().max_stall_extension) {
                     port.start_repair(now, "no memory for a fill");
                 }
@@ -725,14 +730,19 @@ impl Channel {
             (Stage::Failed(FillOutcome::TooLarge), None) => {
                 let size_classes = &mut self.fills.size_classes;
                 size_classes.retain(|(base, _)| *base != fill.base);
-                size_classes.push((fill.base, fill.size_class.get_next()));
+                size_classes.push((fill.base, fill.size_class.get_next(self.ports.len())));
                 false
             }
             (Stage::Failed(_), None) => {
+                host.schedule_evaluation(now + host.get_config().stall_timeout);
                 tracing::debug!(id = fill.id, fill.failure_cost, ?fill.failed_sources, "a fill failed");
                 for port in (self.ports.iter_mut()).filter(|port| fill.is_useful_to(port)) {
                     port.fill_position = None;
-                    if port.version.is_none() {
+                    if port.version.is_some() || fill.is_postponed {
+                    } else if host.is_congested() && !port.is_urgent() && !fill.is_urgent {
+                        // A second fill is cheaper than a circuit for each port.
+                        port.fill_count = port.fill_count.saturating_add(1);
+                    } else {
                         port.start_repair(now, "its fill failed");
                     }
                 }

@@ -54,8 +54,10 @@ impl Channel {
     }
 
     /// Whether another relay is sending a backlog, or is about to.
-    pub(super) fn is_relay_backlog_due(&self) -> bool {
-        self.parent.is_sending_backlog() || self.has_relay_upload()
+    pub(super) fn is_relay_backlog_due(&self, host: &impl Host) -> bool {
+        self.parent.is_sending_backlog()
+            || self.is_parent_answer_due(host)
+            || self.has_relay_upload()
     }
 
     /// Whether a pinned relay among the ports has a backlog that the others lack.
@@ -257,7 +259,7 @@ impl Channel {
         // the other ports off from the updates.
         let is_newest = version == self.log.get_version()
             && (self.get_hold_deadline(host)).is_none_or(|deadline| host.has_passed(deadline));
-        let is_backlog_due = host.is_congested() && self.is_relay_backlog_due();
+        let is_backlog_due = host.is_congested() && self.is_relay_backlog_due(host);
         let (mut successor, has_source) = (None, self.has_refill_source(now));
         for (index, port) in self.ports.iter_mut().enumerate() {
             if port.report.digest == digest {

@@ -224,9 +224,11 @@ pub(in crate::router) enum ChildMessage<'a> {
     },
     /// Asks for previews of the chunks that have one of these labels.
     FetchGap(&'a [u8]),
-    /// Describes the heads of the state `base`. An empty `sealed` is a refusal.
+    /// Describes the heads of the state `base`. An empty `sealed` is a refusal. If the fill exceeds the
+    /// `max_bytes` of a pinned relay, that relay is asked again instead.
     Summary {
         base: Digest,
+        max_bytes: Option<u32>,
         sealed: &'a [u8],
     },
     Fill(#[serde(borrow)] FillMessage<'a>),
@@ -242,7 +244,7 @@ pub(in crate::router) enum ParentMessage<'a> {
     InStep(Option<(Digest, u16)>),
     /// About this many bytes wait for a `Fetch`.
     Offer(u32),
-    /// The same, after the chunks that answer a `Fetch`.
+    /// The same, after the chunks that answer a `Fetch`. With 0, the child waits for an `Offer`.
     FetchEnd(u32),
     /// With `is_retry`, the summary must be one that every source can decode.
     SummaryRequest {
@@ -252,4 +254,6 @@ pub(in crate::router) enum ParentMessage<'a> {
     /// A backlog update that comes from a fill, and so is new only to subscribers with an old base.
     FillUpdate(#[serde(borrow)] Update<'a>),
     Replay(#[serde(borrow)] Replay<'a>),
+    /// The parent no longer has the labels that the child has named, so the next `Fetch` names all.
+    LabelsDropped,
 }

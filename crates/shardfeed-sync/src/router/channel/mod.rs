@@ -13,6 +13,7 @@ mod fetch;
 mod fill;
 mod head;
 mod log;
+mod memory;
 mod message;
 mod parent;
 mod port;
@@ -91,10 +92,14 @@ pub(super) trait Host {
     fn get_activity(&self, port: PortId) -> LinkActivity;
     /// Whether memory would allow no further fill without a size limit.
     fn is_memory_short(&self) -> bool;
+    /// Whether three quarters of the memory are in use.
+    fn is_memory_nearly_full(&self) -> bool;
     /// Whether memory allows a further fill. If not, the channel is evaluated again at its turn.
     fn admit_fill(&mut self, class: SizeClass) -> bool;
     /// Returns when a channel that waited for memory last got its turn.
     fn get_admission_time(&self) -> Instant;
+    /// Returns when this node was last congested.
+    fn get_congestion_time(&self) -> Instant;
     /// Whether many fills are arriving, so that each may wait for the others.
     fn is_inbound_busy(&self) -> bool;
     fn record_fill_chunk(&mut self);
@@ -180,19 +185,11 @@ impl Channel {
         self.ports.len()
     }
 
-    /// Returns the memory of the sealed data that waits for delivery.
-    pub(super) fn count_held_bytes(&self) -> usize {
-        self.log.count_bytes()
-            + self.recent_updates.count_bytes()
-            + self.fills.count_bytes()
-            + self.held_label_count * size_of::<Label>()
-    }
-
     /// Counts the fills whose chunks are about to take memory.
     pub(super) fn count_open_fills(&self) -> OpenFills {
         let mut open_fills = self.fills.count_open_fills();
-        if self.parent.fill_deadline.is_some() {
-            open_fills.add_fill(None);
+        if let Some(reservation) = self.parent.reservation {
+            open_fills.add_fill(reservation.max_bytes);
         }
         open_fills
     }
@@ -312,9 +309,11 @@ impl Channel {
                 held_labels,
             } => self.handle_fetch(index, max_bytes, held_labels, host),
             ChildMessage::FetchGap(labels) => self.handle_gap_fetch(index, labels, host),
-            ChildMessage::Summary { base, sealed } => {
-                self.handle_summary(index, base, sealed, host)
-            }
+            ChildMessage::Summary {
+                base,
+                max_bytes,
+                sealed,
+            } => self.handle_summary(index, base, max_bytes, sealed, host),
             ChildMessage::Fill(message) => self.handle_fill_message(Some(id), message, host),
             ChildMessage::Replay(replay) => self.forward_replay(Some(id), replay, host),
         }
@@ -422,32 +421,12 @@ impl Channel {
         self.update_fills(host);
         self.start_repairs(host);
         self.start_deliveries(host);
+        self.end_idle_fetches(host);
+        self.release_held_labels(host);
         self.update_parent(host);
         match self.get_retention_deadline(host) {
             Some(deadline) => host.schedule_evaluation(deadline),
             None => self.drop_delivered_updates(host.get_declaration()),
-        }
-    }
-
-    /// Drops all sealed data. The ports that needed it get another fill, or else a repair.
-    pub(super) fn evict_data(&mut self) {
-        self.log.drop_updates(Version::MAX);
-        self.recent_updates = RecentUpdates::default();
-        self.fills.evict_chunks();
-        (0..self.ports.len()).for_each(|index| self.clear_held_labels(index));
-    }
-
-    /// Gives other channels the memory of a backlog that no port takes, although the uplink has capacity.
-    fn release_idle_data(&mut self, host: &mut impl Host) {
-        let timeout = host.get_config().max_stall_extension / 2;
-        if self.count_held_bytes() == 0 || !host.has_passed(self.backlog_at + timeout) {
-            return;
-        }
-        host.schedule_evaluation(host.get_time() + timeout);
-        if host.is_memory_short() && !host.is_congested() {
-            self.fills.remove_complete_fills();
-            self.log
-                .drop_updates(self.get_stored_version(host.get_declaration()));
         }
     }
 

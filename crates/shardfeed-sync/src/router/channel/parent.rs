@@ -9,8 +9,9 @@ use super::message::{
     BatchFormat, ChildMessage, Demand, Digest, ParentMessage, Report, Update, UpdateKind,
 };
 use super::port::{Delivery, Port, PortId, PortKind};
-use super::summary::SummaryQuery;
+use super::summary::{FillReservation, SummaryQuery};
 use super::{Channel, Declaration, Host};
+use crate::router::fill_budget::SizeClass;
 use crate::router::outbox::Class;
 use crate::{LinkId, Priority};
 
@@ -38,8 +39,9 @@ pub(super) struct Parent {
     received_version: Version,
     /// The version after the last of those that came from a fill.
     fill_version: Version,
-    /// Until when memory is reserved for a fill that the parent has been sent a summary for.
-    pub(super) fill_deadline: Option<Instant>,
+    pub(super) reservation: Option<FillReservation>,
+    /// The class that the next reservation tries while memory is short.
+    pub(super) size_class: SizeClass,
     pub(super) summary_query: Option<SummaryQuery>,
     pub(super) fetch: ParentFetch,
     supply: Supply,
@@ -102,8 +104,7 @@ impl Parent {
     }
 
     pub(super) fn review_wait(&mut self, host: &mut impl Host) {
-        self.fill_deadline
-            .take_if(|deadline| host.has_passed(*deadline));
+        (self.reservation).take_if(|reservation| host.has_passed(reservation.deadline));
         let requested_at = *self.requested_at.get_or_insert(host.get_time());
         self.is_awaited = !self.has_answered
             && host.is_congested()
@@ -178,6 +179,11 @@ impl Channel {
         self.ports.first().map(|_| self.parent.report)
     }
 
+    /// Whether the parent is a pinned relay that has yet to send its first `InStep`. That may wait for memory.
+    pub(super) fn is_parent_answer_due(&self, host: &impl Host) -> bool {
+        host.has_backhaul_parent() && !self.parent.has_answered
+    }
+
     /// Whether the parent, a pinned relay, has a fill that a port at `version` lacks, or may have one.
     pub(super) fn is_outdated(&self, version: Version, host: &impl Host) -> bool {
         host.has_backhaul_parent()
@@ -215,7 +221,9 @@ impl Channel {
                 self.parent.supply = Supply::Complete(newest);
                 self.parent.has_answered = true;
                 self.parent.fetch.finish_backlog();
-                if self.parent.fill_deadline.take().is_some() {
+                if (self.parent.reservation.take())
+                    .is_some_and(|reservation| reservation.max_bytes.is_none())
+                {
                     host.record_fill_size(self.log.count_bytes());
                 }
                 self.parent.is_behind_gap &=
@@ -232,9 +240,8 @@ impl Channel {
             }
             ParentMessage::Offer(byte_count) => self.handle_offer(byte_count, false),
             ParentMessage::FetchEnd(byte_count) => self.handle_offer(byte_count, true),
-            ParentMessage::SummaryRequest { is_retry } => {
-                self.parent.summary_query = Some(SummaryQuery::new(is_retry))
-            }
+            ParentMessage::LabelsDropped => self.parent.fetch.clear_named_labels(),
+            ParentMessage::SummaryRequest { is_retry } => self.handle_summary_request(is_retry),
             ParentMessage::Fill(message) => self.handle_fill_message(None, message, host),
             ParentMessage::Replay(replay) => self.forward_replay(None, replay, host),
         }

@@ -117,6 +117,8 @@ pub(super) struct Port {
     pub(super) fetch_bytes: Option<u32>,
     /// What the port has said that it holds since it was last in step.
     pub(super) held_labels: LabelSet,
+    /// Whether `held_labels` have been dropped, and it has yet to be told.
+    pub(super) has_dropped_labels: bool,
     /// Whether it has been sent chunks since it last named labels.
     pub(super) has_unnamed_chunks: bool,
     /// The circuits in which the port serves another one.
@@ -128,8 +130,8 @@ pub(super) struct Port {
     /// Whether its last receipt circuit found no partner here.
     pub(super) lacks_receipt_partner: bool,
     pub(super) inserted_at: Instant,
-    /// When it was last sent an offer.
-    pub(super) offered_at: Instant,
+    /// When it was last sent an offer or a chunk of a backlog, or last sent a `Fetch`.
+    pub(super) delivery_at: Instant,
     pub(super) sync_state: PortSyncState,
 }
 
@@ -168,13 +170,14 @@ impl Port {
             fill_position: None,
             fetch_bytes: None,
             held_labels: LabelSet::default(),
+            has_dropped_labels: false,
             has_unnamed_chunks: false,
             partner_count: 0,
             local_circuit_count: 0,
             selected_pass: None,
             lacks_receipt_partner: false,
             inserted_at: now,
-            offered_at: now,
+            delivery_at: now,
             sync_state: PortSyncState::Following,
         }
     }

@@ -21,14 +21,11 @@ pub(super) struct SummaryQuery {
     failure_count: u8,
 }
 
-impl SummaryQuery {
-    pub(super) fn new(is_retry: bool) -> Self {
-        Self {
-            is_retry,
-            request: None,
-            failure_count: 0,
-        }
-    }
+/// The memory for the fill that the parent has been sent a summary for.
+#[derive(Clone, Copy)]
+pub(super) struct FillReservation {
+    pub(super) max_bytes: Option<u32>,
+    pub(super) deadline: Instant,
 }
 
 impl Port {
@@ -65,15 +62,29 @@ impl Channel {
         &mut self,
         index: usize,
         base: Digest,
+        max_bytes: Option<u32>,
         sealed: &[u8],
         host: &mut impl Host,
     ) {
         let port = &mut self.ports[index];
+        let max_bytes = max_bytes.filter(|_| port.kind == PortKind::Backhaul);
         let is_asked =
             |query: &mut SummaryQuery| query.request.is_some_and(|(id, _)| id == port.id);
         let is_forwarded = self.parent.summary_query.take_if(is_asked).is_some();
         if is_forwarded {
-            host.send_to_parent(Priority::Control, ChildMessage::Summary { base, sealed });
+            let own_limit = self
+                .parent
+                .reservation
+                .and_then(|reservation| reservation.max_bytes);
+            let max_bytes = own_limit.into_iter().chain(max_bytes).min();
+            host.send_to_parent(
+                Priority::Control,
+                ChildMessage::Summary {
+                    base,
+                    max_bytes,
+                    sealed,
+                },
+            );
         }
         if !sealed.is_empty() {
             // A forwarder describes another base if the subscribers with the reported one have left it.
@@ -82,7 +93,7 @@ impl Channel {
                 self.parent.report.base = base;
             }
         }
-        (self.fills).handle_summary(host.get_time(), port.id, base, sealed);
+        (self.fills).handle_summary(host.get_time(), port.id, base, max_bytes, sealed);
     }
 
     /// Asks a port for the summary that the parent has requested.
@@ -116,27 +127,60 @@ impl Channel {
             )
         });
         let Some(port) = port.filter(|_| query.failure_count < MAX_FAILURE_COUNT) else {
-            let (base, sealed) = (report.base, &[][..]);
-            return host.send_to_parent(Priority::Control, ChildMessage::Summary { base, sealed });
+            let refusal = ChildMessage::Summary {
+                base: report.base,
+                max_bytes: None,
+                sealed: &[],
+            };
+            return host.send_to_parent(Priority::Control, refusal);
         };
         // Later fills from the parent are small, and may not come at all.
         let needs_memory =
-            host.is_relay() && !self.parent.has_answered && self.parent.fill_deadline.is_none();
-        if query.request.is_none()
-            && (!needs_memory
-                || self.ports.iter().any(Port::is_urgent)
-                || host.admit_fill(SizeClass::Unlimited))
-        {
+            host.is_relay() && !self.parent.has_answered && self.parent.reservation.is_none();
+        if query.request.is_none() && needs_memory {
+            self.parent.reservation = self.reserve_parent_fill(host);
+        }
+        if query.request.is_none() && (!needs_memory || self.parent.reservation.is_some()) {
             let now = host.get_time();
             port.request_summary(query.is_retry, host);
             port.has_summary_timed_out(now, host);
             query.request = Some((port.id, now));
-            if needs_memory {
-                let deadline = now + host.get_config().answer_timeout;
-                self.parent.fill_deadline = Some(deadline);
-                host.schedule_evaluation(deadline);
-            }
         }
         self.parent.summary_query = Some(query);
+    }
+
+    /// Reserves memory for the parent's first fill, in the largest class that has some.
+    fn reserve_parent_fill(&self, host: &mut impl Host) -> Option<FillReservation> {
+        let next_class = self.parent.size_class;
+        let class =
+            if self.ports.iter().any(Port::is_urgent) || host.admit_fill(SizeClass::Unlimited) {
+                SizeClass::Unlimited
+            } else if host.has_backhaul_parent() && host.admit_fill(next_class) {
+                next_class
+            } else {
+                return None;
+            };
+        let config = *host.get_config();
+        let deadline = host.get_time() + config.answer_timeout;
+        host.schedule_evaluation(deadline);
+        Some(FillReservation {
+            max_bytes: class.compute_max_bytes(config.max_held_bytes),
+            deadline,
+        })
+    }
+
+    /// Takes the parent's `SummaryRequest`. A further one means that the fill has exceeded its limit.
+    pub(super) fn handle_summary_request(&mut self, is_retry: bool) {
+        let parent = &mut self.parent;
+        let is_exceeded =
+            |reservation: &mut FillReservation| !is_retry && reservation.max_bytes.is_some();
+        if parent.reservation.take_if(is_exceeded).is_some() {
+            parent.size_class = parent.size_class.get_next(self.ports.len());
+        }
+        parent.summary_query = Some(SummaryQuery {
+            is_retry,
+            request: None,
+            failure_count: 0,
+        });
     }
 }

@@ -1,6 +1,7 @@
 //! Catching up through updates and fills.
 
 mod fetches;
+mod memory;
 
 use std::time::Duration;
 

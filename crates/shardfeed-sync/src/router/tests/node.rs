@@ -95,6 +95,7 @@ pub(super) struct Node {
     /// Whether sources can decode only its second summary.
     pub(super) has_short_summary: bool,
     pub(super) offer_count: usize,
+    pub(super) confirmation_count: usize,
     /// How many offers it ignores at first.
     pub(super) dropped_offer_count: usize,
     /// The entries that updates and fills have delivered, duplicates included.
@@ -128,6 +129,7 @@ impl Node {
             fetch_bytes: u32::MAX,
             has_short_summary: false,
             offer_count: 0,
+            confirmation_count: 0,
             dropped_offer_count: 0,
             received_entry_count: 0,
             invalid_update_count: 0,
@@ -326,7 +328,10 @@ impl Node {
                 }
             }
             RouterEvent::InStep { .. } if self.behaviour == Behaviour::Lying => {}
-            RouterEvent::InStep { channel } => self.confirm_state(now, channel),
+            RouterEvent::InStep { channel } => {
+                self.confirmation_count += 1;
+                self.confirm_state(now, channel)
+            }
             RouterEvent::Offer { channel, .. } | RouterEvent::FetchEnded { channel, .. } => {
                 self.offer_count += 1;
                 if self.offer_count > self.dropped_offer_count {

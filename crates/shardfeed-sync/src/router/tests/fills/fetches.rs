@@ -1,27 +1,31 @@
-//! Fetches in parts, labels, and the admission of fills by memory.
+//! Fetches in parts, and labels.
 
 use super::seconds;
-use super::{count_fills, count_held_bytes, create_valley};
+use super::{count_fills, create_valley};
 use crate::router::tests::credit::run_congested;
 use crate::router::tests::network::{Network, NodeIndex};
-use crate::router::tests::node::{Behaviour, ENTRIES_PER_CHUNK, GroupIndex};
+use crate::router::tests::node::{Behaviour, ENTRIES_PER_CHUNK};
 
-const ENTRY_COUNT: u32 = 20 * ENTRIES_PER_CHUNK as u32;
+pub(super) const ENTRY_COUNT: u32 = 20 * ENTRIES_PER_CHUNK as u32;
 
 /// Adds a member with `entries` that fetches only when the test does.
-fn add_idle_member(network: &mut Network, relay: NodeIndex, entries: &[u32]) -> NodeIndex {
+pub(super) fn add_idle_member(
+    network: &mut Network,
+    relay: NodeIndex,
+    entries: &[u32],
+) -> NodeIndex {
     let member = network.add_member(&[relay], entries);
     network.nodes[member].dropped_offer_count = usize::MAX;
     member
 }
 
-fn run_fetch(network: &mut Network, member: NodeIndex, max_bytes: u32) {
+pub(super) fn run_fetch(network: &mut Network, member: NodeIndex, max_bytes: u32) {
     let node = &mut network.nodes[member];
     node.request_fetch(network.now, node.channels[&0], max_bytes);
     network.run_for(seconds(1));
 }
 
-fn assert_exact_delivery(network: &Network, member: NodeIndex, missing_count: u32) {
+pub(super) fn assert_exact_delivery(network: &Network, member: NodeIndex, missing_count: u32) {
     assert!(network.is_converged(0));
     assert_eq!(
         (
@@ -270,92 +274,4 @@ fn false_labels_short_fills_and_false_summaries_cost_only_time() {
         circuit_counts[seed as usize % 3] += network.count_circuits();
     }
     assert!(!circuit_counts.contains(&0), "a lie never had an effect");
-}
-
-const GROUP_COUNT: GroupIndex = 100;
-/// About the size of all groups' backlogs.
-const BACKLOG_BYTES: usize = GROUP_COUNT as usize * 2 * ENTRY_COUNT as usize;
-
-/// Returns a relay with `max_held_bytes` of memory and a holder of all groups.
-fn create_groups(max_held_bytes: usize) -> (Network, NodeIndex) {
-    let mut network = Network::new(1);
-    let relay = network.add_relay(&[]);
-    network.nodes[relay].limit_held_bytes(max_held_bytes);
-    let holder = network.add_phone(&[relay]);
-    for group in 0..GROUP_COUNT {
-        network.add_entries(holder, group, &Vec::from_iter(0..=ENTRY_COUNT));
-    }
-    network.run_for(seconds(5));
-    (network, relay)
-}
-
-fn add_returning_member(
-    network: &mut Network,
-    relay: NodeIndex,
-    groups: impl Iterator<Item = GroupIndex>,
-) -> NodeIndex {
-    let member = network.add_phone(&[relay]);
-    groups.for_each(|group| network.add_entries(member, group, &[0]));
-    member
-}
-
-#[test]
-fn less_memory_at_a_relay_adds_no_bytes() {
-    let count_sent_bytes = |max_held_bytes| {
-        let (mut network, relay) = create_groups(max_held_bytes);
-        for _ in 0..3 {
-            let member = add_returning_member(&mut network, relay, 0..GROUP_COUNT);
-            network.nodes[member].fetch_bytes = 4096;
-        }
-        network.run_for(seconds(120));
-        assert!((0..GROUP_COUNT).all(|group| network.is_converged(group)));
-        assert_eq!(
-            (network.count_circuits(), count_held_bytes(&network)),
-            (0, 0)
-        );
-        network.sent_bytes.values().sum::<usize>()
-    };
-    let initial_bytes = count_sent_bytes(8 * BACKLOG_BYTES);
-    for divisor in [1, 2, 8] {
-        let byte_count = count_sent_bytes(BACKLOG_BYTES / divisor);
-        assert!(
-            byte_count < initial_bytes * 11 / 10,
-            "{byte_count} bytes against {initial_bytes}"
-        );
-    }
-}
-
-#[test]
-fn a_port_that_does_not_fetch_pins_no_memory() {
-    let (mut network, relay) = create_groups(BACKLOG_BYTES);
-    let idle_member = add_returning_member(&mut network, relay, 0..10);
-    network.nodes[idle_member].dropped_offer_count = usize::MAX;
-    network.run_for(seconds(2));
-    let member = add_returning_member(&mut network, relay, 10..GROUP_COUNT);
-    network.run_for(seconds(30));
-    assert!((10..GROUP_COUNT).all(|group| network.is_converged(group)));
-    assert_eq!(network.nodes[member].opened_circuit_count, 0);
-}
-
-#[test]
-fn a_short_backlog_does_not_wait_for_the_memory_that_long_ones_occupy() {
-    let (mut network, relay) = create_groups(BACKLOG_BYTES / 2);
-    let long_member = add_returning_member(&mut network, relay, 0..GROUP_COUNT);
-    network.nodes[long_member].dropped_offer_count = usize::MAX;
-    network.run_for(seconds(2));
-    let held_bytes = count_held_bytes(&network);
-    assert!(held_bytes >= BACKLOG_BYTES / 4, "held_bytes {held_bytes}");
-
-    let short_member = network.add_phone(&[relay]);
-    for group in 0..GROUP_COUNT {
-        network.add_entries(short_member, group, &Vec::from_iter(0..=ENTRY_COUNT - 10));
-    }
-    network.run_for(seconds(2));
-    assert_eq!(
-        (
-            network.nodes[short_member].received_entry_count,
-            network.count_circuits()
-        ),
-        (10 * GROUP_COUNT as usize, 0)
-    );
 }
