@@ -73,3 +73,5 @@ Before the changes to removal, 90 of 200 seeds failed with the order check off, 
 | A node that drops its own messages reports `stored_elsewhere` truly. | It is exempt. |
 | An entry of a crawling peer must be on all honest nodes or none at the deadline. | It can arrive in the last moment, so it is not checked. |
 | A confirmed entry is in the peer's store at the next check. | A peer with a budget may have evicted it. |
+| A primary that its predecessor revoked makes no decisions, although it stays the primary (seed 113 with mostly communities and device changes). | It keeps late deletions. The members must still agree. |
+| A community's late entries need no decision. | Nothing justified that: the model only lacked an index for them. They are kept and deleted like posts, and a kept warning of the office must reach every member. 150 such seeds found no fault in it. |

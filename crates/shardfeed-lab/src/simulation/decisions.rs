@@ -13,6 +13,7 @@ impl Simulation<'_> {
     /// Makes the pending decisions, and records what the nodes show and list afterwards.
     pub(super) fn make_decisions(&mut self) -> Result<()> {
         self.review_devices()?;
+        self.review_disputed_primaries()?;
         self.review_refused_members()?;
         self.check_changed_nodes()?;
         for node in self.list_live_nodes() {
@@ -122,6 +123,23 @@ impl Simulation<'_> {
                     state.is_doubtful &=
                         state.get_device_id() != device_id || !state.view.is_linked;
                 }
+            }
+        }
+        Ok(())
+    }
+
+    /// A primary that only its predecessor removed is not live in the model, but may be the only device on
+    /// which its user can keep a late deletion.
+    fn review_disputed_primaries(&mut self) -> Result<()> {
+        for node in self.list_running_nodes() {
+            let state = &self.model.nodes[&node];
+            if state.view.is_primary
+                && state.view.has_revoked_device()
+                && (self.model).has_only_overruled_removals(state.get_device_id())
+            {
+                self.decide_late_entries(node, Decision::Keep, |item| {
+                    item.kind == LateKind::Deletion
+                })?;
             }
         }
         Ok(())

@@ -195,6 +195,12 @@ impl Model {
         self.list_device_removals(device_id).next().is_some()
     }
 
+    /// Whether `device_id` was named, and only by primaries that it had replaced.
+    pub(super) fn has_only_overruled_removals(&self, device_id: DeviceId) -> bool {
+        self.is_device_named(device_id)
+            && (self.list_device_removals(device_id)).all(|removal| removal.is_overruled)
+    }
+
     fn has_device_removal(&self, device_id: DeviceId, state: DeviceState) -> bool {
         (self.list_device_removals(device_id)).any(|removal| removal.state == state)
     }
