@@ -10,6 +10,8 @@ use std::ops::{Range, RangeInclusive};
 
 use crate::{DeviceId, Hash, LogId, PeerKey, Subscription, Topic, UserId};
 
+/// The purpose of posts: `{text, reply_to?, attachments?}`.
+pub const POSTS_PURPOSE: &str = "posts";
 /// One page of a timeline has entries of at most this many logs.
 pub const RECENT_LOG_COUNT: usize = 20;
 /// The bytes of a log id in a [live run](ExcerptPlan::is_live), and in the input of a chunk's label.
@@ -349,6 +351,11 @@ pub trait Replica {
     /// Returns the time of the log's newest entry in Unix milliseconds, or 0 if it has none.
     fn get_log_activity(&mut self, _topic: &Topic, _log_id: &LogId) -> Result<u64, ReplicaError> {
         Ok(0)
+    }
+
+    /// Whether the log is a public one whose entries a user's timeline shows.
+    fn is_post_log(&mut self, _topic: &Topic, _log_id: &LogId) -> Result<bool, ReplicaError> {
+        Ok(false)
     }
 
     /// Encodes the next batch of about `target_bytes`, or returns `None` when `export` is complete.

@@ -57,7 +57,7 @@ use std::collections::BTreeSet;
 use shardfeed_core::group::EpochKey;
 use shardfeed_core::replica::{
     Cursor, Export, ExportedChunk, Gap, Head, HeadChange, ImportOutcome, LogRequest, Origin,
-    PeerStateKind, RefusalReason, Replica, ReplicaError, RootCheck,
+    POSTS_PURPOSE, PeerStateKind, RefusalReason, Replica, ReplicaError, RootCheck,
 };
 use shardfeed_core::{GroupId, Hash, LogId, PeerKey, Subscription, Topic, UserId};
 
@@ -192,6 +192,11 @@ impl Replica for Store {
         Ok(self
             .get_log(topic, log_id)?
             .map_or(0, |log| log.activity_ms))
+    }
+
+    fn is_post_log(&mut self, topic: &Topic, log_id: &LogId) -> Result<bool, ReplicaError> {
+        let log = self.get_log(topic, log_id)?;
+        Ok(log.is_some_and(|log| log.scope.as_purpose() == Some(POSTS_PURPOSE)))
     }
 
     fn list_changed_heads(

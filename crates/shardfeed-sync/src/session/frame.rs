@@ -7,12 +7,12 @@ use serde::{Deserialize, Serialize};
 use shardfeed_core::codec::{
     DecodeError, Reader, decode_value, encode_value, write_bytes, write_varint,
 };
-use shardfeed_core::replica::{RECENT_LOG_COUNT, RefusalReason};
+use shardfeed_core::replica::RefusalReason;
 use shardfeed_core::{Topic, UserId};
 
 use super::fragment::BatchPrefix;
 use super::part::PullPart;
-use super::recency::RecencyLimit;
+use super::recency::{LogTime, MAX_LIMITED_LOG_COUNT, RecencyLimit};
 use super::table::{Answer, SlotId, SlotProposal};
 use crate::ByteCause;
 use crate::MAX_MESSAGE_BYTES;
@@ -142,8 +142,8 @@ pub(super) enum TopicFrame<'a> {
     /// The sender's storage policy started or stopped refusing data of the topic.
     Refusal(Option<RefusalReason>),
     ServiceDigest(Digest),
-    /// Answers a survey with the times of the newest logs, in Unix milliseconds.
-    Times(Vec<u64>),
+    /// Answers a survey with the times of the newest logs.
+    Times(Vec<LogTime>),
 }
 
 /// Whether handling the session `message` may import entries. Any other message only reads the replica.
@@ -312,9 +312,9 @@ impl<'a> TopicFrame<'a> {
             Self::ServiceDigest(digest) => write_digest(output, *digest),
             Self::Times(times) => {
                 write_varint(output, times.len() as u64);
-                times
-                    .iter()
-                    .for_each(|time_ms| write_varint(output, *time_ms));
+                for time in times {
+                    write_varint(output, time.time_ms << 1 | u64::from(time.is_post_log));
+                }
             }
         }
     }
@@ -355,10 +355,14 @@ impl<'a> TopicFrame<'a> {
             },
             13 => Self::ServiceDigest(read_digest(reader)?),
             14 => {
-                let count = reader.read_count("time count", RECENT_LOG_COUNT)?;
+                let count = reader.read_count("time count", MAX_LIMITED_LOG_COUNT)?;
+                let decode_time = |value: u64| LogTime {
+                    time_ms: value >> 1,
+                    is_post_log: value & 1 == 1,
+                };
                 Self::Times(
                     (0..count)
-                        .map(|_| reader.read_varint())
+                        .map(|_| reader.read_varint().map(decode_time))
                         .collect::<Result<_, _>>()?,
                 )
             }

@@ -2,10 +2,10 @@
 //!
 //! No peer can choose that order, because each group has another source and a relay cannot see its times.
 //! So the device *surveys* each topic for the times of its newest logs, pulls those that are among the
-//! newest of all topics, and holds back the rest until no more topics appear.
+//! newest of all topics, of all posts or of their group, and holds back the rest until no more topics appear.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -20,10 +20,25 @@ const FIRST_LOG_COUNT: usize = 30;
 /// A device with fewer empty topics fetches them in the ordinary way.
 const MIN_EMPTY_TOPIC_COUNT: usize = 8;
 
-/// Limits a response to the logs whose newest entry is not older than `since_ms`.
+/// The newest logs of each group that a new device pulls first. The second is for a newest entry that is no message.
+const PREVIEW_LOG_COUNT: usize = 2;
+/// The most logs in a limited response: one page of any logs, and one page of post logs.
+pub(super) const MAX_LIMITED_LOG_COUNT: usize = 2 * RECENT_LOG_COUNT;
+
+/// The time of a log's newest entry.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) struct LogTime {
+    /// In Unix milliseconds.
+    pub(super) time_ms: u64,
+    pub(super) is_post_log: bool,
+}
+
+/// Limits a response to the logs whose newest entry is not older than `since_ms`, and the post logs
+/// whose newest entry is not older than `posts_since_ms`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct RecencyLimit {
     since_ms: u64,
+    posts_since_ms: u64,
     /// Whether the response has only the times of those logs.
     pub(super) is_survey: bool,
 }
@@ -34,25 +49,71 @@ impl RecencyLimit {
         self,
         replica: &mut dyn Replica,
         export: &mut Export,
-    ) -> Result<Vec<u64>> {
+    ) -> Result<Vec<LogTime>> {
+        let topic = export.subscription.topic;
+        let (mut times, mut retained) = (Vec::new(), VecDeque::new());
+        let mut since_ms = export.excerpts.since_ms.max(self.since_ms);
+        let mut post_log_count = 0;
         // Logs with entries are sorted by time, and follow what they depend on.
-        let (mut times, mut retained_count) = (Vec::new(), 0);
-        for (index, request) in export.pending.iter().enumerate() {
-            match replica.get_log_activity(&export.subscription.topic, &request.log_id)? {
-                0 if times.is_empty() => continue,
-                time_ms if time_ms >= self.since_ms.max(1) && times.len() < RECENT_LOG_COUNT => {
-                    times.push(time_ms)
-                }
-                _ => break,
+        for request in std::mem::take(&mut export.pending) {
+            let time_ms = replica.get_log_activity(&topic, &request.log_id)?;
+            if time_ms == 0 && times.is_empty() {
+                retained.push_back(request);
+                continue;
             }
-            retained_count = index + 1;
+            let is_recent = time_ms >= self.since_ms.max(1) && times.len() < RECENT_LOG_COUNT;
+            let may_be_recent_post = topic.is_public()
+                && time_ms >= self.posts_since_ms.max(1)
+                && post_log_count < RECENT_LOG_COUNT;
+            if !is_recent && !may_be_recent_post {
+                break;
+            }
+            let is_post_log = may_be_recent_post && replica.is_post_log(&topic, &request.log_id)?;
+            if is_post_log {
+                post_log_count += 1;
+                since_ms = since_ms.min(self.posts_since_ms);
+            }
+            if is_recent || is_post_log {
+                retained.push_back(request);
+                times.push(LogTime {
+                    time_ms,
+                    is_post_log,
+                });
+            }
         }
-        export
-            .pending
-            .truncate(if self.is_survey { 0 } else { retained_count });
-        export.excerpts.since_ms = export.excerpts.since_ms.max(self.since_ms);
+        if !self.is_survey && !times.is_empty() {
+            export.pending = retained;
+        }
+        export.excerpts.since_ms = since_ms;
         Ok(times)
     }
+}
+
+/// The times of the [`FIRST_LOG_COUNT`] newest logs.
+#[derive(Default)]
+struct NewestTimes(BinaryHeap<Reverse<u64>>);
+
+impl NewestTimes {
+    fn insert(&mut self, time_ms: u64) {
+        self.0.push(Reverse(time_ms));
+        if self.0.len() > FIRST_LOG_COUNT {
+            self.0.pop();
+        }
+    }
+
+    fn get_threshold(&self) -> u64 {
+        let oldest = self.0.peek().filter(|_| self.0.len() == FIRST_LOG_COUNT);
+        oldest.map_or(1, |time_ms| time_ms.0)
+    }
+}
+
+/// What a survey showed of a topic. Its times are 0 once its recent logs have been pulled.
+#[derive(Default, Clone, Copy)]
+struct Survey {
+    newest_ms: u64,
+    newest_post_ms: u64,
+    /// For a group, the time from which its logs hold its last message.
+    preview_ms: Option<u64>,
 }
 
 /// What a session may pull of a topic.
@@ -66,10 +127,11 @@ pub(super) enum PullScope {
 /// The first fetch of a device.
 #[derive(Default)]
 pub(super) struct FirstFetch {
-    /// The times of the newest logs of all surveyed topics.
-    newest_times: BinaryHeap<Reverse<u64>>,
-    /// The time of each surveyed topic's newest log; 0 once its recent logs have been pulled.
-    topics: BTreeMap<Topic, u64>,
+    /// The newest logs of all surveyed topics.
+    newest_times: NewestTimes,
+    /// The same of the post logs. Group messages and likes are far more frequent, and would displace them.
+    newest_post_times: NewestTimes,
+    topics: BTreeMap<Topic, Survey>,
     open_pull_count: usize,
     /// When the fetch ends if no further limited pull starts, and when it ends in any case.
     idle_deadline: Instant,
@@ -88,16 +150,18 @@ impl FirstFetch {
         deadline.max(self.min_deadline)
     }
 
-    pub(super) fn record_times(&mut self, topic: Topic, times: &[u64]) {
-        if self
-            .topics
-            .insert(topic, times.iter().copied().max().unwrap_or(0))
-            .is_none()
-        {
-            self.newest_times.extend(times.iter().copied().map(Reverse));
-        }
-        while self.newest_times.len() > FIRST_LOG_COUNT {
-            self.newest_times.pop();
+    /// Records the `times` of a survey of `topic`, which are sorted newest first.
+    pub(super) fn record_times(&mut self, topic: Topic, times: &[LogTime]) {
+        let post_times = times.iter().filter(|time| time.is_post_log);
+        let preview_time = times.iter().take(PREVIEW_LOG_COUNT).next_back();
+        let survey = Survey {
+            newest_ms: times.first().map_or(0, |time| time.time_ms),
+            newest_post_ms: post_times.clone().next().map_or(0, |time| time.time_ms),
+            preview_ms: (preview_time.filter(|_| !topic.is_public())).map(|time| time.time_ms),
+        };
+        if self.topics.insert(topic, survey).is_none() {
+            (times.iter()).for_each(|time| self.newest_times.insert(time.time_ms));
+            post_times.for_each(|time| self.newest_post_times.insert(time.time_ms));
         }
     }
 
@@ -105,12 +169,22 @@ impl FirstFetch {
         self.held_pulls
     }
 
-    fn get_threshold(&self) -> u64 {
-        let oldest = self
-            .newest_times
-            .peek()
-            .filter(|_| self.newest_times.len() == FIRST_LOG_COUNT);
-        oldest.map_or(1, |time_ms| time_ms.0)
+    /// Returns the limit of the next pull of `topic`, or `None` if that has no recent log left.
+    fn choose_limit(&self, topic: &Topic) -> Option<RecencyLimit> {
+        let mut limit = RecencyLimit {
+            since_ms: self.newest_times.get_threshold(),
+            posts_since_ms: self.newest_post_times.get_threshold(),
+            is_survey: false,
+        };
+        let Some(survey) = self.topics.get(topic) else {
+            // A group has a preview however old its last message is.
+            limit.since_ms = if topic.is_public() { limit.since_ms } else { 1 };
+            limit.is_survey = true;
+            return Some(limit);
+        };
+        limit.since_ms = limit.since_ms.min(survey.preview_ms.unwrap_or(u64::MAX));
+        (survey.newest_ms >= limit.since_ms || survey.newest_post_ms >= limit.posts_since_ms)
+            .then_some(limit)
     }
 }
 
@@ -132,32 +206,26 @@ impl NodeState {
         subscription: &Subscription,
     ) -> Result<PullScope> {
         let topic = subscription.topic;
-        let surveyed_ms = self
-            .first_fetch
-            .as_ref()
-            .and_then(|fetch| fetch.topics.get(&topic).copied());
+        let is_surveyed =
+            (self.first_fetch.as_ref()).is_some_and(|fetch| fetch.topics.contains_key(&topic));
         let may_start = self.first_fetch.is_some() || self.now >= self.first_fetch_allowed_at;
-        if surveyed_ms.is_none()
-            && !(may_start
+        let is_ordered = is_surveyed
+            || may_start
                 && has_timeline_entries(subscription)
-                && replica.get_latest_activity(&topic)? == 0)
-        {
+                && replica.get_latest_activity(&topic)? == 0;
+        if !is_ordered {
             return Ok(PullScope::Whole);
         }
         self.start_first_fetch(replica)?;
         let Some(fetch) = &mut self.first_fetch else {
             return Ok(PullScope::Whole);
         };
-        let since_ms = fetch.get_threshold();
-        if surveyed_ms.is_some_and(|time_ms| time_ms < since_ms) {
+        let Some(limit) = fetch.choose_limit(&topic) else {
             fetch.held_pulls.push((session, topic));
             return Ok(PullScope::Held);
-        }
+        };
         fetch.open_pull_count += 1;
-        Ok(PullScope::Limited(RecencyLimit {
-            since_ms,
-            is_survey: surveyed_ms.is_none(),
-        }))
+        Ok(PullScope::Limited(limit))
     }
 
     pub(super) fn end_limited_pull(&mut self, topic: Topic, limit: RecencyLimit) {
@@ -169,8 +237,10 @@ impl NodeState {
         if let Some(fetch) = &mut self.first_fetch {
             fetch.open_pull_count = fetch.open_pull_count.saturating_sub(1);
             fetch.idle_deadline = self.now + timeout;
-            let time_ms = fetch.topics.entry(topic).or_default();
-            *time_ms *= u64::from(limit.is_survey);
+            let survey = fetch.topics.entry(topic).or_default();
+            if !limit.is_survey {
+                *survey = Survey::default();
+            }
         }
     }
 

@@ -35,6 +35,7 @@ pub(crate) mod unread;
 
 use std::collections::BTreeSet;
 
+pub use shardfeed_core::replica::POSTS_PURPOSE;
 use shardfeed_core::replica::TopicChange;
 use shardfeed_core::{Instant, Topic};
 
@@ -66,8 +67,6 @@ use super::Action;
 pub use super::attachments::prefetch::{NetworkKind, PrefetchSettings, PrefetchStatus};
 use crate::{App, Event, Result};
 
-/// The purpose of posts: `{text, reply_to?, attachments?}`.
-pub const POSTS_PURPOSE: &str = "posts";
 /// The purpose of likes: `{target}`.
 pub const LIKES_PURPOSE: &str = "likes";
 /// The purpose of profiles: `{name, about, photo}`.

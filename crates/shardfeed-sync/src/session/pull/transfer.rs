@@ -18,7 +18,7 @@ use crate::session::frame::{
 use crate::session::limits::{MAX_PARTIAL_BATCHES, check_limit};
 use crate::session::node::NodeState;
 use crate::session::part::PullPart;
-use crate::session::recency::RecencyLimit;
+use crate::session::recency::{LogTime, RecencyLimit};
 use crate::session::state::{Session, SessionKind, SharedTopic};
 use crate::session::{Result, SessionError};
 
@@ -294,7 +294,7 @@ impl Session {
         &mut self,
         node: &mut NodeState,
         shared: &SharedTopic,
-        times: &[u64],
+        times: &[LogTime],
     ) -> Result {
         let (active, _) = self.pulls.get_active(shared)?;
         if let Some(fetch) = node

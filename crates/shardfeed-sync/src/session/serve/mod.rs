@@ -16,7 +16,7 @@ use super::limits::{
     MAX_BUFFERED_SYMBOLS, MAX_CONCURRENT_PULLS, MAX_CONCURRENT_RELAY_PULLS, check_limit,
 };
 use super::node::NodeState;
-use super::recency::has_timeline_entries;
+use super::recency::{MAX_LIMITED_LOG_COUNT, has_timeline_entries};
 use super::response_cache::{EncodedBatches, Range, Variant};
 use super::state::{Session, SessionKind, SharedTopic};
 use super::{Result, SessionError};
@@ -304,11 +304,11 @@ impl Session {
         transfer.is_requester_ahead =
             difference.is_some_and(|difference| difference.is_requester_ahead());
         if include_excerpts {
-            let mode = match transfer.options.recency {
-                Some(_) => ExcerptMode::WithoutPrefix,
-                None => ExcerptMode::BeforePrefix,
+            let (log_count, mode) = match transfer.options.recency {
+                Some(_) => (MAX_LIMITED_LOG_COUNT, ExcerptMode::WithoutPrefix),
+                None => (RECENT_LOG_COUNT, ExcerptMode::BeforePrefix),
             };
-            export.excerpts.add_logs(RECENT_LOG_COUNT, mode);
+            export.excerpts.add_logs(log_count, mode);
         }
         if let Some(limit) = transfer.options.recency {
             self.request_budget
