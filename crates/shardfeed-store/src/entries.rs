@@ -84,6 +84,7 @@ impl Store {
         entries: &[EntryRow<impl AsRef<[u8]>>],
         is_counted: bool,
     ) -> Result<usize, StoreError> {
+        self.topic_revisions.invalidate_log(log.key);
         let (mut row_count, mut content_count, mut stored_bytes) = (0, 0, 0);
         for entry in entries {
             let payload = entry.payload.as_ref();
@@ -308,6 +309,7 @@ impl Store {
         log: &IndexedLog,
         sequences: &RangeInclusive<u64>,
     ) -> Result<(), StoreError> {
+        self.topic_revisions.invalidate_log(log.key);
         let rows: Vec<(u64, u64, Option<u64>, i64)> = self.database.query_rows(
             "SELECT sequence, position, order_ms, length(payload) FROM entries
              WHERE log = ? AND sequence BETWEEN ? AND ?",

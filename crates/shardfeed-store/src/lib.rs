@@ -134,6 +134,7 @@ pub struct Store {
     /// The number of leading `changes` that `take_unhandled_changes` has returned.
     handled_change_count: usize,
     topics: topics::TopicCache,
+    topic_revisions: query::TopicRevisions,
     last_insertion: Option<logs::LastInsertion>,
     /// The last topic that was found to have no tombstone that waits for its target.
     topic_without_pending_tombstones: Option<shardfeed_core::Topic>,

@@ -152,6 +152,7 @@ impl Store {
         origin: Origin,
     ) -> Result<(), StoreError> {
         self.new_topics.invalidate_log(log);
+        self.topic_revisions.invalidate_log(log.key);
         let previous_sequence = log.head.sequence;
         log.head = Head {
             sequence,
@@ -220,6 +221,7 @@ impl Store {
 
     fn remove_head(&mut self, log: &LogRow) -> Result<(), StoreError> {
         self.new_topics.invalidate_log(log);
+        self.topic_revisions.invalidate_log(log.key);
         self.counters.log_count = self.counters.log_count.saturating_sub(log.is_log().into());
         self.update_topic(&log.topic, 0)?
             .fingerprints
@@ -236,6 +238,7 @@ impl Store {
         let visible_limit = visible_limit.filter(|limit| *limit <= INTEGER_MAX);
         if log.visible_limit != visible_limit {
             self.new_topics.invalidate_log(log);
+            self.topic_revisions.invalidate_log(log.key);
             let previous_length = log.get_visible_length();
             log.visible_limit = visible_limit;
             self.handle_visibility_change(log, previous_length)?;
@@ -258,6 +261,7 @@ impl Store {
             self.new_forks.push(log.head.log_id);
         }
         self.new_topics.invalidate_log(log);
+        self.topic_revisions.invalidate_log(log.key);
         let previous_length = log.get_visible_length();
         log.fork_sequence = fork_sequence.map(|sequence| sequence.min(INTEGER_MAX));
         self.handle_visibility_change(log, previous_length)?;

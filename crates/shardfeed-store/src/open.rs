@@ -241,6 +241,7 @@ impl Store {
             changes: Vec::new(),
             handled_change_count: 0,
             topics: Default::default(),
+            topic_revisions: Default::default(),
             last_insertion: None,
             topic_without_pending_tombstones: None,
             pending_usage: Default::default(),

@@ -309,6 +309,7 @@ impl Store {
         let author_key = self.intern_author(user_id)?;
         self.budget.has_admissions.take();
         if list == UserList::Blocked && self.is_blocked(user_id)? != is_listed {
+            self.topic_revisions.invalidate_all();
             self.handle_block_change(user_id, is_listed)?;
         }
         match is_listed {

@@ -221,6 +221,7 @@ impl Store {
     /// Drops everything in memory that was derived from the database.
     pub(crate) fn reload_state(&mut self) -> Result<(), StoreError> {
         self.topics = Default::default();
+        self.topic_revisions.invalidate_all();
         self.last_insertion = None;
         self.topic_without_pending_tombstones = None;
         self.pending_usage.clear();

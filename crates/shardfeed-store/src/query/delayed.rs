@@ -358,6 +358,7 @@ impl Store {
     }
 
     fn delay_entry(&mut self, log: LogKey, sequence: u64) -> Result<(), StoreError> {
+        self.topic_revisions.invalidate_log(log);
         let parameters = (log.0, sequence, self.allocate_position());
         self.database
             .execute("REPLACE INTO delayed_entries VALUES (?, ?, ?)", parameters)

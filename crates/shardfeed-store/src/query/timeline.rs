@@ -512,6 +512,7 @@ impl Store {
         previous_ms: u64,
         order_ms: u64,
     ) -> Result<(), StoreError> {
+        self.topic_revisions.invalidate_log(log.key);
         self.database.execute(
             "UPDATE entries SET order_ms = ? WHERE position = ?",
             (order_ms, position),

@@ -22,7 +22,7 @@ pub struct ReadState<GetSequence> {
 }
 
 /// The unread entries of a topic.
-#[derive(Debug, Clone, Copy, Default)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct UnreadEntries {
     /// Their number, up to the limit of the query.
     pub count: u64,
@@ -51,10 +51,10 @@ impl Store {
         };
         let mut unread = UnreadEntries::default();
         for log in changed_logs.iter().filter(|log| log.author != *reader) {
-            if self.is_blocked(&log.author)? {
+            let (read_sequence, mut first) = ((read.get_sequence)(log), None);
+            if read_sequence >= log.get_visible_length() || self.is_blocked(&log.author)? {
                 continue;
             }
-            let (read_sequence, mut first) = ((read.get_sequence)(log), None);
             self.visit_cursors(
                 log,
                 read_sequence,

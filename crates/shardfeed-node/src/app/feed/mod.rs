@@ -77,6 +77,7 @@ pub const PROFILE_PURPOSE: &str = "profile";
 pub(crate) struct Feed {
     budget: budget::Budget,
     follows: follow_table::FollowTable,
+    unread: unread::UnreadCache,
     unconfirmed: receipts::UnconfirmedWrites,
     sealed_cursor: reindexer::SealedCursor,
     /// The time of the first change since the last slice of indexing.

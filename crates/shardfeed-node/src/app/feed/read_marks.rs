@@ -27,7 +27,7 @@ const MAX_MARKS_PER_ENTRY: usize = 4096;
 type LogPrefix = [u8; 8];
 
 /// The last sequence that was read in each log of one group.
-#[derive(Default)]
+#[derive(Default, PartialEq)]
 pub(super) struct ReadMarks(BTreeMap<LogPrefix, u64>);
 
 fn compute_prefix(log: &LogRow) -> LogPrefix {

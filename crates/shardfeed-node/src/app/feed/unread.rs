@@ -1,12 +1,14 @@
 //! Unread counts of groups.
 
-use std::collections::BTreeSet;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
-use shardfeed_core::{GroupId, Hash, Topic};
-use shardfeed_store::{ContentEntry, EntryCursor, ReadState};
+use shardfeed_core::{GroupId, Hash, Topic, UserId};
+use shardfeed_store::{ContentEntry, EntryCursor, ReadState, Store, UnreadEntries};
 
 use super::PageRequest;
+use super::read_marks::ReadMarks;
 use crate::app::Action;
 use crate::app::chat::read_history_end;
 use crate::{App, Error, Event, Result};
@@ -40,6 +42,50 @@ pub struct UnreadList {
     pub groups: Vec<UnreadCount>,
     /// The `after` value of the next page, or null on the last.
     pub next: Option<String>,
+}
+
+/// Everything that a group's unread messages depend on.
+#[derive(PartialEq)]
+struct UnreadQuery {
+    group_id: GroupId,
+    revision: u64,
+    reader: UserId,
+    position: u64,
+    history_end_ms: u64,
+    marks: ReadMarks,
+    hidden_ids: BTreeSet<Hash>,
+}
+
+impl UnreadQuery {
+    fn find_entries(&self, store: &Store) -> Result<UnreadEntries> {
+        let read = ReadState {
+            position: self.position,
+            history_end_ms: self.history_end_ms,
+            get_sequence: |log: &_| self.marks.get_sequence(log),
+        };
+        let (topic, limit) = (Topic::Group(self.group_id), MAX_UNREAD_COUNT);
+        Ok(store.find_unread_entries(&topic, &read, &self.reader, &self.hidden_ids, limit)?)
+    }
+}
+
+/// Each group's last query with its result. A client lists all chats after every event, and a query
+/// reads every log of its group.
+#[derive(Default)]
+pub(super) struct UnreadCache(RefCell<BTreeMap<GroupId, (UnreadQuery, UnreadEntries)>>);
+
+impl UnreadCache {
+    fn find_entries(&self, store: &Store, query: UnreadQuery) -> Result<UnreadEntries> {
+        let mut results = self.0.borrow_mut();
+        if let Some((cached_query, unread)) = results.get(&query.group_id)
+            && *cached_query == query
+        {
+            debug_assert!((query.find_entries(store).ok()).is_none_or(|found| found == *unread));
+            return Ok(*unread);
+        }
+        let unread = query.find_entries(store)?;
+        results.insert(query.group_id, (query, unread));
+        Ok(unread)
+    }
 }
 
 impl App {
@@ -139,20 +185,16 @@ impl App {
         let (mut count, mut first) = (0, None);
         for group_id in self.list_merged_groups(group_id) {
             if let Some(hidden_ids) = self.get_hidden_entries(group_id) {
-                let marks = self.load_read_marks(group_id)?;
-                let read = ReadState {
+                let query = UnreadQuery {
+                    group_id,
+                    revision: self.store.read_topic_revision(&Topic::Group(group_id))?,
+                    reader: self.get_user_id(),
                     position: self.store.get_row(READ_POSITIONS, &group_id)?.unwrap_or(0),
                     history_end_ms: read_history_end(&self.store, group_id)?,
-                    get_sequence: |log: &_| marks.get_sequence(log),
+                    marks: self.load_read_marks(group_id)?,
+                    hidden_ids: hidden_ids.clone(),
                 };
-                let (topic, reader) = (Topic::Group(group_id), self.get_user_id());
-                let unread = self.store.find_unread_entries(
-                    &topic,
-                    &read,
-                    &reader,
-                    hidden_ids,
-                    MAX_UNREAD_COUNT,
-                )?;
+                let unread = self.feed.unread.find_entries(&self.store, query)?;
                 count += unread.count;
                 first = first.into_iter().chain(unread.first).min();
             }
