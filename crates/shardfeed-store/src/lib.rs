@@ -133,6 +133,7 @@ pub struct Store {
     changes: Vec<transaction::PendingChange>,
     /// The number of leading `changes` that `take_unhandled_changes` has returned.
     handled_change_count: usize,
+    shown_entries: query::ShownEntries,
     topics: topics::TopicCache,
     topic_revisions: query::TopicRevisions,
     last_insertion: Option<logs::LastInsertion>,

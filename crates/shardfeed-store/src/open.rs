@@ -240,6 +240,7 @@ impl Store {
             counters: Default::default(),
             changes: Vec::new(),
             handled_change_count: 0,
+            shown_entries: Default::default(),
             topics: Default::default(),
             topic_revisions: Default::default(),
             last_insertion: None,

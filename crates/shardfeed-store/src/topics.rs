@@ -31,6 +31,11 @@ impl Store {
         Ok(self.load_topic(topic)?.map_or(0, |state| state.position))
     }
 
+    /// Whether the store holds, or has held, any log of `topic`.
+    pub fn has_topic(&self, topic: &Topic) -> Result<bool, StoreError> {
+        Ok(self.find_topic_key(topic)?.is_some())
+    }
+
     /// Lists the topics that changed after `position`, ordered by the position of their last change.
     pub fn read_changed_topics(&mut self, position: u64) -> Result<Vec<(Topic, u64)>, StoreError> {
         self.flush_topics()?;

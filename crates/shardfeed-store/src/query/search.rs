@@ -119,6 +119,10 @@ impl Store {
         after: Option<EntryCursor>,
     ) -> Result<EntryPage, StoreError> {
         let mut scan = create_scan(filter, EntryRange::new(Order::NewestFirst, 1));
+        if let Some(item) = self.find_shown_entry(entry_id, filter)? {
+            scan.builder.page.items.push(item);
+            return Ok(scan.builder.page);
+        }
         scan.entry_id = Some(*entry_id);
         scan.position = after.map_or(self.counters.position + 1, |cursor| cursor.position);
         let position = scan.position.saturating_sub(LOOKUP_POSITION_COUNT);

@@ -84,7 +84,13 @@ impl Store {
                     },
                 )?;
             }
-            unread.first = unread.first.into_iter().chain(first).min();
+            if let Some((cursor, entry_id)) =
+                first.filter(|first| unread.first.is_none_or(|earliest| *first < earliest))
+            {
+                unread.first = first;
+                // A client opens the chat at that entry. The low bits of a rank are the sequence.
+                self.record_shown_entry(entry_id, log.key, (cursor.rank as u32).into());
+            }
         }
         Ok(unread)
     }

@@ -529,3 +529,56 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn shown_entry_is_found_without_the_index_while_it_is_visible() {
+    let mut store = create_store();
+    let mut log = insert_log(&mut store, 0, AUTHOR, "posts");
+    (0..10_000).for_each(|time| append_entry(&mut store, &mut log, time));
+    index_texts(&mut store, |_| "稻田".into());
+    let entry_id = store.get_entry(log.key, 5).unwrap().unwrap().hash;
+    let find_sequence = |store: &Store| {
+        let initial_count = store.get_read_row_count();
+        let page = store.find_entry(&entry_id, &EntryFilter::default(), None);
+        let sequence = page.unwrap().items.pop().map(|item| item.entry.sequence);
+        (sequence, store.get_read_row_count() - initial_count)
+    };
+    store.record_shown_entry(entry_id, log.key, 6);
+    let (sequence, scanned_count) = find_sequence(&store);
+    assert_eq!(sequence, Some(5));
+    store.record_shown_entry(entry_id, log.key, 5);
+    let (sequence, row_count) = find_sequence(&store);
+    assert_eq!(sequence, Some(5));
+    assert!(row_count <= 4 && scanned_count > 4, "{row_count} rows");
+    store.set_visible_limit(&mut log, Some(4)).unwrap();
+    assert_eq!(find_sequence(&store).0, None);
+    store.set_visible_limit(&mut log, None).unwrap();
+    store.delete_log(&log).unwrap();
+    assert_eq!(find_sequence(&store).0, None);
+}
+
+#[test]
+fn topic_revision_changes_with_what_the_topic_shows_and_nothing_else() {
+    let mut store = create_store();
+    let mut log = insert_group_log(&mut store, 0, OTHER_AUTHOR);
+    let mut posts = insert_log(&mut store, 1, AUTHOR, "posts");
+    let changes: [fn(&mut Store, &mut shardfeed_store::LogRow); 8] = [
+        |store, log| append_entry(store, log, 1),
+        |store, log| append_entry(store, log, 2),
+        |store, log| store.set_visible_limit(log, None).unwrap(),
+        |store, log| _ = store.erase_payload(log, 1, &[]).unwrap(),
+        |store, log| store.set_fork_sequence(log, Some(2)).unwrap(),
+        |store, _| (store.set_listed(UserList::Blocked, &OTHER_AUTHOR, true)).unwrap(),
+        |store, _| store.rollback().unwrap(),
+        |store, log| store.delete_log(log).unwrap(),
+    ];
+    for (index, apply_change) in changes.into_iter().enumerate() {
+        let revision = store.read_topic_revision(&log.topic).unwrap();
+        append_entry(&mut store, &mut posts, 1);
+        store.commit().unwrap();
+        assert_eq!(store.read_topic_revision(&log.topic).unwrap(), revision);
+        apply_change(&mut store, &mut log);
+        let new_revision = store.read_topic_revision(&log.topic).unwrap();
+        assert_ne!(new_revision, revision, "change {index}");
+    }
+}

@@ -82,6 +82,10 @@ fn list_profile_entries(
     user_id: UserId,
     limit: usize,
 ) -> Result<Vec<ContentEntry>, StoreError> {
+    // Most fellow members are not followed.
+    if !store.has_topic(&Topic::User(user_id))? {
+        return Ok(Vec::new());
+    }
     let filter = EntryFilter {
         author: Some(user_id),
         purpose: Some(PROFILE_PURPOSE.into()),

@@ -56,10 +56,13 @@ impl App {
         group_id: GroupId,
         through: Option<EntryCursor>,
     ) -> Result<()> {
-        let mut logs = self
-            .store
-            .list_logs_of_kind(&Topic::Group(group_id), LogKind::Group)?;
-        logs.retain(|log| log.author != self.get_user_id());
+        let (topic, stored) = (Topic::Group(group_id), self.load_read_marks(group_id)?);
+        let has_excerpts = self.store.read_excerpt_activity(&topic)?.is_some();
+        let mut logs = self.store.list_logs_of_kind(&topic, LogKind::Group)?;
+        logs.retain(|log| {
+            log.author != self.get_user_id()
+                && (has_excerpts || stored.get_sequence(log) < log.head.sequence)
+        });
         let mut marks = Vec::new();
         for log in &logs {
             let sequence = self.store.find_sequence_through(log, through)?;

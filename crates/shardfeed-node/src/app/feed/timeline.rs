@@ -313,6 +313,7 @@ impl App {
         entry: Entry,
         author_name: Option<String>,
     ) -> Result<TimelineEntry> {
+        (self.store).record_shown_entry(entry.entry_id, item.log.key, item.entry.sequence);
         let [likes, posts] = [LIKES_PURPOSE, POSTS_PURPOSE].map(|purpose| EntryFilter {
             include_excerpts: reactions.include_excerpts,
             ..self.create_audience_filter(entry.group_id, purpose)

@@ -8,11 +8,12 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use shardfeed_core::group::Role;
 use shardfeed_core::{Instant, Topic, UserId};
 use shardfeed_store::Store;
 
 use crate::app::feed::{Profile, normalize_text, read_public_profile};
-use crate::app::groups::{GroupState, MemberRole};
+use crate::app::groups::GroupState;
 use crate::app::identity::{KeyringPrefixes, KeyringQuery};
 use crate::{App, Error, Result};
 
@@ -257,11 +258,18 @@ impl App {
 
     fn list_fellow_members(&mut self) -> Result<BTreeSet<UserId>> {
         let mut user_ids = BTreeSet::new();
+        if self.config.is_relay {
+            return Ok(user_ids);
+        }
         for group in self.list_groups()? {
-            if group.state == GroupState::Member && !self.config.is_relay {
-                let members = self.list_members(group.group_id)?.into_iter();
-                let readers = members.filter(|member| member.role != MemberRole::Mirror);
-                user_ids.extend(readers.map(|member| member.user_id));
+            if group.state != GroupState::Member {
+                continue;
+            }
+            for group_id in self.list_shown_duplicate_chats(group.group_id) {
+                let history = self.load_membership_history(group_id)?;
+                let readers =
+                    (history.roster.iter_members()).filter(|(_, role)| *role != Role::Mirror);
+                user_ids.extend(readers.map(|(membership, _)| membership.user_id));
             }
         }
         Ok(user_ids)
