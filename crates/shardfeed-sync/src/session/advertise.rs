@@ -140,6 +140,9 @@ impl Session {
             return Ok(false);
         }
         self.update_cursor(node);
+        if self.kind == SessionKind::Downlink && !committed.is_live {
+            (self.responses).expedite_root_change(replica, committed.change)?;
+        }
         // A relay would otherwise handle thousands of single messages a second.
         // It has usually sent what a device gets from its LAN, unless the device's user wrote that.
         let is_hearsay = self.kind == SessionKind::Uplink

@@ -257,6 +257,17 @@ impl NodeState {
         }
     }
 
+    /// Called when a circuit of a service opens or ends. The keys of many groups can take longer than
+    /// `first_fetch_idle_timeout`.
+    pub(super) fn await_opening_groups(&mut self) {
+        if self.count_awaited_groups() > 0
+            && let Some(fetch) = &mut self.first_fetch
+        {
+            let deadline = self.now + self.tuning.first_fetch_idle_timeout;
+            fetch.idle_deadline = fetch.idle_deadline.max(deadline);
+        }
+    }
+
     /// Every group has one service. The group of the user's own devices is fetched before the others.
     fn count_awaited_groups(&self) -> usize {
         let topics = self

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use serde_json::json;
-use shardfeed_core::Topic;
+use shardfeed_core::crypto::compute_hash;
+use shardfeed_core::{Topic, UserId};
 use shardfeed_node::App;
 use shardfeed_node::app::feed::{Audience, NewEntry};
 use shardfeed_node::app::identity::IdentitySource;
@@ -104,6 +105,24 @@ fn a_group_does_not_wait_for_the_own_public_history() {
     let own_topic = Topic::User(fixture.get_user_id(FOUNDER));
     let device = link_slow_device(&mut fixture);
     fixture.wait_for_value(1, |fixture| fixture.count_ciphertexts(device));
+    let own_count = count_entries(&mut fixture, device, own_topic);
+    assert!(own_count < 1_000, "{own_count} own entries");
+}
+
+#[test]
+fn a_link_with_a_large_keyring_entry_does_not_wait_for_the_own_public_history() {
+    let mut fixture = Fixture::new(1);
+    for index in 0..1_000_u32 {
+        let user_id = UserId(compute_hash("followed user", &[&index.to_le_bytes()]).0);
+        fixture.call(FOUNDER, |app, _| app.follow_user(user_id, None));
+    }
+    let audience = Audience::Public("posts".into());
+    publish_entries(&mut fixture, FOUNDER, audience, 2_000);
+    let own_topic = Topic::User(fixture.get_user_id(FOUNDER));
+    let device = link_slow_device(&mut fixture);
+    fixture.wait_for_value(true, |fixture| {
+        fixture.call(device, |app, _| Ok(app.is_device_linked()))
+    });
     let own_count = count_entries(&mut fixture, device, own_topic);
     assert!(own_count < 1_000, "{own_count} own entries");
 }

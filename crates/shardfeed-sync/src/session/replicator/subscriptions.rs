@@ -141,6 +141,7 @@ impl Replicator {
             return;
         };
         service.busy_until = is_busy.then_some(now + MAX_BUSY_DURATION);
+        self.node.await_opening_groups();
         if !is_busy {
             self.update_links(|session, node, _| session.resume_service_comparison(node, id));
         }

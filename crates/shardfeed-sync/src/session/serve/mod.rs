@@ -131,6 +131,24 @@ impl Responses {
         Ok(is_extended)
     }
 
+    /// Puts `change` ahead of an open transfer of a device's own user, if it includes that user's root.
+    /// A new device opens its groups only once it has its link, which comes with a large keyring entry.
+    pub(super) fn expedite_root_change(
+        &mut self,
+        replica: &mut dyn Replica,
+        change: &TopicChange,
+    ) -> Result {
+        if let Topic::User(user_id) = change.topic
+            && (self.transfers.iter())
+                .any(|transfer| transfer.topic == change.topic && transfer.is_whole_user())
+            && let root_id = compute_root_id(&user_id)
+            && change.heads.iter().any(|head| head.head.log_id == root_id)
+        {
+            self.extend_transfer(replica, change, true)?;
+        }
+        Ok(())
+    }
+
     fn count_symbols(&self) -> usize {
         self.undecoded
             .values()

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use shardfeed_core::Topic;
 use shardfeed_core::replica::{ExcerptMode, Export, HeadChange, LogRequest, Replica};
+use shardfeed_core::{Selection, Topic};
 
 use crate::session::Result;
 use crate::session::frame::{Digest, Frame, PullOptions, Target, TopicFrame};
@@ -16,7 +16,7 @@ const MAX_CACHED_BATCHES: usize = 16;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum ResponseClass {
-    /// The next batch holds a live entry, or what one waits for.
+    /// The next batch holds a live entry, or what one waits for, or a new device's first page.
     Live,
     Backlog,
     /// A topic that a device fetches for the first time, or the entries before an excerpt.
@@ -76,10 +76,19 @@ impl Transfer {
 
     pub(super) fn get_class(&self) -> ResponseClass {
         match self.activity_ms {
-            _ if self.options.is_interactive => ResponseClass::Live,
+            _ if self.options.is_interactive || self.options.recency.is_some() => {
+                ResponseClass::Live
+            }
             Some(_) => ResponseClass::History,
             None => ResponseClass::Backlog,
         }
+    }
+
+    /// Whether this exports everything of a user, which only that user's devices and relays subscribe to.
+    pub(super) fn is_whole_user(&self) -> bool {
+        matches!(self.topic, Topic::User(_))
+            && (self.export.as_ref())
+                .is_some_and(|export| export.subscription.selection == Selection::Complete)
     }
 
     pub(super) fn is_in_batch(&self) -> bool {
