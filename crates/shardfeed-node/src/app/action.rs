@@ -110,4 +110,5 @@ pub(crate) enum Timer {
     CardChecks,
     MirrorMoves,
     FollowedUsers,
+    KeyUploads,
 }

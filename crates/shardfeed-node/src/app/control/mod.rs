@@ -4,6 +4,7 @@
 mod admission;
 mod authorization;
 mod bundle_keys;
+mod key_uploads;
 pub(crate) mod lost_removals;
 mod message;
 mod removal_checks;
@@ -13,6 +14,7 @@ mod session;
 pub(super) use self::admission::Transfer;
 pub(super) use self::authorization::{BATCH_TARGET_BYTES, covers_operation};
 pub(crate) use self::bundle_keys::BundleSeal;
+pub(super) use self::key_uploads::KeyUploads;
 pub(super) use self::message::{
     AuthorizationResult, BlindedHead, BlindedId, ControlMessage, Hello, blind_id,
     create_protocol_error,

@@ -5,6 +5,7 @@
 //! removals that precede the epoch.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use shardfeed_core::group::{Author, Certifier, EpochId, Membership, Role, Standing, Statement};
 use shardfeed_core::replica::{Origin, Replica};
@@ -22,7 +23,7 @@ use crate::app::handover::Handover;
 use crate::app::identity::DeviceState;
 use crate::app::membership::{GroupState, get_membership_subscription};
 use crate::app::mirrors::{KeyPackage, Requester};
-use crate::app::{Action, App, CircuitInput};
+use crate::app::{Action, App, CircuitInput, Timer};
 use crate::{Error, Result};
 
 /// The most bytes of membership entries that one session buffers.
@@ -81,6 +82,10 @@ pub(in crate::app) struct ControlSession {
     pub(super) opening_epochs: Vec<EpochId>,
     /// Whether this mirror holds back its hello until the peer's, to name recipients first.
     withholds_hello: bool,
+    /// The peer's proofs, while this mirror waits for another member's upload of the same key.
+    postponed_proofs: Option<BTreeSet<BlindedId>>,
+    /// Whether the peer sent `Deferred` during that wait.
+    has_postponed_deferral: bool,
     buffered_bytes: usize,
     pub(in crate::app) outgoing: VecDeque<ControlMessage>,
     is_writable: bool,
@@ -143,7 +148,10 @@ impl App {
         group_id: GroupId,
         input: CircuitInput,
     ) -> Result<()> {
-        let mut session = match (input, self.groups.control_sessions.remove(&circuit)) {
+        if matches!(input, CircuitInput::Closed) && self.key_uploads.end_upload(group_id, circuit) {
+            self.set_timer(Timer::KeyUploads, Duration::ZERO);
+        }
+        let session = match (input, self.groups.control_sessions.remove(&circuit)) {
             (
                 CircuitInput::Opened {
                     role,
@@ -167,6 +175,12 @@ impl App {
                 session
             }
         };
+        self.advance_session(session)
+    }
+
+    /// Sends the next message of `session`, and keeps the session unless it is complete.
+    fn advance_session(&mut self, mut session: ControlSession) -> Result<()> {
+        let circuit = session.circuit;
         if session.has_both_results() && session.is_writable && session.outgoing.is_empty() {
             self.poll_handover(&mut session)?;
         }
@@ -196,6 +210,70 @@ impl App {
             failed: session.has_refusal,
         });
         self.finish_session(session)
+    }
+
+    /// Continues the sessions whose group no longer has an exclusive upload.
+    pub(in crate::app) fn resume_postponed_sessions(&mut self) -> Result<()> {
+        let (now, uploads) = (self.now, &self.key_uploads);
+        let sessions = Vec::from_iter(self.groups.control_sessions.extract_if(.., |_, session| {
+            session.postponed_proofs.is_some() && !uploads.is_running(now, session.group_id)
+        }));
+        for (circuit, mut session) in sessions {
+            let result =
+                (self.resume_session(&mut session)).and_then(|()| self.advance_session(session));
+            if let Err(error) = result {
+                tracing::warn!(circuit = circuit.0, %error, "cannot resume a control session");
+                let failed = true;
+                self.push_action(Action::CloseCircuit { circuit, failed });
+            }
+        }
+        self.schedule_upload_deadline();
+        Ok(())
+    }
+
+    fn schedule_upload_deadline(&mut self) {
+        if let Some(deadline) = self.key_uploads.find_next_deadline(self.now) {
+            self.set_earlier_timer(Timer::KeyUploads, deadline - self.now);
+        }
+    }
+
+    /// Handles the messages of `session` that were postponed, if any.
+    fn resume_session(&mut self, session: &mut ControlSession) -> Result<()> {
+        if let Some(proofs) = session.postponed_proofs.take() {
+            self.handle_epoch_proofs(session, &proofs)?;
+            if session.has_postponed_deferral {
+                self.handle_control_message(session, &ControlMessage::Deferred.encode())?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether this is a mirror to which the peer would seal a key that another member is uploading.
+    fn must_postpone_session(
+        &mut self,
+        session: &ControlSession,
+        proofs: &BTreeSet<BlindedId>,
+    ) -> Result<bool> {
+        let (record, challenge) = (
+            self.get_stored_group(session.group_id)?,
+            session.compute_peer_challenge(),
+        );
+        if record.role != Role::Mirror || session.has_sent_hello() {
+            return Ok(false);
+        }
+        let proven_keys = (record.keys.iter())
+            .filter(|(_, key)| proofs.contains(&compute_epoch_proof(key, &challenge)));
+        if !(1..proofs.len()).contains(&proven_keys.count()) {
+            return Ok(false);
+        }
+        let group = (session.group_id, record.member_count);
+        let is_postponed = self
+            .key_uploads
+            .request_upload(self.now, group, session.circuit);
+        if is_postponed {
+            self.schedule_upload_deadline();
+        }
+        Ok(is_postponed)
     }
 
     /// Applies the part of the peer's authorization result that can close the control channel.
@@ -328,6 +406,8 @@ impl App {
             named_recipients: Vec::new(),
             opening_epochs: Vec::new(),
             withholds_hello: false,
+            postponed_proofs: None,
+            has_postponed_deferral: false,
             buffered_bytes: 0,
             outgoing: VecDeque::new(),
             is_writable: true,
@@ -433,12 +513,22 @@ impl App {
 
     fn handle_control_message(&mut self, session: &mut ControlSession, bytes: &[u8]) -> Result<()> {
         let message = ControlMessage::decode(bytes).map_err(create_protocol_error)?;
+        if session.postponed_proofs.is_some() && matches!(message, ControlMessage::Deferred) {
+            session.has_postponed_deferral = true;
+            return Ok(());
+        }
+        // A peer that identifies itself unasked joins or hands over, and does not wait.
+        self.resume_session(session)?;
         match (message, session.peer) {
             _ if session.is_peer_rejected => Ok(()),
             (ControlMessage::CertifierRemoved(certificate), _) if session.has_sent_hello() => {
                 self.import_certifier_removal(session, *certificate)
             }
             (ControlMessage::EpochProofs(proofs), None) if session.shares_epoch.is_none() => {
+                if self.must_postpone_session(session, &proofs)? {
+                    session.postponed_proofs = Some(proofs);
+                    return self.charge_buffer(session, bytes);
+                }
                 self.handle_epoch_proofs(session, &proofs)
             }
             (ControlMessage::Deferred, None) if session.withholds_hello => Ok(()),

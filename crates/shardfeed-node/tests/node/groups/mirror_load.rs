@@ -362,3 +362,82 @@ fn mirror_encodes_a_backlog_once_and_again_after_a_deletion() {
     let (is_cached, byte_count) = catch_up(fixture, last, &["history", "kept", "own"]);
     assert!(!is_cached && byte_count < 4_000, "{byte_count} bytes");
 }
+
+/// Creates a mirrored group of 72 members. Returns the 8 that are online beside the founder, and the others.
+fn create_large_mirrored_group(fixture: &mut Fixture) -> (Vec<NodeIndex>, Vec<NodeIndex>) {
+    fixture.add_left_mirror();
+    let offline = Vec::from_iter((0..63).map(|_| {
+        let member = fixture.add_member(LEFT_RELAY);
+        fixture.network.run_for(Duration::from_secs(2));
+        fixture.network.disconnect(member, LEFT_RELAY);
+        member
+    }));
+    let online = Vec::from_iter((0..8).map(|_| fixture.add_member(LEFT_RELAY)));
+    fixture.network.run_for(2 * DELIVERY_TIMEOUT);
+    (online, offline)
+}
+
+fn connect_founder(fixture: &mut Fixture, members: &[NodeIndex]) {
+    for &member in members {
+        fixture.network.connect(member, FOUNDER);
+    }
+}
+
+fn set_founder_rate(fixture: &mut Fixture, bytes_per_second: u64) {
+    let link = PathConditions {
+        bytes_per_second,
+        ..ACCESS_LINK
+    };
+    (fixture.network).set_conditions(FOUNDER, LEFT_RELAY, link);
+}
+
+/// Asserts that `reader` gets the text "after" and its key from the mirror alone.
+fn assert_mirror_has_key(fixture: &mut Fixture, online: &[NodeIndex], reader: NodeIndex) {
+    for node in online.iter().chain([&FOUNDER]) {
+        fixture.network.disconnect(*node, LEFT_RELAY);
+    }
+    fixture.network.connect(reader, LEFT_RELAY);
+    fixture.wait_for_texts(reader, &["after"]);
+}
+
+#[test]
+fn one_member_seals_an_exclusion_for_the_mirror() {
+    let fixture = &mut Fixture::new(3);
+    let (online, offline) = create_large_mirrored_group(fixture);
+    // The members learn the epoch over a LAN, before the mirror has it.
+    set_founder_rate(fixture, 4_000);
+    connect_founder(fixture, &online);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    let count_sent_bytes = |fixture: &mut Fixture| -> u64 {
+        let engines = online.iter().map(|node| fixture.network.get_engine(*node));
+        engines.map(|engine| engine.get_traffic().bytes_sent).sum()
+    };
+    let initial_bytes = count_sent_bytes(fixture);
+    fixture.call_with_user(FOUNDER, App::exclude_member, offline[0]);
+    fixture.send_message(FOUNDER, "after");
+    fixture.wait_for_value(1, |fixture| fixture.count_ciphertexts(LEFT_RELAY));
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    let member_bytes = (count_sent_bytes(fixture) - initial_bytes) / online.len() as u64;
+    assert!(member_bytes < 7_500, "{member_bytes} bytes per member");
+    assert_mirror_has_key(fixture, &online, offline[1]);
+}
+
+#[test]
+fn other_members_seal_an_exclusion_if_the_first_upload_stalls() {
+    let fixture = &mut Fixture::new(3);
+    let (online, offline) = create_large_mirrored_group(fixture);
+    let get_mirror_epoch = |fixture: &mut Fixture| fixture.get_view(LEFT_RELAY).unwrap().epoch_id;
+    let previous_epoch = get_mirror_epoch(fixture);
+    set_founder_rate(fixture, 2_000);
+    fixture.call_with_user(FOUNDER, App::exclude_member, offline[0]);
+    fixture.network.run_for(Duration::from_millis(1_500));
+    set_founder_rate(fixture, 50);
+    connect_founder(fixture, &online);
+    fixture.send_message(FOUNDER, "after");
+    let stalled_at = fixture.network.get_elapsed_time();
+    assert_eq!(get_mirror_epoch(fixture), previous_epoch);
+    fixture.wait_for_value(1, |fixture| fixture.count_ciphertexts(LEFT_RELAY));
+    let duration = fixture.network.get_elapsed_time() - stalled_at;
+    assert!(duration < Duration::from_secs(15), "{duration:?}");
+    assert_mirror_has_key(fixture, &online, offline[1]);
+}
