@@ -122,3 +122,25 @@ history that took 28 s at the median. Pulling the history of only a few groups a
 
 Those 40 circuits each delivered too little for a lock's review, so the router's further circuits pulled the same history. In 160 s of `aged-village` the devices
 got 2,574 duplicate records and stored 11,408. With a lock that lasts while the device's link is busy, they got 37 and stored 17,669.
+
+## Posts and previews
+
+The lab counts the 20 newest entries of any purpose or group. A user sees the timeline and the list of chats instead, so `benchmarks/history.py new-phone DIR` compares those
+with the first device's. The stores are `aged-village` with mirrors: 300 members with 7,300 entries each, 299 follows and 41 chats. The link has 1 Mbit/s and 100 ms.
+The machine's load average was 50 to 390.
+
+| Change | The 20 newest posts | All 41 previews |
+|---|--:|--:|
+| None | 2 of them after 180 s | 8 of them after 180 s |
+| The first fetch adds the 30 newest post logs and each group's 2 newest logs | 7.4 s; 7.7 s | 18.7 s; 22 of them after 23 s |
+| Three more, which were not measured apart | 11.4, 11.1 and 10.6 s | 13.2, 12.7 and 12.5 s |
+
+The target of 15 s is met. The link is busy throughout: 1.57 MB have passed by the last preview. The three further changes came from a trace of the second run:
+
+- The groups opened only at 13.8 s. The link entry reached the relay with a keyring entry of 35 kB, so it was not live, and it followed the 900 kB of the user's own history.
+  A change of the root now goes ahead of that transfer. This is why the posts are later than before: they share the link with the groups' keys.
+- The 41 control sessions took 4.5 s, so the first fetch had ended, and each group was pulled whole. Control sessions now extend it.
+- A limited response had a quarter of the weight of the own history. It now has four times its weight.
+
+In the simulated network, `the_newest_posts_and_every_chat_preview_precede_the_history` takes 3.6 s, and 15.8 s without the first change.
+The older test of the 20 newest entries takes 5.4 s; it took 4.2 s when it was written. A chat whose two newest logs both end in a reaction still gets its preview with its history.

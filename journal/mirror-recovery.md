@@ -47,6 +47,32 @@ seals that partition again. 1,000 members pass.
 The first version checked all partitions in each of the 16 rounds. The lab's mirrors had no packages at all, so 20 devices resealed every group, and a relay spent
 90 CPU-seconds and missed P4. It now stops at the first gap, and the lab marks its mirrors as complete; with only the latter the run took 1.6 CPU-seconds.
 
+## One upload of a large group's keys
+
+After an exclusion from a group of 5,000, the admin's packages need about 8 s at 1 Mbit/s. The other members learn the epoch meanwhile, find the mirror without it,
+and each seals all 16 partitions. Having sealed, each then also closes the gaps in its audits.
+
+| Option | Outcome |
+|---|---|
+| A member that did not start the epoch fails its session for a while | Not built. Each attempt costs it the mirror's 256 certificates, about 100 kB, and the router's retries pause for up to 40 s. |
+| It withholds the key | Not built. The digests would stay different after a successful session. |
+| The mirror postpones its answer while another upload runs (chosen) | Nothing fails, and the later `Hello` shows the epoch as held. The first peer has only proved an earlier key, so the wait is bounded and cannot be renewed for 60 s. |
+
+One run each of a scenario with one mirrored group of 5,000 members, 31 running devices at 1 Mbit/s and one `exclude` event, at a load average of 150 to 250:
+
+| | Before | After |
+|---|--:|--:|
+| Circuit bytes that the mirror received; sent | 10.9 MB; 12.0 MB | 1.9 MB; 2.2 MB |
+| Audit answers that named a gap or were otherwise inconclusive | 82 | 16, one per partition |
+| `device_wire_bytes` | 409 kB | 77 kB |
+| Live p99 | 8.0 s | 6.1 s |
+| The mirror's processor time | 7.0 s | 2.8 s |
+
+The target is one sealing per partition and under 200 kB for any other device. The lab reports no maximum by device, and two cases miss it:
+
+- The admin seals each partition a second time, for the devices without a log that only the mirror knows.
+- A device of the excluded user that hands over to the mirror seals all partitions, whatever the mirror holds (`handover/sender.rs`).
+
 ## Many new groups
 
 100 devices create 300 groups each, on four cores that they share with the relay.
