@@ -6,6 +6,7 @@ The stores hold the addresses of the lab's peers, so run it in a network namespa
 """
 
 import argparse
+import functools
 import shutil
 import statistics
 import sys
@@ -15,7 +16,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).parent.parent / "tests" / "reproductions"))
 
-from driver import SCRATCH, Node, ShapedProxy, make_text, wait_until
+from driver import SCRATCH, Node, ShapedProxy, wait_until
 
 SAMPLE_COUNT = 15
 FIRST_PAGE_COUNT = 20
@@ -158,25 +159,22 @@ def measure_maintenance(data_directory: Path) -> None:
     used_bytes = relay.call("GET", "/v1/storage")["used_bytes"]
     print(f"{relay.get_status()['entry_count']} entries, {used_bytes // 10**6} MB")
 
-    def load_status_page() -> None:
-        for path in ["mirrors/hosted?limit=1", "storage", "peers", "mirrors/hosted?limit=50"] * 5:
-            relay.call("GET", f"/v1/{path}")
-
     def copy_keys() -> None:
-        relay.call("POST", "/v1/groups", {"name": make_text(8)})
+        relay.call("PUT", f"/v1/blocks/{'ab' * 32}")
         time.sleep(15)
 
     def lower_budget() -> None:
         budget_bytes = used_bytes - used_bytes // 200
         relay.call("PUT", "/v1/storage", {"store_bytes_max": budget_bytes}, timeout_s=600)
-        wait_until_idle(relay)
+        time.sleep(20)
 
     print("| Work | Duration, s | Median call, ms | Slowest call, ms |\n|---|--:|--:|--:|")
     measure_pause(relay, "none", lambda: time.sleep(10))
-    measure_pause(relay, "status page", load_status_page)
+    for path in ["/v1/mirrors/hosted?limit=1", "/v1/storage", "/v1/peers"]:
+        measure_pause(relay, path, functools.partial(relay.call, "GET", path))
     measure_pause(relay, "key copy", copy_keys)
-    measure_pause(relay, "check", lambda: relay.call("POST", "/v1/storage/check", timeout_s=600))
     measure_pause(relay, "eviction", lower_budget)
+    measure_pause(relay, "check", lambda: relay.call("POST", "/v1/storage/check", timeout_s=600))
 
 
 if __name__ == "__main__":
