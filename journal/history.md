@@ -83,3 +83,37 @@ The first sweeps halved the remaining excess each time, and every sweep reads al
 - **Linking and revoking a device.** In a simulated network with 40 shared groups, the other member's traffic is 189 kB the first time and 1.31 MB the
   31st. Of that, 1.07 MB is what it sends to the new device while that joins its groups, and it grows by 850 B per group and earlier device. A new
   device would have to fetch from its user's other devices, or the membership logs would need checkpoints.
+
+## A relay's growth and pauses
+
+A lab population of 60,000 members with a month of history did not load within the 8 minutes available, so these runs have 10,000 members with 206 entries each and 92 groups.
+Their texts are Chinese messages of the NUS SMS Corpus that the compression model was not trained on, of 46 bytes on average (`content.corpus`, `content.natural_lengths=true`).
+
+The relay's database has 580 MB and 1.86 million entries, 97% of them public. By SQLite's `dbstat`, the rows of those entries and their index take about 336 MB, or 181 B each.
+The timeline index takes 53 MB, and identities and logs take the rest once.
+
+| A year of 60,000 members, extrapolated | GB |
+|---|--:|
+| Those entries, times 6 and times 12.2 | 24.5 |
+| The mirrored groups' messages that the run lacks, 1.3 million a month at 200 B | 3.3 |
+| Identities and logs, once | 1.1 |
+| **Without read marks** | **29** |
+| The timeline index, if a client lists entries on the relay | 3.9 |
+| Read marks, at 100 a day per member and 227 B each, from an earlier estimate | 23 |
+
+The target of 30 GB is therefore **missed** once members share read marks through a mirror. The texts are short, and no entry names a file. Marks are still permanent entries
+of the own-devices group. Last-writer registers would need a new replication rule and a migration, and were not built.
+
+`benchmarks/history.py maintenance DIR` calls `/v1/status` every 5 ms during each kind of work. The table has the slowest call in ms, of one run each at a load average of 170 to 280
+on 32 cores, so it overstates what an idle machine would take. It does not time forwarding, which runs on another thread.
+
+| Work | 1.9 million entries, few groups | 2.1 million entries, 25,091 groups |
+|---|--:|--:|
+| None | 30 | 15 |
+| `storage check`, of 59 and 51 s | 46 | 44 |
+| The key copy, of 11 kB and 14 MB | 25 | **131** |
+| The status page's calls | **125** | **473**, and 366 in another run |
+| An eviction of 5.5% of the store | **314** | **342** |
+
+Only the check meets the target of 100 ms in both. The status page's slow call is `/v1/mirrors/hosted?limit=1`, which sorts and sums all groups. The key copy scans and rewrites all values.
+The eviction's pause was not traced. A mirror's quota of files was not timed.
