@@ -1,4 +1,4 @@
-# Three browser tests failed under delays
+# Four browser tests failed under delays
 
 **Status:** fixed.
 
@@ -7,8 +7,9 @@
 | Delay | Test that failed | Cause | Fix |
 |---|---|---|---|
 | Up to 700 ms around a fifth of the app's requests | "a photo is resized…" | Without a relay the author asks its follower to keep each file after 500 ms, and the test had to count the follower's bytes sooner. | The author has a relay, and the test counts after the relay's confirmation. |
+| The same | "a photo, a nickname and a remark…" | [A bug of the app](labels_stay_stale_after_missed_events.md) | |
 | Up to 2.5 s before half of the test's API calls, and 1.5 s before a node stops | "a picture appears as soon as its holder is back" | The same copy: the follower had the picture before the author stopped. | The same relay, which stops too. |
 | The same | "a group goes through invitation…" | A click on "Close" was lost. The button moved by 126 pixels when the dialog's QR code arrived, which is the likely cause. | The dialog reserves the code's space. |
 | 400 ms after each action in the browser | None | | |
 
-**Test:** the first two tests, and "a dialog's buttons do not move when its code arrives" in `qr-codes.spec.js`.
+**Test:** the two tests of pictures, and "a dialog's buttons do not move when its code arrives" in `qr-codes.spec.js`.

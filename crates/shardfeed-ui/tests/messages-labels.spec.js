@@ -128,3 +128,21 @@ test("a member reports a message, and an admin mutes its author and ends that", 
   await submitComposer(wang, "知道了");
   await expect(findMessage(lan, "知道了")).toBeVisible();
 });
+
+test("a remark that changed before the event stream opened is shown", async ({ cluster }) => {
+  const [node, other] = [await cluster.startMember("阿梅"), await cluster.startMember("小兰")];
+  const remarkPath = `/v1/remarks/${other.userId}`;
+  await node.callApi("PUT", remarkPath, { name: "表妹" });
+  const page = await cluster.openApp(node);
+  await page.goto("about:blank");
+  /** @type {import("@playwright/test").Route[]} */
+  const routes = [];
+  await page.route("**/v1/events", (route) => routes.push(route));
+  await page.goto(`/#/users/${other.userId}`);
+  const name = page.locator("main .card strong");
+  await expect(name).toHaveText("表妹");
+  await expect.poll(() => routes.length).toBe(1);
+  await node.callApi("PUT", remarkPath, { name: "表姐" });
+  await routes[0].continue();
+  await expect(name).toHaveText("表姐");
+});

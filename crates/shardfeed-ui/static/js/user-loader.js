@@ -18,7 +18,7 @@ export function createUserLoader(key, eventTypes) {
   const results = new Map();
   /** The request of each group that is not sent yet. @type {Map<string | undefined, {userIds: Set<string>, items: Promise<Item[]>}>} */
   const batches = new Map();
-  for (const type of [...eventTypes, "disconnected"])
+  for (const type of [...eventTypes, "reset", "disconnected"])
     nodeEvents.addEventListener(type, () => results.clear());
 
   /**

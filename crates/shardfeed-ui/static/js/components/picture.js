@@ -12,8 +12,9 @@ import { html, useEffect, useRef, useState } from "../ui.js";
 import { renderButton } from "./controls.js";
 import { cachedUrls, cacheUrl, FileDownload, useDownload } from "./download.js";
 
-/** A picture is also tried again whenever a peer connects. */
 const RETRY_INTERVAL_MS = 10_000;
+/** A picture is also tried again whenever a peer connects, or the page may have missed that. */
+const RETRY_EVENT_TYPES = ["peers", "reset"];
 const MAX_PREVIEW_BYTES = 64_000;
 const MAX_PICTURE_HEIGHT = 360;
 
@@ -100,10 +101,10 @@ export function Picture({
     if (state === "new") loadAutomatically();
     if (state !== "waiting") return;
     const timer = setTimeout(loadAutomatically, RETRY_INTERVAL_MS);
-    nodeEvents.addEventListener("peers", loadAutomatically);
+    for (const type of RETRY_EVENT_TYPES) nodeEvents.addEventListener(type, loadAutomatically);
     return () => {
       clearTimeout(timer);
-      nodeEvents.removeEventListener("peers", loadAutomatically);
+      for (const type of RETRY_EVENT_TYPES) nodeEvents.removeEventListener(type, loadAutomatically);
     };
   }, [state, isNear, url]);
 
