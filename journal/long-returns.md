@@ -1,6 +1,6 @@
 # Long returns: repeats between relays, and parts for pulls
 
-It continues [fetching.md](fetching.md#a-long-return). Figures of the simulated network replay exactly. Those of the lab are single runs on a saturated machine.
+It continues [fetching.md](fetching.md#a-long-return), and [relay-memory.md](relay-memory.md) continues it. Figures of the simulated network replay exactly. Those of the lab are single runs on a saturated machine.
 
 ## Repeats
 
