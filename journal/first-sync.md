@@ -144,3 +144,5 @@ The target of 15 s is met. The link is busy throughout: 1.57 MB have passed by t
 
 In the simulated network, `the_newest_posts_and_every_chat_preview_precede_the_history` takes 3.6 s, and 15.8 s without the first change.
 The older test of the 20 newest entries takes 5.4 s; it took 4.2 s when it was written. A chat whose two newest logs both end in a reaction still gets its preview with its history.
+
+`shardfeed-lab run scenarios/year-of-history.toml` has its 20 newest entries after 7.3 s with these changes, in one run without a violation. It was not run without them.
