@@ -96,6 +96,21 @@ impl Store {
         })
     }
 
+    /// Returns the latest time up to `max_time_ms` of the last entry in a log of any user but `user_id`, or 0.
+    pub fn read_foreign_activity(
+        &self,
+        user_id: &UserId,
+        max_time_ms: u64,
+    ) -> Result<u64, StoreError> {
+        let sql = "SELECT max(activity_ms) FROM logs NOT INDEXED WHERE author IS NOT ? AND activity_ms <= ?";
+        let parameters = (
+            self.find_author_key(user_id)?,
+            max_time_ms.min(i64::MAX as u64),
+        );
+        let activity_ms: Option<Option<u64>> = self.database.query_value(sql, parameters)?;
+        Ok(activity_ms.flatten().unwrap_or(0))
+    }
+
     pub(crate) fn find_author_key(&self, author: &UserId) -> Result<Option<i64>, StoreError> {
         self.database
             .query_value("SELECT key FROM authors WHERE user_id = ?", [author.0])

@@ -5,6 +5,7 @@
 //! write is committed before any output depends on it, so nothing is sent, shown or acknowledged unless
 //! it is durable.
 
+mod absence;
 mod address;
 mod admission;
 mod channels;
@@ -206,6 +207,7 @@ pub struct Engine {
     has_uncommitted_export: bool,
     deferred: DeferredWork,
     forwarding_limit: forwarding_limit::ForwardingLimit,
+    absence: absence::Absence,
     disk_probe: full_disk::DiskProbe,
     message_filter: Option<MessageFilter>,
     /// Set while the state in memory is older or newer than the store.
@@ -272,12 +274,14 @@ impl Engine {
             has_uncommitted_export: false,
             deferred: DeferredWork::default(),
             forwarding_limit: Default::default(),
+            absence: Default::default(),
             disk_probe: Default::default(),
             message_filter: None,
             reload_at: None,
             save_value_backup_at: None,
             rebuild_error: None,
         };
+        engine.load_absence();
         engine.load_forwarding_usage()?;
         engine.set_forwarding_limit(config.max_forward_bytes_per_hour);
         engine.set_network_mode(config.network_mode)?;
@@ -302,6 +306,7 @@ impl Engine {
     pub fn set_clock(&mut self, clock: Clock) {
         self.app.set_clock(clock.now, clock.wall_clock_ms);
         self.app.store.refresh_disk_space();
+        self.update_absence();
     }
 
     /// Runs an application operation, all or nothing. Its result must not be used before the next

@@ -68,6 +68,7 @@ impl From<Demand> for CreditRequest {
                     .max(demand.next_bytes),
             ),
             total_bytes: saturate(demand.total_bytes),
+            is_absence_short: false,
         }
     }
 }
@@ -79,6 +80,8 @@ pub(super) struct CreditRequest {
     byte_count: u32,
     /// All that the requester has yet to transfer.
     total_bytes: u32,
+    /// Whether the requester was in step a short while ago, so that it lacks little.
+    is_absence_short: bool,
 }
 
 impl CreditRequest {
@@ -88,7 +91,7 @@ impl CreditRequest {
 
     /// Whether the difference is worth no frame.
     fn is_similar(self, other: Self) -> bool {
-        self.class == other.class
+        (self.class, self.is_absence_short) == (other.class, other.is_absence_short)
             && self.total_bytes.abs_diff(other.total_bytes)
                 <= (self.total_bytes / 4).max(QUANTUM_BYTES)
     }
@@ -124,13 +127,14 @@ pub(super) struct Credit {
     metering_links: BTreeSet<LinkId>,
     /// The parent, while it meters this phone.
     grantor: Option<LinkId>,
-    /// After the loss of the grantor, until when a phone without a parent has no credit.
+    /// After the loss of the grantor, until when a phone without a route to a relay stays metered.
     failover_deadline: Option<Instant>,
     /// The request that waits at the grantor.
     sent_request: Option<CreditRequest>,
     own_request: Option<CreditRequest>,
     balance: Option<Balance>,
     file_demands: BTreeMap<(LinkId, DemandClass), u32>,
+    pub(super) is_absence_short: bool,
 }
 
 impl Credit {
@@ -146,6 +150,7 @@ impl Credit {
             own_request: None,
             balance: None,
             file_demands: BTreeMap::new(),
+            is_absence_short: false,
         }
     }
 
@@ -170,6 +175,7 @@ impl Credit {
             class,
             byte_count: total_bytes.min(4 * QUANTUM_BYTES),
             total_bytes,
+            is_absence_short: false,
         })
     }
 
@@ -177,7 +183,9 @@ impl Credit {
     fn grant_requests(&mut self, now: Instant, outbox: &mut Outbox) {
         while let Some(pacer) = &mut self.pacer {
             let is_admitted = pacer.admit_grant(self.queue.count_requests())
-                || self.queue.has_early_request() && pacer.has_reserve();
+                || pacer.has_reserve()
+                    && (self.queue.has_early_request() && pacer.has_session_backlog()
+                        || self.queue.has_both_absences());
             if !is_admitted {
                 return;
             }
@@ -264,6 +272,11 @@ impl Router {
         self.config.is_relay && self.is_metered()
     }
 
+    /// Says whether this phone was in step a short while ago. Its backlog then precedes those of others.
+    pub fn set_absence_short(&mut self, is_short: bool) {
+        self.credit.is_absence_short = is_short;
+    }
+
     /// Sets the file bytes of `class` that wait for credit on `link`.
     pub fn set_file_demand(&mut self, link: LinkId, class: DemandClass, byte_count: u32) {
         let demands = &mut self.credit.file_demands;
@@ -309,13 +322,21 @@ impl Router {
         !is_relay || !is_metering && self.get_uplink_link().is_some_and(|parent| parent != link)
     }
 
+    /// Whether this phone has lost a parent that metered, and has no other that leads to a relay. Claims
+    /// that were granted now would fetch at the next relay, all at once and without credit.
+    fn is_failing_over(&self) -> bool {
+        let (credit, parent) = (&self.credit, self.get_uplink_link());
+        let has_lost_grantor = Some(self.now) < credit.failover_deadline
+            || credit.grantor.is_some() && credit.grantor != parent;
+        has_lost_grantor && !(parent.is_some() && self.has_relay_route())
+    }
+
     pub(super) fn get_claim_balance(&self, class: DemandClass) -> usize {
         let credit = &self.credit;
         // A relay's session may advertise before that relay has become the parent.
         let is_metered = match self.get_uplink_link() {
+            _ if self.is_failing_over() => true,
             Some(parent) => credit.metering_links.contains(&parent),
-            // Its claims would all be granted, and their waiters get nothing.
-            None if Some(self.now) < credit.failover_deadline => true,
             None => credit
                 .metering_links
                 .iter()
@@ -374,10 +395,15 @@ impl Router {
     pub(super) fn update_credit(&mut self) {
         self.flush_claims();
         let (now, parent) = (self.now, self.get_uplink_link());
-        let claim_request = self.get_claim_demand().map(CreditRequest::from);
+        let claim_request = self.get_claim_demand().map(|demand| CreditRequest {
+            is_absence_short: self.credit.is_absence_short,
+            ..demand.into()
+        });
+        let is_failing_over = self.is_failing_over();
         let credit = &mut self.credit;
         credit.balance.take_if(|balance| balance.expiry <= now);
-        (credit.failover_deadline).take_if(|deadline| *deadline <= now || parent.is_some());
+        credit.failover_deadline =
+            is_failing_over.then(|| credit.failover_deadline.unwrap_or(now + FAILOVER_DELAY));
         let is_metered = if let Some(pacer) = &mut credit.pacer {
             pacer.handle_timeout(now);
             credit.grant_requests(now, &mut self.outbox);
@@ -394,7 +420,7 @@ impl Router {
             let requests = claim_request.into_iter().chain(credit.get_file_request());
             let request = requests.min_by_key(|request| request.class);
             credit.request_credit(now, request, &mut self.outbox);
-            grantor.is_some()
+            grantor.is_some() || is_failing_over
         };
         if std::mem::replace(&mut credit.is_metered, is_metered) != is_metered {
             if !is_metered {

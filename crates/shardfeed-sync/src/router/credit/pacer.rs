@@ -19,7 +19,7 @@ const MAX_COUNTED_BYTES: u32 = 128 * 1024;
 const MIN_BUDGET_FACTOR: f64 = 1.5;
 const MAX_BUDGET_FACTOR: f64 = 24.0;
 const INITIAL_BUDGET_FACTOR: f64 = 3.0;
-/// Beside the sessions' backlog, early classes get credit while the recent grants are below this multiple of the window.
+/// Beyond the budget, early requests get credit while the recent grants are below this multiple of the window.
 const RESERVE_FACTOR: f64 = 0.5;
 /// The budget is steered toward this load, in windows. Above 1, the window keeps being tested.
 const TARGET_LOAD_FACTOR: f64 = 1.25;
@@ -136,11 +136,15 @@ impl GrantPacer {
         has_capacity
     }
 
-    /// Whether a request of an early class may be granted beyond the budget. Backlog that sessions accepted
-    /// before the relay began to meter can exhaust the budget for as long as it lasts.
+    /// Whether an early request may be granted beyond the budget. Fetches that began without this relay's
+    /// credit can exhaust the budget for as long as they last.
     pub(super) fn has_reserve(&self) -> bool {
+        (self.recent_bytes as f64) < RESERVE_FACTOR * self.load.window_bytes as f64
+    }
+
+    /// Whether a window of the load waits in sessions, where it does not hold up the router's turns.
+    pub(super) fn has_session_backlog(&self) -> bool {
         self.load.session_bytes >= self.load.window_bytes
-            && (self.recent_bytes as f64) < RESERVE_FACTOR * self.load.window_bytes as f64
     }
 
     pub(super) fn record_grant(&mut self, now: Instant, byte_count: u32) {

@@ -15,15 +15,23 @@ const EARLY_BYTES_PER_SECOND: u64 = 1024;
 const EARLY_BURST_BYTES: u64 = 128 * 1024;
 /// A whole backlog of up to this size does not wait for the newest entries of longer ones.
 const MAX_SHORT_BYTES: u64 = 96 * 1024;
+/// The credit that a requester gets ahead of others in one catch-up because its absence was short.
+const MAX_SHORT_ABSENCE_BYTES: u64 = 512 * 1024;
 /// A request that follows the last grant after this time begins a new catch-up.
 const HISTORY_LIFETIME: Duration = Duration::from_secs(30);
 
 /// A child's link, or `None` for this phone.
 pub(super) type Requester = Option<LinkId>;
 
-/// The class, and the bytes that the requester has been granted and still lacks. Understating the
-/// latter therefore gains no more than an honest catch-up of the same size would get.
-type Rank = (DemandClass, u64);
+/// The least one gets the next grant.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Rank {
+    class: DemandClass,
+    is_absence_long: bool,
+    /// The bytes that the requester has been granted and still lacks. Understating the latter therefore
+    /// gains no more than an honest catch-up of the same size would get.
+    size: u64,
+}
 
 struct Account {
     /// The request, its rank, and since when it waits.
@@ -49,7 +57,13 @@ impl DemandQueue {
 
     /// Whether a request ranks before [`DemandClass::Backlog`].
     pub(super) fn has_early_request(&self) -> bool {
-        (self.by_rank.first()).is_some_and(|((class, _), _)| *class < DemandClass::Backlog)
+        (self.by_rank.first()).is_some_and(|(rank, _)| rank.class < DemandClass::Backlog)
+    }
+
+    /// Whether the first request follows a short absence, and the last a long one.
+    pub(super) fn has_both_absences(&self) -> bool {
+        (self.by_rank.first().zip(self.by_rank.last()))
+            .is_some_and(|((first, _), (last, _))| !first.is_absence_long && last.is_absence_long)
     }
 
     /// Replaces or withdraws the request of `requester`. A replacement keeps its age.
@@ -77,12 +91,24 @@ impl DemandQueue {
             true => request.class,
             false => request.class.max(DemandClass::Backlog),
         };
-        let rank = match class {
-            DemandClass::Backlog if size <= MAX_SHORT_BYTES => (DemandClass::Newest, size),
-            _ => (class, size),
+        let is_absence_short =
+            request.is_absence_short && account.granted_bytes < MAX_SHORT_ABSENCE_BYTES;
+        let is_short = is_absence_short || size <= MAX_SHORT_BYTES;
+        let rank = Rank {
+            class: match class {
+                DemandClass::Backlog if is_short => DemandClass::Newest,
+                _ => class,
+            },
+            is_absence_long: !is_absence_short,
+            size,
+        };
+        let request = CreditRequest {
+            class,
+            is_absence_short,
+            ..request
         };
         let since = waiting_since.unwrap_or(now);
-        account.request = Some((CreditRequest { class, ..request }, rank, since));
+        account.request = Some((request, rank, since));
         self.by_rank.insert((rank, requester));
         self.by_age.insert((since, requester));
     }
@@ -151,6 +177,7 @@ mod tests {
                 class,
                 byte_count: GRANT_BYTES,
                 total_bytes,
+                is_absence_short: false,
             };
             let now = Instant::ZERO + Duration::from_millis(step as u64);
             let request = (total_bytes > 0).then_some(request);

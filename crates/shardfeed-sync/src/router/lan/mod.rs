@@ -708,7 +708,9 @@ impl Router {
                 (self.lan).advance_generation(now, channel, generation.saturating_add(1));
             }
             self.push_claim_event(channel, ClaimEvent::Awaited(false));
-            let deadline = Some(last_deadline).filter(|deadline| now < *deadline);
+            // Until then a second copy gets only spare credit, unless the backlog is short.
+            let deadline = Some(last_deadline)
+                .filter(|deadline| now < *deadline && !self.credit.is_absence_short);
             return self
                 .lan
                 .own

@@ -184,7 +184,7 @@ fn false_requests_take_no_more_than_an_honest_backlog_gets() {
     let (mut network, relay, phones) = create_overloaded_relay(2);
     let link = network.list_links(phones[1])[0];
     // The encoding of an urgent request for 16 KiB, with a total of one byte.
-    let request = shardfeed_core::codec::decode_value(&[0, 0x80, 0x80, 1, 1]).unwrap();
+    let request = shardfeed_core::codec::decode_value(&[0, 0x80, 0x80, 1, 1, 0]).unwrap();
     let frame = encode_value(&Frame::Credit(CreditSignal::Request(Some(request))));
     claim_groups(&mut network, phones[0], 16, DemandClass::Backlog);
     let mut fetch_count = 0;
@@ -256,5 +256,57 @@ fn a_backlog_that_is_fetched_in_parts_is_ordered_by_its_whole_size() {
     assert_eq!(
         list_fetches(&mut network, relay, STEADY_BYTES, seconds(6)),
         [1, 1, 1, 0].map(|index| phones[index])
+    );
+}
+
+#[test]
+fn a_short_absence_precedes_smaller_backlogs_for_a_limited_credit() {
+    let (mut network, relay, phones) = create_overloaded_relay(2);
+    network.nodes[phones[0]].router.set_absence_short(true);
+    claim_groups(&mut network, phones[0], 64, DemandClass::Backlog);
+    claim_groups(&mut network, phones[1], 8, DemandClass::Backlog);
+    let mut fetches = list_fetches(&mut network, relay, 1 << 20, STEP * 2);
+    fetches.extend(list_fetches(&mut network, relay, STEADY_BYTES, seconds(90)));
+    let count_fetches = |count: usize, index: usize| {
+        (fetches[..count]
+            .iter()
+            .filter(|phone| **phone == phones[index]))
+        .count()
+    };
+    // Every 16th grant goes to the oldest request.
+    assert_eq!([count_fetches(34, 0), count_fetches(40, 1)], [32, 8]);
+}
+
+#[test]
+fn a_short_absence_gets_credit_while_other_fetches_exhaust_the_budget() {
+    let (mut network, relay, phones) = create_overloaded_relay(2);
+    network.nodes[phones[0]].router.set_absence_short(true);
+    for phone in &phones {
+        claim_groups(&mut network, *phone, 3, DemandClass::Backlog);
+    }
+    let fetches = list_fetches(&mut network, relay, 1 << 20, seconds(5));
+    assert_eq!(fetches, [phones[0]; 3]);
+}
+
+#[test]
+fn phones_that_lose_their_relay_together_wait_for_the_credit_of_the_next() {
+    let (mut network, relay, phones) = create_overloaded_relay(2);
+    network.connect_nodes(phones[0], phones[1]);
+    let child = network.add_phone(&[phones[0]]);
+    list_fetches(&mut network, relay, 1 << 20, seconds(10));
+    for phone in [phones[0], phones[1], child] {
+        claim_groups(&mut network, phone, 2, DemandClass::Backlog);
+    }
+    for link in network.list_links(relay) {
+        network.close_link(link);
+    }
+    assert_eq!(
+        list_fetches(&mut network, relay, 1 << 20, seconds(6)),
+        [0; 0]
+    );
+    // Without any relay, the phones must still fetch from each other.
+    assert_eq!(
+        list_fetches(&mut network, relay, 1 << 20, seconds(4)).len(),
+        6
     );
 }
