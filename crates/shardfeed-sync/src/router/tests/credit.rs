@@ -304,9 +304,9 @@ fn phones_that_lose_their_relay_together_wait_for_the_credit_of_the_next() {
         list_fetches(&mut network, relay, 1 << 20, seconds(6)),
         [0; 0]
     );
-    // Without any relay, the phones must still fetch from each other.
+    // Without any relay the hold ends, 8 s after the last phone has left its parent.
     assert_eq!(
-        list_fetches(&mut network, relay, 1 << 20, seconds(4)).len(),
+        list_fetches(&mut network, relay, 1 << 20, seconds(6)).len(),
         6
     );
 }
