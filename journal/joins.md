@@ -74,3 +74,21 @@ A forwarder knows only digests, and a joiner's own devices subscribe at the same
 The flag alone changed nothing in the simulated test. The relay paired the applicants before it had declared the channel to its parent, so it now waits up to 2 s for that.
 Eight users with three devices each, and the only member behind the parent, then took 0.9 s and 24 sessions instead of 2.6 s and 116. The other three seeds took 0.9 s either way.
 A join's claim already needed no credit. The effect at 8,000 devices was not measured.
+
+## Waits during a mass return
+
+One trace of `valley-300-real` without mirrors, on a saturated host. The slowest of three joins took 19.4 s. The other two got the history from a member on their LAN.
+
+| Stage | Time | Change |
+|---|--:|---|
+| Admission | 3.4 s | |
+| The claim crosses a LAN of about 110 phones and is granted. The other joins waited 1.4 and 2.5 s. | 2.8 s | Not kept: fetching without waiting for the answer. The slowest join took 13.3 s instead of 13.9 s, and repeats rose from 0.25 to 1.59 MB of 29, probably because the LAN delivered the same history. One run each. |
+| Summary, request and first chunk | 1.8 s | |
+| 296 kB arrive, for 6 s at about 10 kB/s and then at 40 to 70 kB/s | 11.5 s | None. The trace does not show whether the source or the relay was slow. |
+
+Two further waits were found by reading, and reproduced in the router's tests. Neither was seen in a trace.
+
+| Wait | Change | Test |
+|---|---|---|
+| While 16 fills arrive, a stalled source of a joiner's fill had 16 s like any other. | It has 4 s. | `a_joiner_leaves_a_stalled_source_while_other_fills_keep_the_relay_busy` |
+| A channel with 64 bases held 64 fills until their ports had credit, and a joiner got none meanwhile. | Four more are reserved for joins. | `a_joiner_does_not_wait_for_the_held_fills_of_other_bases` |

@@ -35,11 +35,7 @@ impl FetchLease {
                 ..part
             }
         } else if self.has_long_gap {
-            Part {
-                class: DemandClass::Newest,
-                byte_count: self.backlog.remaining_bytes.min(MAX_NEWEST_LOG_BYTES),
-                is_newest_entry: true,
-            }
+            self.backlog.plan_gap_part()
         } else {
             Part {
                 class: DemandClass::Urgent,

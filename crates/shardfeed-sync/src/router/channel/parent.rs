@@ -200,7 +200,9 @@ impl Channel {
         let newest = self.log.get_version();
         match message {
             ParentMessage::Update(update) | ParentMessage::FillUpdate(update) => {
-                let is_fill = matches!(message, ParentMessage::FillUpdate(_));
+                // As a preview, it answers a `FetchGap`, and does not enter the log.
+                let is_fill = matches!(message, ParentMessage::FillUpdate(_))
+                    && update.kind != UpdateKind::Preview;
                 if update.kind == UpdateKind::Backlog {
                     self.parent.supply = Supply::Pending;
                     self.parent.fetch.offered_bytes = None;
