@@ -1,5 +1,8 @@
 # A long gap before a live entry
 
+**Status:** built in `7316d148`, and reverted. Beside the later changes to a relay's memory, one run of `a_long_return_repeats_under_a_tenth_of_its_backlog` wasted 10.1%, and 11.0% on the next
+base, where a short gap no longer renewed the claim. The limit is 10%. Whether the gaps or the test's variation cause that was not traced.
+
 ## Problem
 
 At 8,000 devices, the live p99 of a catch-up is 56 s, and 41 s with mirrors. Its tail is a group's entry with over 24 missing predecessors, which waited for the group's whole backlog.
@@ -13,7 +16,7 @@ A mirror's pulls already fetched the newest logs first.
 | Each device requests the whole gap | [Measured earlier](fetching.md#gaps): every phone of a LAN fetches a copy, without credit. |
 | The whole group moves to the class `Newest` | Not built. After 72 hours most groups would. |
 | A fill of the newest logs | Not built. It needs another upload, and the relay already holds the chunks. |
-| **The gap is the group's next part** | Chosen. It has a claim and credit like any part, and uses `FetchGap`. |
+| **The gap is the group's next part** | Built. It has a claim and credit like any part, and uses `FetchGap`. |
 
 ## Measurements
 
@@ -31,10 +34,10 @@ The simulated long return has gaps of about 100 entries, which make up a quarter
 |---|--:|--:|--:|--:|
 | Before | 6.16 MB; 390 s | 6.21 MB; 390 s | 6.28 MB; 410 s | 6.09 MB; 370 s |
 | Gaps as parts | 6.27 MB; 380 s | | 6.30 MB; 400 s | |
-| After a holder's timeout, a gap gets only spare credit (kept) | 6.24 MB; 380 s | 6.61 MB; 430 s | 6.03 MB; 370 s | 6.26 MB; 380 s |
+| After a holder's timeout, a gap gets only spare credit | 6.24 MB; 380 s | 6.61 MB; 430 s | 6.03 MB; 370 s | 6.26 MB; 380 s |
 
 The mirrored runs cost 3 and 6% more. Of the first, 0.23 MB are circuits, which vary as much between seeds. By reading, the first chunk of a gap also holds the end of another log, and is sent again.
-The answers to `FetchGap` used to count as pushes, and now count as deltas, which lowers the share of waste that `a_long_return_repeats_under_a_tenth_of_its_backlog` computes. With the old attribution its mirrored run has 11%.
+The answers to `FetchGap` count as deltas in that commit instead of pushes, which lowers the share of waste that `a_long_return_repeats_under_a_tenth_of_its_backlog` computes. With the old attribution its mirrored run has 11%.
 
 `valley-300-real`, one run each, on a host at a load of 50 to 300. The times vary more with that load than with the change, and a run has only a few long gaps.
 

@@ -79,7 +79,7 @@ Neither the whole flood nor `valley-150-long-outage` has run since.
 
 None of these was traced in the lab.
 
-- Live p99. A gap above 24 entries [is now a part of its own](long-gaps.md), which has not run in the flood.
+- Live p99. A group that comes by fills has no fetch for a live entry in an unknown log or behind a gap above 24 entries. [Fetching the gap as a part](long-gaps.md) was tried.
 - Newest entries. Members of the valley upload newer entries after the first part has left, and those are at the end of a relay's log. One more `Newest` part, once the uploads have ended, would bring them.
 - The LAN of 68 phones gets 1.95 copies, and households 1.35. A waiter's rounds run out when holders fetch smaller parts than it expects, and it then fetches for itself.
 - Relays started 36 repairs because a fill failed, and 27 because a port did not acknowledge.

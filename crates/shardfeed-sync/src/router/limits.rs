@@ -60,7 +60,3 @@ pub(super) const REPLY_BYTES_PER_CLAIM: usize = 1024;
 pub(super) const MAX_QUEUED_REPLY_BYTES: usize = 8 << 20;
 /// The chunks and labels that are searched for what one unpinned neighbour lacks. That takes about 3% of a core.
 pub(super) const SEARCHED_LABELS_PER_SECOND: u64 = 1 << 20;
-/// Further labels of a `FetchGap` are ignored.
-pub(crate) const MAX_GAP_LABELS: usize = 128;
-/// The limit on the answer to a `FetchGap`.
-pub(crate) const MAX_GAP_BYTES: usize = 16 * 1024;

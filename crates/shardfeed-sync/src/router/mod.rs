@@ -55,7 +55,6 @@ pub use credit::DemandClass;
 pub use keys::NamedChannel;
 pub use lan::{ClaimConfig, ClaimEvent, ClaimRequest, Claimant, MAX_SHARED_BYTES, SharedChanges};
 pub use limits::{MAX_FILL_BYTES, MAX_UPDATE_BYTES};
-pub(crate) use limits::{MAX_GAP_BYTES, MAX_GAP_LABELS};
 use meter::ForwardingMeter;
 pub use meter::OVERDRAFT_BYTES;
 use neighbour::Neighbour;

@@ -3,13 +3,12 @@
 use std::time::Duration;
 
 use shardfeed_core::codec::{decode_value, encode_value};
-use shardfeed_core::replica::{Gap, ReplicaError, TopicChange};
+use shardfeed_core::replica::{ReplicaError, TopicChange};
 use shardfeed_core::{Instant, Subscription};
 
 use super::base::{Progress, Snapshot};
 use super::changes::{Encoding, MAX_PUBLISHED_BYTES};
 use super::fill::{BaseSummary, list_held_sequences};
-use super::long_gaps::{LongGaps, list_gap_sequences};
 use super::parts::{Backlog, METERED_PART_BYTES, Part, is_outdated};
 use super::{Context, log_failure};
 use crate::router::{BatchFormat, ChannelId, Claimant, Demand, StateId, UpdateKind};
@@ -41,8 +40,6 @@ struct Fetch {
     requested_bytes: Option<usize>,
     /// The arrival position at the end of the last part.
     part_position: Option<u64>,
-    /// The gap that the claimed part is for.
-    gap: Option<Gap>,
     /// Whether this is the history of a group that the user has joined. Another of their devices may fetch it.
     is_join: bool,
 }
@@ -52,7 +49,6 @@ pub(super) struct GroupSubscriber {
     subscription: Subscription,
     progress: Progress,
     fetch: Option<Fetch>,
-    pub(super) long_gaps: LongGaps,
     /// The bytes of backlog that have been received since the base.
     backlog_bytes: usize,
     /// Whether the history must come through a circuit, whose session puts the newest logs of all groups first.
@@ -80,7 +76,6 @@ impl GroupSubscriber {
             subscription: subscription.clone(),
             progress: Progress::resume(saved, current, context.store.get_cursor()),
             fetch: None,
-            long_gaps: LongGaps::default(),
             backlog_bytes: 0,
             needs_circuit: false,
             lost_at: None,
@@ -222,16 +217,10 @@ impl GroupSubscriber {
         let Some(fetch) = &self.fetch else {
             return;
         };
-        // The holder may have found that the parent lacks the gap.
-        let is_part =
-            fetch.gap.is_some() || self.plan_part(context, fetch).is_delivered(stored_bytes);
+        let is_part = self.plan_part(context, fetch).is_delivered(stored_bytes);
         let can_request = fetch.requested_bytes.is_none();
         if is_part && fetch.claim == Some(Claim::Requested) && !fetch.is_join {
             self.end_part(context);
-            // The holder's part may have begun before the live entry.
-            if stored_bytes > 0 {
-                self.long_gaps.clear_attempts();
-            }
         }
         match can_request {
             true => self.request_fetch(context, 0),
@@ -256,23 +245,11 @@ impl GroupSubscriber {
             is_urgent: fetch.is_join || self.is_urgent(),
             needs_newest_entry: fetch.part_position.is_none() && self.needs_newest_entry(context),
         };
-        match fetch.gap {
-            Some(_) => backlog.plan_gap_part(),
-            None => backlog.plan_part(context.router.is_metered()),
-        }
-    }
-
-    /// Chooses the gap of the next part. Without credit, and in a join, the whole backlog comes soon.
-    fn select_gap(&mut self, context: &Context<'_>) {
-        if let Some(fetch) = (self.fetch.as_mut()).filter(|fetch| fetch.requested_bytes.is_none()) {
-            let is_useful = context.router.is_metered() && !fetch.is_join;
-            fetch.gap = (self.long_gaps.find_next_gap().filter(|_| is_useful)).cloned();
-        }
+        backlog.plan_part(context.router.is_metered())
     }
 
     /// Claims the next part, or requests it once the claim is granted. One request is open at a time.
     fn advance_fetch(&mut self, context: &mut Context<'_>) {
-        self.select_gap(context);
         let Some(fetch) = (self.fetch.as_ref()).filter(|fetch| fetch.requested_bytes.is_none())
         else {
             return;
@@ -280,12 +257,6 @@ impl GroupSubscriber {
         let part = self.plan_part(context, fetch);
         match fetch.claim {
             Some(Claim::Granted) if self.needs_circuit => {}
-            Some(Claim::Granted) if let Some(gap) = &fetch.gap => {
-                (context.router).request_gap(context.now, self.channel, &list_gap_sequences(gap));
-                // Its `FetchEnd` follows the previews, and ends the part.
-                self.send_request(context, 0);
-                self.fetch.get_or_insert_default().requested_bytes = Some(part.byte_count.max(1));
-            }
             Some(Claim::Granted) => {
                 let max_bytes = match part.byte_count {
                     _ if fetch.is_join => u32::MAX as usize,
@@ -314,9 +285,7 @@ impl GroupSubscriber {
 
     /// Adds what a session or a neighbour has brought to the open request, whose chunks may be long in coming.
     pub(super) fn update_open_request(&self, context: &mut Context<'_>) {
-        if (self.fetch.as_ref())
-            .is_some_and(|fetch| fetch.requested_bytes > Some(0) && fetch.gap.is_none())
-        {
+        if (self.fetch.as_ref()).is_some_and(|fetch| fetch.requested_bytes > Some(0)) {
             self.send_request(context, 0);
         }
     }
@@ -337,10 +306,6 @@ impl GroupSubscriber {
     fn end_part(&mut self, context: &mut Context<'_>) {
         let fetch = self.fetch.get_or_insert_default();
         fetch.claim = None;
-        match fetch.gap.take() {
-            Some(gap) => self.long_gaps.record_attempt(&gap),
-            None => self.long_gaps.clear_attempts(),
-        }
         fetch.part_position = Some(context.store.get_cursor().position);
         (context.router).release_claim(context.now, self.channel, Claimant::Offer);
     }

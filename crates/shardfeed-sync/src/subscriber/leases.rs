@@ -35,7 +35,11 @@ impl FetchLease {
                 ..part
             }
         } else if self.has_long_gap {
-            self.backlog.plan_gap_part()
+            Part {
+                class: DemandClass::Newest,
+                byte_count: self.backlog.remaining_bytes.min(MAX_NEWEST_LOG_BYTES),
+                is_newest_entry: true,
+            }
         } else {
             Part {
                 class: DemandClass::Urgent,

@@ -9,7 +9,6 @@ mod claims;
 mod fill;
 mod group;
 mod leases;
-mod long_gaps;
 mod meter;
 mod parts;
 mod unattached;
@@ -96,8 +95,6 @@ enum Deferred {
         byte_count: usize,
     },
     Grant,
-    /// A live entry has not attached.
-    Gap,
     Delivery {
         stored_bytes: usize,
     },
@@ -112,19 +109,6 @@ enum Deferred {
     },
     Fill(FillRequest),
     Save,
-}
-
-impl Deferred {
-    fn may_plan_part(&self) -> bool {
-        matches!(
-            self,
-            Self::Offer { .. }
-                | Self::Grant
-                | Self::Gap
-                | Self::Delivery { .. }
-                | Self::FetchEnd { .. }
-        )
-    }
 }
 
 /// All subscriptions of one node.
@@ -437,7 +421,6 @@ impl Subscribers {
                     .retry_batches(context, channel, subscription);
             }
             self.unattached.request_gaps(context, channel, false);
-            (self.deferred).extend(is_unattached.then_some((channel, Deferred::Gap)));
         }
     }
 
@@ -493,11 +476,7 @@ impl Subscribers {
         let now = context.now;
         self.review_claims(context);
         for (channel, deferred) in std::mem::take(&mut self.deferred) {
-            let mut group = self.groups.get_mut(&channel);
-            if let Some(group) = (group.as_mut()).filter(|_| deferred.may_plan_part()) {
-                (group.long_gaps).set_gaps(self.unattached.list_long_gaps(channel));
-            }
-            match (deferred, group) {
+            match (deferred, self.groups.get_mut(&channel)) {
                 (Deferred::Acknowledge { is_stored }, _) => {
                     context.router.acknowledge_update(now, channel, is_stored)
                 }
@@ -507,16 +486,9 @@ impl Subscribers {
                 (_, None) => {}
 
                 (Deferred::Offer { byte_count }, Some(group)) => {
-                    group.long_gaps.clear_attempts();
                     group.handle_offer(context, byte_count);
                     self.meter.set_backlog(now, channel, byte_count);
                     self.unattached.request_gaps(context, channel, true);
-                }
-                (Deferred::Gap, Some(group)) => {
-                    // A short gap leaves the claim as it is.
-                    if group.long_gaps.find_next_gap().is_some() {
-                        group.review_claim(context)
-                    }
                 }
                 (Deferred::Grant, Some(group)) => group.handle_grant(context),
                 (Deferred::Delivery { stored_bytes }, Some(group)) => {

@@ -3,7 +3,7 @@
 //! Each part has its own claim and class, and the phones that wait on the LAN get it before the next begins.
 
 use super::changes::CHUNK_BYTES;
-use crate::router::{DemandClass, MAX_GAP_BYTES};
+use crate::router::DemandClass;
 
 /// The size of a part on credit.
 pub(super) const METERED_PART_BYTES: usize = 64 * 1024;
@@ -40,18 +40,6 @@ pub(super) struct Part {
 }
 
 impl Backlog {
-    /// Returns the part for a long gap before a live entry.
-    pub(super) fn plan_gap_part(self) -> Part {
-        Part {
-            class: match self.is_urgent {
-                true => DemandClass::Urgent,
-                false => DemandClass::Newest,
-            },
-            byte_count: self.remaining_bytes.min(MAX_GAP_BYTES),
-            is_newest_entry: true,
-        }
-    }
-
     pub(super) fn plan_part(self, is_metered: bool) -> Part {
         let byte_count = self.remaining_bytes.min(match is_metered {
             true => METERED_PART_BYTES,

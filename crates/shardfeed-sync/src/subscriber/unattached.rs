@@ -2,7 +2,6 @@
 //!
 //! A live entry is shown at once as an excerpt if its log is known. Its predecessors are requested by their
 //! labels when it arrives, and again with each offer, which shows that the parent has got more of the backlog.
-//! A long gap becomes the next part of the group's fetch instead, which is shared on the LAN and needs credit.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -18,7 +17,7 @@ const MAX_BYTES: usize = 1 << 20;
 const MAX_BATCH_COUNT: usize = 512;
 /// A channel that is in step keeps a batch for this long, in case a repair fills its gap.
 const REPAIR_DURATION: Duration = Duration::from_secs(60);
-/// Each subscriber requests a gap of up to this many entries for itself.
+/// A longer gap waits for the group's fetch, which is shared on the LAN and needs credit.
 const MAX_GAP_LENGTH: u64 = 24;
 
 struct UnattachedBatch {
@@ -28,10 +27,8 @@ struct UnattachedBatch {
     arrived_at: Instant,
     /// While it has unlinked records, its gaps at the last attempt.
     gaps: Option<Vec<Gap>>,
-    /// The gaps before its live entries.
+    /// The gaps before its live entries that are worth a request.
     live_gaps: Vec<Gap>,
-    /// Whether one of them exceeded [`MAX_GAP_LENGTH`] when the batch arrived.
-    has_long_gap: bool,
     is_requested: bool,
 }
 
@@ -40,19 +37,18 @@ impl UnattachedBatch {
         self.gaps.is_some() || !self.live_gaps.is_empty()
     }
 
-    fn update_live_gaps(&mut self, context: &mut Context<'_>, topic: &Topic) {
-        self.live_gaps = (context.store.list_live_gaps(topic, &self.batch)).unwrap_or_default();
-    }
-
-    /// Iterates over the parts of `live_gaps` that are requested without a claim.
-    fn iter_short_gaps(&self) -> impl Iterator<Item = Gap> {
-        // The first chunk of an unknown log has its announcement, which the excerpt needs.
-        let gaps =
-            (self.live_gaps.iter()).filter(|gap| !self.has_long_gap || gap.sequences.start == 0);
-        gaps.cloned().map(|mut gap| {
-            gap.sequences.end = gap.sequences.end.min(gap.sequences.start + MAX_GAP_LENGTH);
-            gap
-        })
+    /// Sets `live_gaps`, and returns whether there is any, including long ones.
+    fn update_live_gaps(&mut self, context: &mut Context<'_>, topic: &Topic) -> bool {
+        let gaps = (context.store.list_live_gaps(topic, &self.batch)).unwrap_or_default();
+        let has_gap = !gaps.is_empty();
+        self.live_gaps = Vec::from_iter(gaps.into_iter().filter_map(|mut gap| {
+            // The first chunk of an unknown log has its announcement, which the excerpt needs.
+            if gap.sequences.start == 0 {
+                gap.sequences.end = gap.sequences.end.min(MAX_GAP_LENGTH);
+            }
+            (gap.sequences.end - gap.sequences.start <= MAX_GAP_LENGTH).then_some(gap)
+        }));
+        has_gap
     }
 
     /// Imports the batch again if one of its logs has changed so that it may attach.
@@ -103,15 +99,9 @@ impl UnattachedBatches {
             arrived_at: context.now,
             gaps: (is_unlinked.then(|| context.store.list_gaps(topic, batch).ok())).flatten(),
             live_gaps: Vec::new(),
-            has_long_gap: false,
             is_requested: false,
         };
-        if origin != Origin::BACKLOG {
-            unattached.update_live_gaps(context, topic);
-        }
-        unattached.has_long_gap = (unattached.live_gaps.iter())
-            .any(|gap| gap.sequences.end - gap.sequences.start > MAX_GAP_LENGTH);
-        let has_gap = !unattached.live_gaps.is_empty();
+        let has_gap = origin != Origin::BACKLOG && unattached.update_live_gaps(context, topic);
         if unattached.is_pending() {
             self.byte_count += batch.len();
             self.batches.push_back(unattached);
@@ -149,26 +139,18 @@ impl UnattachedBatches {
         let mut next_sequences = BTreeMap::new();
         for unattached in (self.batches.iter_mut()).filter(|batch| batch.channel == channel) {
             let is_due = !std::mem::replace(&mut unattached.is_requested, true) || is_repeated;
-            for Gap { log_id, sequences } in unattached.iter_short_gaps() {
-                let next_sequence = next_sequences.entry(log_id).or_insert(0);
+            for Gap { log_id, sequences } in &unattached.live_gaps {
+                let next_sequence = next_sequences.entry(*log_id).or_insert(0);
                 let sequences = sequences.start.max(*next_sequence)..=sequences.end;
                 if !sequences.is_empty() {
                     *next_sequence = sequences.end() + 1;
                     if is_due {
-                        let missing = Vec::from_iter(sequences.map(|sequence| (log_id, sequence)));
+                        let missing = Vec::from_iter(sequences.map(|sequence| (*log_id, sequence)));
                         context.router.request_gap(context.now, channel, &missing);
                     }
                 }
             }
         }
-    }
-
-    /// Lists the gaps of `channel` that wait for its fetch, in order of arrival.
-    pub(super) fn list_long_gaps(&self, channel: ChannelId) -> Vec<Gap> {
-        (self.batches.iter())
-            .filter(|batch| batch.channel == channel && batch.has_long_gap)
-            .flat_map(|batch| batch.live_gaps.iter().cloned())
-            .collect()
     }
 
     /// Drops the old batches of a `channel` that is in step.

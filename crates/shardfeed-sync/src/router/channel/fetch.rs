@@ -7,8 +7,11 @@ use super::message::{ChildMessage, Label, Update, UpdateKind, parse_labels};
 use super::port::{Delivery, Port, PortKind};
 use super::{Channel, Declaration, Host};
 use crate::Priority;
-use crate::router::limits::{MAX_GAP_BYTES, MAX_GAP_LABELS};
 
+/// Further labels of a `FetchGap` are ignored.
+const MAX_GAP_LABELS: usize = 64;
+/// The limit on the answer to one. It covers the gaps that a subscriber requests, at a usual entry size.
+const MAX_GAP_BYTES: usize = 16 * 1024;
 /// Bounds the work for one `FetchGap`. A gap in later chunks waits for the `Fetch`.
 const MAX_SEARCHED_LABELS: usize = 32 * 1024;
 
@@ -174,7 +177,7 @@ impl Channel {
                 && (port.id.as_link()).is_none_or(|link| host.has_live_capacity(link))
                 && admit_update(chunk.source, Some(port.id), update.chunk.sealed, host)
             {
-                send_update(port, Priority::Interactive, update, true, host);
+                send_update(port, Priority::Interactive, update, false, host);
             }
         }
     }

@@ -200,9 +200,7 @@ impl Channel {
         let newest = self.log.get_version();
         match message {
             ParentMessage::Update(update) | ParentMessage::FillUpdate(update) => {
-                // As a preview, it answers a `FetchGap`, and does not enter the log.
-                let is_fill = matches!(message, ParentMessage::FillUpdate(_))
-                    && update.kind != UpdateKind::Preview;
+                let is_fill = matches!(message, ParentMessage::FillUpdate(_));
                 if update.kind == UpdateKind::Backlog {
                     self.parent.supply = Supply::Pending;
                     self.parent.fetch.offered_bytes = None;

@@ -9,9 +9,6 @@ use super::table::Token;
 use crate::router::credit::Demand;
 use crate::router::{ChannelId, DemandClass};
 
-/// A claim of [`DemandClass::Newest`] with this size is for more than one entry.
-const MIN_GAP_BYTES: usize = 4096;
-
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum ClaimState {
     /// Waits for room in the window, or for credit.
@@ -109,15 +106,10 @@ impl OwnClaim {
     }
 
     /// A queued claim has a deadline after its holder has timed out. That holder is usually only slow, so
-    /// until then a second copy of a backlog or a long gap gets only the credit that no first copy needs.
+    /// until then a second copy of a backlog gets only the credit that no first copy needs.
     fn get_credit_class(&self) -> DemandClass {
         match (self.class, self.state, self.deadline) {
             (DemandClass::Backlog, ClaimState::Queued, Some(_)) => DemandClass::File,
-            (DemandClass::Newest, ClaimState::Queued, Some(_))
-                if self.byte_count >= MIN_GAP_BYTES =>
-            {
-                DemandClass::File
-            }
             (class, ..) => class,
         }
     }
@@ -140,8 +132,10 @@ struct Totals {
     later_bytes: usize,
     /// The credit that the unanswered claims take if they are granted.
     reserved_bytes: usize,
-    /// The unanswered and granted claims in the window, by [`DemandClass`].
-    open_bytes: [usize; 4],
+    /// The unanswered and granted claims in the window.
+    open_bytes: usize,
+    /// Those of [`DemandClass::Urgent`].
+    open_urgent_bytes: usize,
 }
 
 impl Totals {
@@ -159,13 +153,19 @@ impl Totals {
             _ => {}
         }
         if claim.is_paced && matches!(claim.state, ClaimState::Sent | ClaimState::Granted) {
-            apply(&mut self.open_bytes[claim.class as usize], claim.byte_count);
+            apply(&mut self.open_bytes, claim.byte_count);
+            if claim.class == DemandClass::Urgent {
+                apply(&mut self.open_urgent_bytes, claim.byte_count);
+            }
         }
     }
 
-    /// A claim does not wait for the end of a part of a later class, which can take long on credit.
+    /// An urgent claim does not wait for the end of a backlog's part, which can take long on credit.
     fn has_capacity(&self, class: DemandClass, window_bytes: usize) -> bool {
-        self.open_bytes[..=class as usize].iter().sum::<usize>() < window_bytes
+        match class {
+            DemandClass::Urgent => self.open_urgent_bytes < window_bytes,
+            _ => self.open_bytes < window_bytes,
+        }
     }
 }
 

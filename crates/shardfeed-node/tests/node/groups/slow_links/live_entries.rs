@@ -238,9 +238,8 @@ fn a_message_after_a_long_gap_is_shown_as_an_excerpt_until_its_prefix_arrives() 
     outage.fixture.send_message(FOUNDER, "live");
     outage.fixture.network.run_for(Duration::from_secs(1));
     assert_eq!(outage.read_newest_message(true), ("live".into(), true));
-    // A part of the gap may have arrived.
-    let (prefix_end, is_excerpt) = outage.read_newest_message(false);
-    assert!(prefix_end != "live" && !is_excerpt);
+    let prefix_end = ("known log".into(), false);
+    assert_eq!(outage.read_newest_message(false), prefix_end);
     // The relay's uplink needs 75 s for the followers' backlogs.
     outage.fixture.network.run_for(2 * DELIVERY_TIMEOUT);
     assert_eq!(outage.read_newest_message(true), ("live".into(), false));

@@ -273,26 +273,3 @@ fn direct_chats_newest_and_live_entries_pass_long_fills() {
 fn direct_chats_newest_and_live_entries_pass_long_pulls() {
     assert_order(true);
 }
-
-#[test]
-fn a_live_entry_after_a_long_gap_passes_the_backlog() {
-    /// All readers' gaps occupy the uplink for 12 s.
-    const GAP_LENGTH: usize = 60;
-    for is_mirrored in [false, true] {
-        let mut flood = Flood::new(is_mirrored);
-        let (author, group_ids) = (flood.early_author, flood.group_ids.clone());
-        start_outage(&mut flood.fixture.network, &flood.readers);
-        flood.send_messages(author, &group_ids[..1], GAP_LENGTH);
-        flood.send_messages(FOUNDER, &group_ids, MESSAGE_COUNT);
-        end_outage(&mut flood.fixture.network, &flood.readers);
-        flood.fixture.network.run_for(Duration::from_secs(20));
-        flood.send_messages(author, &group_ids[..1], 1);
-        let live_s = flood.measure_seconds(|flood| flood.count_missing_in_groups(author));
-        let rest_s = flood.measure_seconds(|flood| flood.count_missing_in_groups(FOUNDER));
-        assert!(live_s <= 40, "the live entry takes {live_s} s");
-        assert!(
-            rest_s >= 120,
-            "the backlogs end {rest_s} s later, too soon to show an order"
-        );
-    }
-}
