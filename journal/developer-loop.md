@@ -75,7 +75,7 @@ The critical paths are the build and then `backup_outlasts_response_timeout`, wh
 Those three start as early as they can. Their timeouts are the subject of the tests, so they were not shortened.
 
 With every stage started as early as possible, the tests in real time shared the machine with compilers and with each other, and the last four minutes were idle.
-They now wait in four groups: the Rust tests, the browser tests, the light stages and the reproductions. Replaying the stage durations of a 940 s run in that order gives about 1,000 s.
+They now wait in four groups: the Rust tests, the browser tests, the light stages and the reproductions. Replaying the stage durations of a 940 s run in that order gives about 1,000 s, without the tests in Firefox, which that run did not reach.
 
 ### Fixtures instead of earlier releases
 

@@ -1,8 +1,8 @@
-# Four browser tests failed under delays
+# Five browser tests failed under delays
 
 **Status:** fixed.
 
-**Found by:** runs of the browser tests at a load average of 150 to 350, each with one kind of injected delay.
+**Found by:** runs of the browser tests at a load average of 150 to 350, most with one kind of injected delay.
 
 | Delay | Test that failed | Cause | Fix |
 |---|---|---|---|
@@ -10,6 +10,7 @@
 | The same | "a photo, a nickname and a remark…" | [A bug of the app](labels_stay_stale_after_missed_events.md) | |
 | Up to 2.5 s before half of the test's API calls, and 1.5 s before a node stops | "a picture appears as soon as its holder is back" | The same copy: the follower had the picture before the author stopped. | The same relay, which stops too. |
 | The same | "a group goes through invitation…" | A click on "Close" was lost. The button moved by 126 pixels when the dialog's QR code arrived, which is the likely cause. | The dialog reserves the code's space. |
+| None, in Firefox: 1 of 4 runs | "photos form a grid…" | Leaving a screen cancels its downloads, and Firefox logs an error if the stream of `Response.blob()` fails. | That stream closes instead, and the download rejects afterwards. |
 | 400 ms after each action in the browser | None | | |
 
-**Test:** the two tests of pictures, and "a dialog's buttons do not move when its code arrives" in `qr-codes.spec.js`.
+**Test:** the two tests of pictures and "a cancelled download…" in `media.spec.js`, and "a dialog's buttons do not move when its code arrives" in `qr-codes.spec.js`.

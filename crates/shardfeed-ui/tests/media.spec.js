@@ -234,6 +234,27 @@ test("seven tabs and five slow downloads leave posting possible", { tag: "@chrom
   await expect(tabs[5].locator("article .text").first()).toHaveText("After the first tab closed");
 });
 
+test("a cancelled download rejects and logs no error", async ({ cluster }) => {
+  const author = await cluster.startNode("--max-upload-kbit-s=2000");
+  const reader = await cluster.startMember("Lan", author);
+  await reader.followUser(author);
+  const blob = await author.callApi("POST", "/v1/blobs", { filler: "0".repeat(20e6) });
+  await author.publishEntry("posts", { attachments: [{ ...blob, name: "file.bin" }] });
+  await reader.waitForEntries("purpose=posts", 1);
+  const page = await cluster.openApp(reader);
+  const outcome = await page.evaluate(
+    async ({ moduleUrl, path }) => {
+      const controller = new AbortController();
+      const options = { signal: controller.signal, handleProgress: () => controller.abort() };
+      return (await import(moduleUrl)).downloadFile(path, options).catch(String);
+    },
+    { moduleUrl: "/app/js/api.js", path: `/v1/blobs/${blob.blob_id}?author=${author.userId}` },
+  );
+  expect(outcome).toMatch(/^AbortError/);
+  // The fixture checks the page's errors, of which Firefox reports this kind a task later.
+  await submitComposer(page, "Still posting");
+});
+
 test("a draft outlives its screen and the page, and is sent once without a removed file", async ({
   cluster,
 }) => {

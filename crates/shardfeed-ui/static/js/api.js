@@ -148,6 +148,31 @@ export async function encodeSpeech(samples) {
 }
 
 /**
+ * Like `response.blob()`. Firefox logs an error if a blob's stream fails, even by a cancellation, so
+ * that stream closes instead.
+ * @param {Response} response
+ * @param {(byteCount: number) => void} handleChunk
+ */
+async function readBody({ body }, handleChunk) {
+  const reader = body?.getReader();
+  let readError;
+  const stream = new ReadableStream({
+    async pull(controller) {
+      const result = await reader?.read().catch((error) => {
+        readError = error;
+      });
+      if (!result || result.done) return controller.close();
+      handleChunk(result.value.length);
+      controller.enqueue(result.value);
+    },
+    cancel: (reason) => reader?.cancel(reason),
+  });
+  const blob = await new Response(stream).blob();
+  if (readError) throw readError;
+  return blob;
+}
+
+/**
  * Downloads a file that the node may first have to fetch from a peer.
  * @param {string} path
  * @param {object} options
@@ -167,14 +192,11 @@ export function downloadFile(
     const totalBytes = Number(response.headers.get("content-length"));
     if (maxBytes && totalBytes > maxBytes) return response.body?.cancel().then(() => null) ?? null;
     let receivedBytes = 0;
-    const counter = new TransformStream({
-      transform(chunk, controller) {
-        receivedBytes += chunk.length;
-        if (totalBytes > 0) handleProgress?.(receivedBytes / totalBytes);
-        controller.enqueue(chunk);
-      },
-    });
-    const blob = await new Response(response.body?.pipeThrough(counter)).blob().catch((error) => {
+    const countBytes = (/** @type {number} */ byteCount) => {
+      receivedBytes += byteCount;
+      if (totalBytes > 0) handleProgress?.(receivedBytes / totalBytes);
+    };
+    const blob = await readBody(response, countBytes).catch((error) => {
       signal?.throwIfAborted();
       throw new ApiError({ code: "conflict", reason: "file_unavailable", message: error.message });
     });
