@@ -74,10 +74,18 @@ impl RunArguments {
 }
 
 /// Runs the node until a termination signal, then shuts it down cleanly.
-#[tokio::main]
-pub(crate) async fn run_node(data_directory: &Path, arguments: RunArguments) -> Result<()> {
+pub(crate) fn run_node(data_directory: &Path, arguments: RunArguments) -> Result<()> {
     let config = Config::read(data_directory, arguments.config_path.as_deref())?
         .merge(&arguments.overrides)?;
+    // This precedes the runtime, whose threads each allocate their own pages.
+    if !config.relay {
+        system::disable_huge_pages();
+    }
+    serve_node(data_directory, arguments, config)
+}
+
+#[tokio::main]
+async fn serve_node(data_directory: &Path, arguments: RunArguments, config: Config) -> Result<()> {
     system::initialize_logging(&config)?;
     system::raise_open_file_limit();
     system::ignore_file_size_signal();

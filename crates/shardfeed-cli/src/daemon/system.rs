@@ -62,6 +62,13 @@ pub(super) fn raise_open_file_limit() {
     }
 }
 
+/// Disables the allocator's transparent huge pages, which add about 25 MiB to a device's resident set.
+/// A failure only costs that memory.
+pub(super) fn disable_huge_pages() {
+    #[cfg(target_os = "linux")]
+    rustix::thread::disable_transparent_huge_pages(true).ok();
+}
+
 /// Creates `path` with mode 0700 if it is missing, because it holds private keys.
 pub(crate) fn create_data_directory(path: &Path) -> Result<()> {
     shardfeed_store::create_private_directory(path)

@@ -103,3 +103,18 @@ fn demo_delivers_across_a_partition_and_removes_its_data() {
     );
     assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn only_a_relay_keeps_transparent_huge_pages() {
+    let are_huge_pages_enabled = |process_id: u32| {
+        let status = fs::read_to_string(format!("/proc/{process_id}/status")).unwrap();
+        status.contains("THP_enabled:\t1")
+    };
+    let (device, relay) = (TestNode::start_device(&[]), TestNode::start_relay(&[]));
+    assert!(!are_huge_pages_enabled(device.process().id()));
+    assert_eq!(
+        are_huge_pages_enabled(relay.process().id()),
+        are_huge_pages_enabled(std::process::id())
+    );
+}
