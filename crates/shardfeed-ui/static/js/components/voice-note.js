@@ -8,6 +8,9 @@ import { renderButton, renderHint } from "./controls.js";
 import { cachedUrls, cacheUrl, FileDownload, useDownload } from "./download.js";
 import { renderIcon } from "./icons.js";
 
+/** Firefox sometimes denies these although it has the decoder, so only a failed playback counts. */
+const AAC_TYPES = ["audio/aac", "audio/mp4"];
+
 /** All notes share it: iOS starts a sound without a tap only in an element that a tap has started. */
 const player = document.createElement("audio");
 /** The note that `player` has, or that is being downloaded for it. @type {HTMLElement | null} */
@@ -43,7 +46,9 @@ function playNextUnheardNote(note) {
 export function AudioAttachment({ entry, attachment, path }) {
   const download = useDownload(path);
   const { blob_id, media_type, duration_s } = attachment;
-  const [isPlayable, setPlayable] = useState(() => player.canPlayType(media_type) !== "");
+  const [isPlayable, setPlayable] = useState(
+    () => AAC_TYPES.includes(media_type) || player.canPlayType(media_type) !== "",
+  );
   if (!isPlayable)
     return html`<${FileDownload} attachment=${attachment} path=${path} />${renderHint(translate("unplayableAudio"))}`;
   const fetchUrl = async () => {
