@@ -1,8 +1,9 @@
 //! Reading and writing entry rows.
 
 use std::ops::{ControlFlow, RangeInclusive};
+use std::sync::LazyLock;
 
-use rusqlite::Row;
+use rusqlite::{Row, ToSql, params_from_iter};
 use shardfeed_core::log::{EntryKind, MAX_CLOCK, PLAUSIBLE_CLOCK_MS_MIN, PayloadHeader};
 use shardfeed_core::replica::Origin;
 use shardfeed_core::{Hash, Topic};
@@ -11,6 +12,13 @@ use crate::authors::ROW_OVERHEAD_BYTES;
 use crate::database::{INTEGER_MAX, compute_checksum, verify_checksum};
 use crate::query::IndexedLog;
 use crate::{LogKey, LogKind, LogRow, Store, StoreError};
+
+/// The rows of one multi-row `INSERT`, which opens the table and its index once for all of them.
+const BULK_ROW_COUNT: usize = 16;
+const INSERT_SQL: &str = "INSERT OR IGNORE INTO entries VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)";
+static BULK_INSERT_SQL: LazyLock<String> = LazyLock::new(|| {
+    INSERT_SQL.to_owned() + &", (?, ?, ?, ?, ?, ?, ?, ?, ?)".repeat(BULK_ROW_COUNT - 1)
+});
 
 /// One entry of a log row. Writes also accept a borrowed payload, as `EntryRow<&[u8]>`.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -36,6 +44,35 @@ impl<Payload: AsRef<[u8]>> EntryRow<Payload> {
         fields[32..64].copy_from_slice(&self.hash.0);
         fields[64..].copy_from_slice(&self.signature.unwrap_or([0; 64]));
         compute_checksum(&[&fields, self.payload.as_ref()])
+    }
+}
+
+/// The columns of one row of `entries`.
+struct EntryColumns<'a> {
+    position: u64,
+    log: i64,
+    sequence: i64,
+    order_ms: Option<u64>,
+    is_erased: bool,
+    checksum: i32,
+    hash: &'a [u8; 32],
+    signature: &'a Option<[u8; 64]>,
+    payload: &'a [u8],
+}
+
+impl EntryColumns<'_> {
+    fn list_parameters(&self) -> [&dyn ToSql; 9] {
+        [
+            &self.position,
+            &self.log,
+            &self.sequence,
+            &self.order_ms,
+            &self.is_erased,
+            &self.checksum,
+            self.hash,
+            self.signature,
+            &self.payload,
+        ]
     }
 }
 
@@ -86,7 +123,9 @@ impl Store {
     ) -> Result<usize, StoreError> {
         self.topic_revisions.invalidate_log(log.key);
         let (mut row_count, mut content_count, mut stored_bytes) = (0, 0, 0);
-        for entry in entries {
+        let bulk_count = self.count_bulk_entries(log.key, entries)?;
+        let mut bulk_rows = Vec::with_capacity(bulk_count.min(BULK_ROW_COUNT));
+        for (index, entry) in entries.iter().enumerate() {
             let payload = entry.payload.as_ref();
             let order_ms = if entry.is_erased {
                 None
@@ -94,21 +133,29 @@ impl Store {
                 self.compute_order_time(log, entry.sequence, payload)?
             };
             let position = self.allocate_position();
-            let inserted_count = self.database.execute(
-                "INSERT OR IGNORE INTO entries VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)",
-                (
-                    position,
-                    log.key.0,
-                    entry.sequence.cast_signed(),
-                    order_ms,
-                    entry.is_erased,
-                    entry.compute_checksum(log.key),
-                    &entry.hash.0,
-                    &entry.signature,
-                    payload,
-                ),
-            )?;
-            if inserted_count > 0 {
+            let row = EntryColumns {
+                position,
+                log: log.key.0,
+                sequence: entry.sequence.cast_signed(),
+                order_ms,
+                is_erased: entry.is_erased,
+                checksum: entry.compute_checksum(log.key),
+                hash: &entry.hash.0,
+                signature: &entry.signature,
+                payload,
+            };
+            let is_inserted = if index < bulk_count {
+                bulk_rows.push(row);
+                if bulk_rows.len() == BULK_ROW_COUNT {
+                    let parameters = bulk_rows.iter().flat_map(EntryColumns::list_parameters);
+                    (self.database).execute(&BULK_INSERT_SQL, params_from_iter(parameters))?;
+                    bulk_rows.clear();
+                }
+                true
+            } else {
+                self.database.execute(INSERT_SQL, row.list_parameters())? > 0
+            };
+            if is_inserted {
                 if order_ms.is_none() {
                     self.index_deleted_reply(log, entry)?;
                 }
@@ -129,6 +176,28 @@ impl Store {
             self.mirrored_groups.add_log_bytes(&log.topic, stored_bytes);
         }
         Ok(row_count)
+    }
+
+    /// Returns how many leading `entries` go into multi-row statements, a multiple of [`BULK_ROW_COUNT`].
+    /// Such a statement does not report which rows it skipped, so each of its sequences must be new.
+    fn count_bulk_entries(
+        &self,
+        log: LogKey,
+        entries: &[EntryRow<impl AsRef<[u8]>>],
+    ) -> Result<usize, StoreError> {
+        let entries = &entries[..entries.len() - entries.len() % BULK_ROW_COUNT];
+        let [first, .., last] = entries else {
+            return Ok(0);
+        };
+        let are_new = entries.iter().all(|entry| !entry.is_erased)
+            && entries.is_sorted_by(|left, right| left.sequence < right.sequence)
+            && (self.database)
+                .query_value::<bool>(
+                    "SELECT 1 FROM entries WHERE log = ? AND sequence BETWEEN ? AND ?",
+                    encode_range(log, &(first.sequence..=last.sequence)),
+                )?
+                .is_none();
+        Ok(if are_new { entries.len() } else { 0 })
     }
 
     /// Returns the time that sorts an application entry. It never decreases within a log.

@@ -3,6 +3,7 @@
 mod backups;
 mod clocks;
 mod durability;
+mod entries;
 mod fixtures;
 mod heads;
 mod peer_states;
