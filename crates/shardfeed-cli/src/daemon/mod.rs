@@ -79,7 +79,7 @@ pub(crate) fn run_node(data_directory: &Path, arguments: RunArguments) -> Result
         .merge(&arguments.overrides)?;
     // This precedes the runtime, whose threads each allocate their own pages.
     if !config.relay {
-        system::disable_huge_pages();
+        system::configure_allocator_for_device();
     }
     serve_node(data_directory, arguments, config)
 }

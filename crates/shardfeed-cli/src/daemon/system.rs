@@ -2,6 +2,7 @@
 
 use std::{
     env,
+    ffi::c_long,
     io::{self, IsTerminal},
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
     path::Path,
@@ -62,9 +63,14 @@ pub(super) fn raise_open_file_limit() {
     }
 }
 
-/// Disables the allocator's transparent huge pages, which add about 25 MiB to a device's resident set.
-/// A failure only costs that memory.
-pub(super) fn disable_huge_pages() {
+/// Disables transparent huge pages, and makes the allocator return free memory sooner and in smaller
+/// ranges. Its defaults suit a relay, and add about 25 MiB to a device's peak (journal/first-sync.md).
+pub(super) fn configure_allocator_for_device() {
+    const PURGE_DELAY_MS: c_long = 20;
+    const PURGE_MIN_KIB: c_long = 64;
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
+    mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, PURGE_MIN_KIB);
+    // A failure only costs memory.
     #[cfg(target_os = "linux")]
     rustix::thread::disable_transparent_huge_pages(true).ok();
 }
