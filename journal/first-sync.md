@@ -69,6 +69,57 @@ That saves 4 to 5% of the time, and costs 16 to 17% more CPU time.
 
 A page cache of 8 MiB, a WAL of 16 MiB, both together, and steps of 100 ms were tried on the short logs. In five alternating runs, no median was more than 1 ms below the range of the unchanged build.
 
+## Release 0.5.0 against 0.4.0
+
+On an idle machine the medians of three runs of `bench first-sync` were 4 to 17% below those of 0.4.0. The peak memory had risen from 40 to 83 MiB, and from 48 to 96 MiB with short logs.
+Everything below was measured at a load average of 100 to 300, where wall time shows nothing.
+
+### Memory
+
+| Change on a device, long logs | Peak, MiB | Measured by |
+|---|--:|---|
+| None | 78 to 90 | The benchmark, one run |
+| No transparent huge pages | 61 to 65 | The benchmark, two runs; 62 to 69 from saved directories |
+| And a purge delay of 100 ms instead of 1 s | 58 to 68 | Saved directories, six runs |
+| And instead a minimum purge of 64 KiB, not 2 MiB | 61 to 69 | Four runs |
+| And both, with a delay of 20 ms: chosen | 60 to 63 | Four runs, with no more page faults |
+| And instead no delay | 49 | One run of an earlier build. Rejected: three times the page faults. |
+
+The rows from the third on set the options by environment. With the chosen ones in the code, four simultaneous runs peaked at 62 to 66 MiB against 67 to 68 with 300 users, and at 59 to 65 against 60 to 63 with one.
+A relay keeps mimalloc's defaults. The Android library does not link mimalloc.
+
+About 20 MiB above 0.4.0 remain. An idle device has 6 MiB more mapped code, and 10 MiB more anonymous memory, of which 6 are huge pages from before the configuration is read.
+The rest appears during the sync, and a purge without delay removes it.
+
+### Time
+
+No cause of a slowdown was found.
+
+| Guess | Result |
+|---|---|
+| More work per entry or log | The profiles have the same shape. Decoding relative entries adds about 1% to the storing thread, and the typed tables, alerts and decompression do not show. |
+| A second fsync per commit | The benchmark's receiver syncs its commit record once, and its WAL 79 and 84 times against 87 and 86. |
+| More round trips | A proxy that delivers in lockstep counted 30 rounds against 36 for one user's short logs, and 33 against over 40 for long ones. |
+| Huge pages | Zeroing them took 1 to 2.5% of the storing thread's samples, and 3% of the sender's. |
+
+A copied data directory counts as restored. It writes a loss message to each followed user, and those showed as 34 syncs of the record that the benchmark lacks.
+Callgrind could not run either version: both crash under it in rustix's lookup of the vDSO.
+
+The single-row inserts of entries took 40% of the storing thread with long logs, so a run now inserts 16 rows per statement. In a C program with the same table, 25 rows per statement took 12 to 41% less time than one.
+
+The builds ran at the same time on the same four cores. The table has the receiver's samples outside cryptography, divided by those in it, which is the same work in each build: medians and ranges of five runs, or seven in the last row.
+The middle column is an incremental build, so the gain of the last column includes that of fewer code generation units.
+
+| | 0.4.0 | No huge pages | And multi-row inserts |
+|---|--:|--:|--:|
+| Long logs, 300 users | 5.16 (4.96 to 5.68) | 5.26 (4.85 to 5.45) | 4.81 (4.55 to 5.05) |
+| Long logs, one user | 5.01 (4.88 to 5.83) | 4.90 (4.61 to 5.46) | 4.80 (4.27 to 5.14) |
+| Short logs, 300 users | 1.67 (1.52 to 1.89) | 1.63 (1.61 to 1.68) | 1.66 (1.53 to 2.15) |
+| Short logs, one user | 1.79 (1.38 to 1.97) | 1.74 (1.46 to 1.90) | 1.88 (1.48 to 2.04) |
+| Long logs, one user, again | 5.02 (4.67 to 5.79) | 5.06 (4.87 to 5.99) | 4.75 (4.21 to 5.24) |
+
+With huge pages, the last row was 5.43 (4.54 to 5.74). With one user's short logs, two lookups of each log by its id take 14% of the storing thread in both versions. Caching them across imports was not tried.
+
 ## The newest entries on a new phone
 
 [replication.md](replication.md) has the earlier steps. The table has the seconds until the 20 newest entries of
