@@ -68,6 +68,8 @@ impl SignedHistory {
 pub(super) struct AnswerConditions {
     pub(super) incarnation: u64,
     pub(super) quota_bytes: u64,
+    /// An answer says whether the mirror accepts the member's push subscription.
+    pub(super) push_origins_hash: Hash,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -9,6 +9,8 @@ use std::time::Duration;
 
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
+use shardfeed_core::codec::encode_value;
+use shardfeed_core::crypto::compute_hash;
 use shardfeed_core::{Instant, UserId};
 use shardfeed_sync::{LinkId, LinkKind};
 
@@ -162,6 +164,10 @@ impl App {
         let conditions = AnswerConditions {
             incarnation: self.store.read_cursor().incarnation,
             quota_bytes: self.config.mirrors.quota_bytes,
+            push_origins_hash: compute_hash(
+                "shardfeed v1 push origins",
+                &[&encode_value(&self.config.push_origins)],
+            ),
         };
         let key = &self.get_device_keys().signing_key().clone();
         match self.start_ids.own.load(&self.store, conditions, key)? {

@@ -126,6 +126,20 @@ fn unlisted_service_is_refused_and_the_device_knows() {
 }
 
 #[test]
+fn device_registers_again_when_its_mirror_restarts_with_other_push_origins() {
+    let (mut fixture, phone) = create_fixture(8);
+    for (origins, expected_count) in [(vec![], 0), (vec![ORIGIN.to_owned()], 1)] {
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        fixture.network.get_config_mut(LEFT_RELAY).app.push_origins = origins;
+        restart_node(&mut fixture, LEFT_RELAY);
+        fixture.wait_for_value(expected_count, |fixture| {
+            count_covered_chats(fixture, phone)
+        });
+    }
+    assert_eq!(count_message_pushes(&mut fixture), 1);
+}
+
+#[test]
 fn excluded_member_and_revoked_device_get_no_push() {
     let (mut fixture, phone) = create_fixture(6);
     let stolen = fixture.link_device(FOUNDER, RIGHT_RELAY);
