@@ -86,6 +86,7 @@ Everything below was measured at a load average of 100 to 300, where wall time s
 | And instead no delay | 49 | One run of an earlier build. Rejected: three times the page faults. |
 
 The rows from the third on set the options by environment. With the chosen ones in the code, four simultaneous runs peaked at 62 to 66 MiB against 67 to 68 with 300 users, and at 59 to 65 against 60 to 63 with one.
+One run of the benchmark then gave 62.6 and 65.0 MiB, no gain on the 61 to 65 without them, and with short logs 62 and 66 against 67 to 71. The target of 64 has no margin.
 A relay keeps mimalloc's defaults. The Android library does not link mimalloc.
 
 About 20 MiB above 0.4.0 remain. An idle device has 6 MiB more mapped code, and 10 MiB more anonymous memory, of which 6 are huge pages from before the configuration is read.
