@@ -154,6 +154,12 @@ impl App {
         let order = match (reason, roster.get_user_standing(&user_id)) {
             (None, _) if roster.get_moderation().get_mute(&user_id).is_none() => return Ok(()),
             (None, _) => None,
+            // Cut-offs at zero would make all of the member's messages late, and void its edits.
+            (Some(_), Standing::Active(_, Role::Member)) if self.awaits_first_sync(group_id) => {
+                return Err(Reason::NotSynced.to_error(format!(
+                    "this device lacks the history of group {group_id}; sync it before muting user_id {user_id}"
+                )));
+            }
             (Some(reason), Standing::Active(_, Role::Member)) => {
                 let reason = parse_reason(reason)?.as_bytes();
                 Some(MuteOrder {

@@ -1,6 +1,7 @@
 //! Reports to the admins, and muted members.
 
 use shardfeed_node::Reason;
+use shardfeed_node::app::groups::WaitingFor;
 
 use super::*;
 
@@ -242,4 +243,37 @@ fn message_and_edit_with_a_clock_before_the_mute_have_no_effect() {
         get_details(&mut fixture, FOUNDER, message_id).edited_text,
         None
     );
+}
+
+#[test]
+fn mute_before_the_first_sync_makes_no_history_late_and_reverts_no_edit() {
+    let mut fixture = Fixture::new(8);
+    let member = fixture.add_member(RIGHT_RELAY);
+    let user_id = fixture.get_user_id(member);
+    let message_id = publish_content(&mut fixture, member, json!({"text": "before"}));
+    run_operation(&mut fixture, member, |app| {
+        app.edit_message(message_id, "edited")
+    });
+    let code = fixture.call(FOUNDER, |app, _| app.create_link_code());
+    let laptop = fixture.add_device(LEFT_RELAY, IdentitySource::Link(code));
+    let deadline = fixture.network.get_elapsed_time() + DELIVERY_TIMEOUT;
+    while (fixture.get_view(laptop)).is_none_or(|view| view.state != GroupState::Member) {
+        assert!(fixture.network.get_elapsed_time() < deadline);
+        fixture.network.run_for(Duration::from_millis(1));
+    }
+    let waiting_for = fixture.get_view(laptop).unwrap().waiting_for;
+    assert_eq!(waiting_for, Some(WaitingFor::History));
+    let result = fixture.try_call(laptop, |app, group_id| {
+        app.set_member_muted(group_id, user_id, Some("spam"))
+    });
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    set_muted(&mut fixture, laptop, member, Some("spam"));
+    for node in [FOUNDER, laptop] {
+        let edited_text = get_details(&mut fixture, node, message_id).edited_text;
+        assert_eq!(
+            (edited_text.as_deref(), fixture.list_late_texts(node).len()),
+            (Some("edited"), 0)
+        );
+    }
+    assert_eq!(result.unwrap_err().reason(), Some(Reason::NotSynced));
 }
