@@ -4,6 +4,7 @@ mod live_entries;
 mod long_backlogs;
 mod mass_return;
 mod priorities;
+mod short_returns;
 
 use std::time::Duration;
 

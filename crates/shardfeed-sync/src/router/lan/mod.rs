@@ -15,6 +15,7 @@ mod table;
 mod tests;
 mod tree;
 mod types;
+mod window;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -32,6 +33,7 @@ use self::table::{ClaimTable, MAX_CLAIM_COUNT, Port};
 pub(super) use self::tree::LanRoute;
 use self::tree::LanTree;
 pub use self::types::{ClaimConfig, ClaimEvent, ClaimRequest, Claimant, SharedChanges};
+use self::window::{ClaimWindow, FetchPath};
 use super::circuit::{Purpose, Side};
 use super::credit::Demand;
 use super::limits::{
@@ -91,8 +93,7 @@ pub(super) struct LanSharing {
     held_until: Option<Instant>,
     /// When a neighbour's route last changed.
     route_changed_at: Instant,
-    /// The router's parent at the end of the last fetch, and the bytes fetched through it since the last slow one.
-    fetched: (Option<LinkId>, usize),
+    window: ClaimWindow,
 }
 
 impl LanSharing {
@@ -113,7 +114,7 @@ impl LanSharing {
             settled_at: None,
             held_until: None,
             route_changed_at: Instant::ZERO,
-            fetched: (None, 0),
+            window: ClaimWindow::default(),
         }
     }
 
@@ -333,25 +334,17 @@ impl Router {
     }
 
     fn get_claim_window(&self) -> usize {
-        let config = &self.lan.config;
-        let max_bytes = match self.lan.tree.is_empty() && !self.is_metered() {
-            _ if self.lan.held_until.is_some() => 0,
-            true => config.sole_window_bytes,
-            false => config.window_bytes,
-        };
-        max_bytes.min(
-            config
-                .initial_window_bytes
-                .saturating_add(self.count_fetched_bytes()),
-        )
+        match self.lan.held_until {
+            Some(_) => 0,
+            None => (self.lan.window).get_size(&self.lan.config, self.get_fetch_path()),
+        }
     }
 
-    fn count_fetched_bytes(&self) -> usize {
-        let (parent, byte_count) = self.lan.fetched;
-        if parent == self.get_uplink_link() {
-            byte_count
-        } else {
-            0
+    fn get_fetch_path(&self) -> FetchPath {
+        FetchPath {
+            parent: self.get_uplink_link(),
+            is_metered: self.is_metered(),
+            has_lan_link: !self.lan.tree.is_empty(),
         }
     }
 
@@ -807,11 +800,8 @@ impl Router {
             return;
         };
         if claim.get_state() == ClaimState::Granted {
-            let byte_count = match self.now < claim.started_at + self.lan.config.timeout / 2 {
-                true => self.count_fetched_bytes().saturating_add(claim.byte_count),
-                false => 0,
-            };
-            self.lan.fetched = (self.get_uplink_link(), byte_count);
+            let (path, duration) = (self.get_fetch_path(), self.now - claim.started_at);
+            (self.lan.window).record_fetch(&self.lan.config, path, claim.byte_count, duration);
         }
         self.push_claim_event(channel, ClaimEvent::Awaited(false));
         if claim.is_deferring {

@@ -10,12 +10,16 @@ use crate::{CircuitId, LinkId};
 /// The tuning values of claims.
 #[derive(Debug, Clone, Copy)]
 pub struct ClaimConfig {
-    /// The limit on the expected bytes of a phone's unanswered and granted claims. It is small, so that
-    /// phones divide the work by the speed of their links.
+    /// The limit on the expected bytes of a metered phone's unanswered and granted claims. It is small, so
+    /// that phones divide the work by the speed of their links.
     pub window_bytes: usize,
-    /// The window with a new parent, which may be about to meter, and after a fetch that took over half of
-    /// `timeout`. Each faster fetch adds its size.
+    /// The window with a new parent, which may be about to meter, and after a metered fetch that took over
+    /// half of `timeout`. Each faster fetch adds its size.
     pub initial_window_bytes: usize,
+    /// Without metering, a fast fetch adds this multiple of its size.
+    pub unmetered_window_gain: usize,
+    /// The limit with a LAN link and an idle relay.
+    pub unmetered_window_bytes: usize,
     /// The limit without a LAN link and with an idle relay.
     pub sole_window_bytes: usize,
     /// An urgent claim of up to this size needs neither the window nor credit.
@@ -50,6 +54,8 @@ impl Default for ClaimConfig {
         Self {
             window_bytes: 32 * 1024,
             initial_window_bytes: 8 * 1024,
+            unmetered_window_gain: 2,
+            unmetered_window_bytes: 64 * 1024,
             sole_window_bytes: 256 * 1024,
             max_unpaced_bytes: 4 * 1024,
             timeout: Duration::from_secs(3),
