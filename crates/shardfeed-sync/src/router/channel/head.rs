@@ -234,8 +234,9 @@ impl Channel {
     /// Updates the ports' sync states, and returns the index of a port that is to become the head.
     fn compare_with_head(&mut self, host: &mut impl Host) -> Option<usize> {
         let (now, config) = (host.get_time(), *host.get_config());
-        // The updates that a port has got by another path may be queued for this node.
-        let timeout = match host.is_inbound_busy() {
+        // The updates that a port has got by another path may be queued for this node. A public channel
+        // has none, so its repairs wait only while they would add to an overload.
+        let timeout = match host.is_inbound_busy() && (!host.is_public() || host.is_congested()) {
             true => config
                 .divergence_timeout
                 .max(config.max_stall_extension / 2),

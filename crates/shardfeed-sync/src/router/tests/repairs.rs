@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use shardfeed_core::codec::encode_value;
+
 use super::credit::run_congested;
 use super::network::{Network, NodeIndex};
-use super::node::Behaviour;
+use super::node::{Behaviour, FIRST_PUBLIC_INDEX, GroupIndex};
 use super::seconds;
 use crate::router::BatchFormat;
 use crate::router::limits::MAX_DIRECT_CIRCUITS_PER_LINK;
@@ -488,4 +490,40 @@ fn a_joiner_does_not_wait_for_the_held_fills_of_other_bases() {
     (node.router).set_urgent(network.now, node.channels[&0], true);
     network.run_for(seconds(3));
     assert_eq!(network.count_entries(joiner), 100);
+}
+
+/// Returns the seconds until a repair has brought a public entry from a follower without a relay link to
+/// the relay, while `fill_count` endless fills arrive there.
+fn measure_public_repair(fill_count: GroupIndex) -> u32 {
+    let mut network = Network::new(1);
+    let relay = network.add_relay(&[]);
+    let [uploader, reader, forwarder] = [(); 3].map(|()| network.add_phone(&[relay]));
+    let follower = network.add_phone(&[forwarder]);
+    (1..=fill_count).for_each(|group| network.add_entries(uploader, group, &[0, 1]));
+    for node in [relay, follower] {
+        network.add_entries(node, FIRST_PUBLIC_INDEX, &[0]);
+    }
+    network.run_for(seconds(20));
+    network.nodes[uploader].behaviour = Behaviour::Stalling;
+    network.nodes[uploader].router.config.repair.stall_timeout = seconds(3600);
+    (1..=fill_count).for_each(|group| network.add_entries(reader, group, &[0]));
+    let run_second = |network: &mut Network| {
+        let (node, batch) = (&mut network.nodes[uploader], encode_value(&vec![0_u32]));
+        for &channel in node.channels.values() {
+            (node.router).send_fill_chunk(network.now, channel, 1, &batch, &[]);
+        }
+        network.run_for(seconds(1));
+    };
+    (0..2).for_each(|_| run_second(&mut network));
+    network.add_entries(follower, FIRST_PUBLIC_INDEX, &[1]);
+    let duration_s = (1..60).find(|_| {
+        run_second(&mut network);
+        network.is_converged(FIRST_PUBLIC_INDEX)
+    });
+    duration_s.expect("the public topic did not converge")
+}
+
+#[test]
+fn fills_that_keep_a_relay_busy_do_not_delay_a_public_repair() {
+    assert_eq!(measure_public_repair(16), measure_public_repair(1));
 }
