@@ -38,13 +38,14 @@ A fill's summary costs a round trip that a delta did not need, which probably ex
 
 ## Public repairs behind busy fills
 
-The window was a wrong guess for `thin-links`. It was cut to 150 devices and two valleys, with uplinks of 2 Mbit/s and a backhaul of 500 kbit/s (bound 9.3 s). The devices spent at most 5% of their time waiting for the saturated host.
+The window was a wrong guess for `thin-links`. It was cut to 150 devices and two valleys, with uplinks of 2 Mbit/s and a backhaul of 500 kbit/s (bound 9.3 s). Where it was recorded, devices waited at most 5% of their time for the saturated host, except in the last row.
 
 | Single runs | p50 | p99 of groups | p99 of public topics | From relays |
 |---|--:|--:|--:|--:|
 | 0.4.0 | 5.8, 5.5 s | 11.8, 11.8 s | 10.6, 10.5 s | 2.5, 2.5 MB |
 | Before | 6.1, 6.1 s | 11.8, 11.1 s | 16.0, 15.9 s | 3.1, 3.1 MB |
 | A window of 64 KiB that subtracts half | 6.4 s | 11.9 s | 16.2 s | 3.5 MB |
+| The kept window and the change below (kept), in a debug build that waited 13% for the host | 7.0 s | 12.8 s | 13.0 s | 2.8 MB |
 
 The relays repaired ports whose digest differed from 6 to 12 s after the return in 0.4.0, and from 14 to 19 s since. While 16 fills are open, a port that differs gets 8 s instead of 1.5 s,
 because its updates may be queued behind them. A public channel has no such updates, and the phones without a relay link depend on those repairs. It now gets the longer time only at a relay that meters.
