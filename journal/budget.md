@@ -49,3 +49,6 @@ made every user unfollowed until a follower reconnected.
 
 Without an admission list, many small free identities outlast one large member. An author hears of an eviction only
 from a neighbour.
+
+A mirror evicts the files of a handover like any other, and their sender may have erased them after its receipt. That was so before, at the quota and at half of the budget.
+Evicting files before entries lowers the second threshold to an eighth.

@@ -421,6 +421,26 @@ Later changes to the checks:
 
 Not covered: merged direct conversations, late messages of a user who both left and was excluded, and a revoked device that lies about its state instead of lacking the news.
 
+## Changed checks of release 0.5.0
+
+A reviewer who wrote none of these changes compared each with the check that it replaced, by reading unless a row has a measurement.
+
+| Change | Verdict |
+|---|---|
+| The simulation decides on a community's late entries (`e9ff8e8c`) | Stricter. Each warning that was required still is, and so is each kept one. |
+| A disputed primary keeps late deletions (`923a2adf`) | As strict. It adds a documented decision through the API and exempts no entry. Agreement before that decision is not promised. |
+| A failover's hold may last 12 s instead of 10 s (`e941c18f`) | Weaker, and the bound of 10 s cannot be restored: all three phones, not only the child, fetch between 10 and 12 s. The test is new in this release. The specification said 8 s, and now has this case. |
+| `a_packed_batch_has_one_seal` expects 16 bytes per entry instead of 18 | As strict. The unpacked batch no longer repeats the 2-byte epoch prefix, and the limit is still 19 tags. |
+| Two picture tests have a relay (`69025c78`) | As strict. The byte limit is the same, and now covers all peers and the time until the file is stored elsewhere. |
+| The scanner resamples each attempt (`3e2f48bf`) | A change of the product. The pairing test keeps its picture and its timeout. |
+| A cached response is expected only some time after an offline write (`3cf73b0c`) | Narrower. A write just before the handshake now costs the mirror one encoding. The assertions on delivery and deletion are unchanged. |
+| The compression ratio moved to the simulated network (`3e04dfa6`) | The same limit, with and without a mirror, but for one text and received bytes. The lab still bounds the corpus's entry bytes. |
+| The lab's file test bounds copies per device (`6fb2f779`) | Weaker. The simulated test that it names covers only opened files. Prefetching on a LAN of 8 phones was measured at 1.00 copies. |
+| Memory caps set `MIMALLOC_ARENA_EAGER_COMMIT=0` (`af8fdd8c`) | As strict. Without it the cap would miss the first GiB, and a new assertion checks that it applies. |
+| A stranger's invitation raises no alert (`209bf6f7`) | Stricter. The test keeps its assertions, after a follow, and adds the silence before it. |
+| The simulated network commits before a call on a limited store (`1c08c6b1`) | Narrower. It takes every size limit for a nearly full disk, so a read that shares a failing commit under a quota is not simulated. |
+| The other edits of tests from `99555d2f` to `2f4ed7fb` | They move tests, add cases, or turn an expected failure into a passing test. |
+
 ## Open failures
 
 No sweep of 20,000 fresh seeds has passed yet. These are all that followed the 23 failures among the seeds 1100000 to 1119999 at `f61ea3e`, from seed 3000000 on.

@@ -24,6 +24,8 @@ A mute names a user and not a membership, because leaving and joining again woul
 
 The deadline was a logical clock, which a modified client chooses, so it could keep writing with an old clock. A mute now has cut-offs, like an exclusion. The cost is that an honest message
 that the admin lacked is marked late, and waits for the end of the mute unless another member had shown it.
+An edit has no witness, so one that the admin lacked is undone for that time. A new device lacked everything, and its mute marked the member's whole history as late and undid every edit.
+It now refuses to mute before its first sync (`mute_before_the_first_sync_makes_no_history_late_and_reverts_no_edit`).
 
 "Only admins post" keeps the clock. Its cut-offs would have to name every log of the group, which does not fit in an entry above 1,024 logs, and a message with an old clock equals one that was written
 offline before the restriction. A member's own witness counts there too, twice per removal or restriction. It could name a sequence that did not exist yet, which lifted the restriction for ever;
