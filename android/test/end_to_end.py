@@ -76,12 +76,13 @@ class Phone:
     def set_network(self, name):
         print(name, file=self.host.stdin, flush=True)
 
-    def send_request(self, path, body=None):
+    def send_request(self, path, body=None, method=None):
         endpoint = json.loads(Path(self.name, "node/api.json").read_text())
         command = [
             *("ip", "netns", "exec", self.name, "curl", "-sf", "--noproxy", "*", "-m", "60"),
             *("-H", f"Authorization: Bearer {endpoint['token']}", f"{endpoint['url']}/v1{path}"),
             *(() if body is None else ("--data-binary", "@-")),
+            *(() if method is None else ("-X", method)),
         ]
         return subprocess.run(command, input=body, stdout=subprocess.PIPE, check=True).stdout
 
@@ -108,6 +109,8 @@ def download_package(ip):
 
 def check_chat(sender, receiver):
     wait_until("they find each other", lambda: receiver.ip in sender.list_linked_hosts())
+    # An invitation from a stranger raises no alert.
+    receiver.send_request(f"/follows/{sender.user_id}", b"{}", "PUT")
     group_id = sender.call_api("/groups", {"name": "Village"})["group_id"]
     sender.call_api(f"/groups/{group_id}/members", {"user_id": receiver.user_id})
     wait_until("the invitation alerts", receiver.list_alerts)
