@@ -6,7 +6,7 @@ one machine. It already shares fetches over the LAN. The full reports are in
 
 ```sh
 shardfeed-lab run scenarios/village-rejoin.toml --report village-rejoin.json
-shardfeed-lab run scenarios/valley-rejoin-1k.toml --report valley-rejoin-1k.json --data-dir /dev/shm/lab
+shardfeed-lab run scenarios/valley-rejoin-1k.toml --report valley-rejoin-1k.json --data-dir TMPFS_DIRECTORY
 ```
 
 | | `village-rejoin` | `valley-rejoin-1k` |

@@ -423,7 +423,7 @@ Not covered: merged direct conversations, late messages of a user who both left 
 
 ## Changed checks of release 0.5.0
 
-A reviewer who wrote none of these changes compared each with the check that it replaced, by reading unless a row has a measurement.
+A model that wrote none of these changes compared each with the check that it replaced, by reading unless a row has a measurement.
 
 | Change | Verdict |
 |---|---|

@@ -28,7 +28,7 @@ Live delivery during the catch-up is worse in every round. The cause of that dif
 
 ```sh
 taskset -c 0-15 shardfeed-lab run scenarios/short-outage.toml --set topology.relay_valleys=4 \
-  --set run.lead_time_s=10 --set run.duration_s=25 --data-dir /dev/shm/lab --report report.json
+  --set run.lead_time_s=10 --set run.duration_s=25 --data-dir TMPFS_DIRECTORY --report report.json
 ```
 
 `run.duration_s` was 55 for `morning-return` and `thin-links`, and 40 for `relay-loss`, which also had `events.1.duration_s=22`.
@@ -62,7 +62,7 @@ The same settings, one scenario at a time. The third round of `f8e484f` exceeded
 ## The baseline: `d8113c5` and `d6fbcd0`
 
 ```sh
-shardfeed-lab run scenarios/village-rejoin.toml --set seed=6101 --data-dir /dev/shm/lab --report report.json
+shardfeed-lab run scenarios/village-rejoin.toml --set seed=6101 --data-dir TMPFS_DIRECTORY --report report.json
 ```
 
 Three seeds ran at a time, with 150 devices each. No run had a violation or an unfinished device. With `d6fbcd0` the host was 16 to 17% busy
@@ -122,11 +122,11 @@ The same cases at `aebb704` exceeded a timeout of 480 s in all three rounds and 
 ```sh
 cargo build --release --locked -p shardfeed-lab
 target/release/shardfeed-lab run scenarios/valley-rejoin-1k.toml --set seed=61201 --set topology.relay_valleys=4 \
-  --set run.lead_time_s=10 --set run.duration_s=170 --data-dir /dev/shm/lab --report valley-rejoin-1k.json
-rm -rf /dev/shm/lab
+  --set run.lead_time_s=10 --set run.duration_s=170 --data-dir TMPFS_DIRECTORY --report valley-rejoin-1k.json
+rm -rf TMPFS_DIRECTORY
 target/release/shardfeed-lab run scenarios/short-outage.toml --set topology.relay_valleys=4 \
-  --set run.lead_time_s=10 --set run.duration_s=25 --data-dir /dev/shm/lab --report short-outage.json
-rm -rf /dev/shm/lab
+  --set run.lead_time_s=10 --set run.duration_s=25 --data-dir TMPFS_DIRECTORY --report short-outage.json
+rm -rf TMPFS_DIRECTORY
 ```
 
 The scenarios ran one at a time on all 32 cores of an AMD EPYC virtual machine with 125 GiB usable, with 8 relays, stores on tmpfs and
@@ -186,11 +186,11 @@ host has other tenants, and the newer commit's runs waited longer for it, which 
 ```sh
 cargo build --release --locked -p shardfeed-lab
 target/release/shardfeed-lab run scenarios/valley-rejoin-1k.toml --set seed=61201 --set topology.relay_valleys=4 \
-  --set run.lead_time_s=10 --set run.duration_s=170 --data-dir /dev/shm/lab --report valley-rejoin-1k.json
-rm -rf /dev/shm/lab
+  --set run.lead_time_s=10 --set run.duration_s=170 --data-dir TMPFS_DIRECTORY --report valley-rejoin-1k.json
+rm -rf TMPFS_DIRECTORY
 target/release/shardfeed-lab run scenarios/short-outage.toml --set topology.relay_valleys=4 \
-  --set run.lead_time_s=10 --set run.duration_s=25 --data-dir /dev/shm/lab --report short-outage.json
-rm -rf /dev/shm/lab
+  --set run.lead_time_s=10 --set run.duration_s=25 --data-dir TMPFS_DIRECTORY --report short-outage.json
+rm -rf TMPFS_DIRECTORY
 ```
 
 The scenarios ran one at a time on all 32 cores of an AMD EPYC virtual machine with 125 GiB usable, with 8 relays, stores on tmpfs and
@@ -253,11 +253,11 @@ other tenants: the older commit waited longer for it in the first two rounds and
 ```sh
 cargo build --release --locked -p shardfeed-lab
 target/release/shardfeed-lab run scenarios/valley-rejoin-1k.toml --set seed=61201 --set topology.relay_valleys=4 \
-  --set run.lead_time_s=10 --set run.duration_s=170 --data-dir /dev/shm/lab --report valley-rejoin-1k.json
-rm -rf /dev/shm/lab
+  --set run.lead_time_s=10 --set run.duration_s=170 --data-dir TMPFS_DIRECTORY --report valley-rejoin-1k.json
+rm -rf TMPFS_DIRECTORY
 target/release/shardfeed-lab run scenarios/short-outage.toml --set topology.relay_valleys=4 \
-  --set run.lead_time_s=10 --set run.duration_s=25 --data-dir /dev/shm/lab --report short-outage.json
-rm -rf /dev/shm/lab
+  --set run.lead_time_s=10 --set run.duration_s=25 --data-dir TMPFS_DIRECTORY --report short-outage.json
+rm -rf TMPFS_DIRECTORY
 ```
 
 The scenarios ran one at a time on all 32 cores of an AMD EPYC virtual machine with 125 GiB usable, with 8 relays, stores on tmpfs and

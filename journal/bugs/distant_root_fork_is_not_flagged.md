@@ -12,7 +12,7 @@ device of the author.
 **Fix.** A follower gets the hash of every entry that it skips, up to 256 at once, and keeps the last 1,024. That costs 34 bytes per skipped entry,
 at most 7.6 kB more per catch-up, and 32 kB of storage per user. Release 0.4.0 skips the additional records.
 
-What is left cannot be fixed within the brief's limit on long roots. A stale head and a forked one differ only in one hash of the longer chain, and its holder
+What is left cannot be fixed within the limit on what a long root may cost a follower. A stale head and a forked one differ only in one hash of the longer chain, and its holder
 cannot know beforehand which one it will be asked for, so it needs data for every entry: 160 kB for 5,000, against the 4 KiB of
 `long_root_costs_a_new_follower_at_most_4_kib_more`. Flagging every undecided head would report honest authors. Fewer bits per entry are still linear, and the author of a fork can search for a collision.
 Such a head is kept and listed by `/v1/forks/unverified` and on the network screen, and the first

@@ -1,6 +1,6 @@
 # Faults that a review of fills, audits and the WebRTC port found
 
-The reviewer had written none of the code.
+A model that had written none of the code made this review.
 
 ## Fixed
 
