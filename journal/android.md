@@ -48,3 +48,22 @@ Each round is five records, and the doubling makes them rare after a quarter of 
 | Target SDK 34, service type `connectedDevice` | Debian's framework resources lack `specialUse` |
 
 The test under QEMU compares a trace with the policy instead of enforcing it, because a filter would see QEMU's own calls. It covers only the paths that the test takes.
+
+## The check of release 0.5.0
+
+The node had changed to mimalloc, and a device had begun to disable transparent huge pages. Neither had been built for arm64.
+Each row is one run of `android/build-apk` and `android/test-node`, on 32 cores with a load average above 100, with 6 build jobs.
+
+| Node | Build | `android/test-node` |
+|---|---|---|
+| 2f4ed7fb | 12 minutes, with the tools' installation | Timeout at "the invitation alerts" |
+| The same, with the test of 3c7e4c04 | | Passed in 41 s |
+| 3c7e4c04, which also shortens the allocator's purge delay | 4 minutes, incremental | Passed in 42 s |
+
+The APK has 13.1 MB, and its node 33.0 MB when unpacked. Both passing runs traced 64 distinct system calls, all of which Android allows.
+
+The timeout was a stale test, not the allocator. Since 209bf6f7 a stranger's invitation raises no alert, and the test's two users were strangers.
+The invitee now follows the inviter first, and the assertions are unchanged.
+
+- QEMU answers `prctl(PR_SET_THP_DISABLE)` with `EINVAL`, which the node ignores. The test therefore covers only that call's failure.
+- mimalloc's source also has `mseal` and `mbind`, which `system-calls.txt` lacks. Neither was traced. `mseal` needs the crate's secure features, so repeat the test before enabling one.
