@@ -9,7 +9,7 @@ use crate::harness::{TestNode, get_string, wait_until};
 /// `姓名,村`, `李小梅,青山村` and `<b>,青山村` as Excel saves them in Chinese.
 const GBK_REGISTER: &[u8] = b"\xd0\xd5\xc3\xfb,\xb4\xe5\r\n\xc0\xee\xd0\xa1\xc3\xb7,\xc7\xe0\xc9\xbd\xb4\xe5\r\n<b>,\xc7\xe0\xc9\xbd\xb4\xe5\r\n";
 
-fn find_card(office: &TestNode, name: &str) -> Value {
+pub(crate) fn find_card(office: &TestNode, name: &str) -> Value {
     office.run_json_command(&["card", "list", "--search", name])["cards"][0].take()
 }
 

@@ -7,13 +7,13 @@ use shardfeed_cli::Method;
 
 use crate::harness::{TestNode, get_string, wait_until};
 
-fn run_message_command(node: &TestNode, arguments: &[&str]) -> String {
+pub(crate) fn run_message_command(node: &TestNode, arguments: &[&str]) -> String {
     let output = node.run_text_command(&[&["message"], arguments].concat());
     output.trim_end().to_owned()
 }
 
 #[track_caller]
-fn wait_for_field(node: &TestNode, path: &str, pointer: &str, expected: Value) {
+pub(crate) fn wait_for_field(node: &TestNode, path: &str, pointer: &str, expected: Value) {
     wait_until(&format!("{pointer} of {path} is {expected}"), || {
         (node.client().get(path)).is_ok_and(|value| value.pointer(pointer) == Some(&expected))
     });

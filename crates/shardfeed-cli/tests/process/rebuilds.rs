@@ -62,7 +62,7 @@ fn start_with_rebuild(node: &mut TestNode) {
 }
 
 /// Restarts `node` with damage that affects no entry and no value.
-fn rebuild_store(node: &mut TestNode) {
+pub(crate) fn rebuild_store(node: &mut TestNode) {
     node.stop();
     clear_root_page(node, "peer_states");
     start_with_rebuild(node);

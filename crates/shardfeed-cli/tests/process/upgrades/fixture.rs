@@ -33,6 +33,9 @@ pub(super) struct Manifest {
     pub(super) group_blob_id: String,
     /// The founder's recovery phrase.
     pub(super) phrase: String,
+    /// Only in the archive of [`super::community::RELEASE_NAME`].
+    #[serde(default)]
+    pub(super) community: super::community::Ids,
     /// The responses for each data directory, by its name.
     pub(super) responses: BTreeMap<String, Responses>,
 }
@@ -95,7 +98,7 @@ pub(super) fn read_responses(node: &TestNode, group_id: &str) -> Responses {
 }
 
 /// Asserts that `actual` equals `expected`, apart from object fields that a later release added.
-fn assert_superset(actual: &Value, expected: &Value, path: &str) {
+pub(super) fn assert_superset(actual: &Value, expected: &Value, path: &str) {
     match (actual, expected) {
         (Value::Object(_), Value::Object(fields)) => {
             // Release 0.1.0 reported an entry as stored elsewhere whoever held its attachments.
@@ -159,7 +162,11 @@ impl Release {
 
     /// Creates a stopped node on a copy of the data directory `name`.
     pub(super) fn restore_node(&self, name: &str) -> TestNode {
-        let node = TestNode::new(if name == "relay" { &["--relay"] } else { &[] });
+        let node = TestNode::new(if name.ends_with("relay") {
+            &["--relay"]
+        } else {
+            &[]
+        });
         copy_directory(&self.get_path(name), &node.data_directory());
         node
     }

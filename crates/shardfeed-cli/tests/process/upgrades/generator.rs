@@ -19,7 +19,7 @@ use super::fixture::{
     BUNDLE_FILE_NAME, GROUP_FILE_CONTENT, MANIFEST_FILE_NAME, Manifest, PUBLIC_FILE_CONTENT,
     get_archive_directory, read_responses, run_tar,
 };
-use super::{SYNCED_MESSAGES, SYNCED_POSTS, UNSENT_MESSAGE, UNSENT_POST, ranges};
+use super::{SYNCED_MESSAGES, SYNCED_POSTS, UNSENT_MESSAGE, UNSENT_POST, community, ranges};
 use crate::blobs::{assert_content, open_blob, upload_blob};
 use crate::devices::start_linked_device;
 use crate::harness::{TestNode, copy_directory, get_string, wait_until};
@@ -35,7 +35,7 @@ pub(super) fn disconnect_node(node: &mut TestNode) {
 /// Copies the data directory of the stopped `node` to `destination`.
 pub(super) fn archive_directory(node: &TestNode, destination: &Path) {
     copy_directory(&node.data_directory(), destination);
-    for file_name in ["api.json", "api-token"] {
+    for file_name in ["api.json", "api.json.spare", "api-token"] {
         drop(fs::remove_file(destination.join(file_name)));
     }
 }
@@ -146,7 +146,11 @@ fn write_release_archive() {
     let output_directory = TempDir::new().unwrap();
     let get_path = |name: &str| output_directory.path().join(name);
     let mut record_responses = |name: &str, node: &TestNode| {
-        let responses = read_responses(node, &group_id);
+        let mut responses = read_responses(node, &group_id);
+        if name == "backup" {
+            // A backup omits the phrase.
+            responses.remove("/v1/recovery-phrase");
+        }
         manifest.responses.insert(name.to_owned(), responses);
     };
     for node in [&mut founder, &mut tablet, &mut member, &mut excluded] {
@@ -182,6 +186,9 @@ fn write_release_archive() {
     }
     if release_name == ranges::RELEASE_NAME {
         ranges::write_ranges(output_directory.path(), &mut manifest);
+    }
+    if release_name == community::RELEASE_NAME {
+        community::write_community(output_directory.path(), &mut manifest);
     }
     fs::write(get_path(MANIFEST_FILE_NAME), json!(manifest).to_string()).unwrap();
     let archive_path = get_archive_directory().join(format!("{release_name}.tar.gz"));

@@ -1,6 +1,7 @@
 //! Data directories, backups and bundles that earlier releases wrote.
 
 mod backups;
+mod community;
 mod fixture;
 mod generator;
 mod phrases;
