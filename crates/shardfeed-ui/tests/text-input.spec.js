@@ -35,6 +35,12 @@ test("a URL is found whole, without the prose around it", () => {
   for (const parts of cases) expect(splitAtUrls(parts.join(""))).toEqual(parts);
 });
 
+test("a URL that ends in a Latin letter and Chinese letters is found whole", () => {
+  test.fail(true, "The Chinese letters are taken for prose; see docs/known-issues.md.");
+  const url = "https://shop.test/item/T恤";
+  expect(splitAtUrls(url)).toEqual(["", url, ""]);
+});
+
 test("a link in a post leads to its whole URL", async ({ cluster }) => {
   const page = await cluster.openApp(await cluster.startMember("Mei"));
   const url = "https://wiki.test/茶_(饮料)";

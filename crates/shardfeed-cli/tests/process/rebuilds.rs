@@ -737,3 +737,41 @@ fn removal_from_a_list_survives_damage_to_any_frame_of_its_commit() {
         }
     }
 }
+
+/// Deletes a token in the last commit, and damages that commit.
+fn assert_token_stays_deleted(has_record: bool) {
+    let mut node = TestNode::start(&[]);
+    node.post("/v1/tokens", json!({"name": "bot"}));
+    node.stop();
+    let directory = node.data_directory();
+    let value_backup = fs::read(directory.join("store.keys")).unwrap();
+    node.restart();
+    node.publish_post("before");
+    let start_offset = fs::metadata(directory.join(WAL_FILE_NAME)).unwrap().len() as usize;
+    node.delete("/v1/tokens/bot");
+    node.kill();
+    modify_file(&node, WAL_FILE_NAME, |content| {
+        for frame in content[start_offset..].chunks_mut(24 + 2048) {
+            frame[24..].fill(0);
+        }
+    });
+    if !has_record {
+        // The node may have rewritten this file before the kill.
+        fs::write(directory.join("store.keys"), value_backup).unwrap();
+        fs::remove_file(directory.join("store.commit")).unwrap();
+    }
+    start_with_rebuild(&mut node);
+    let tokens = node.get("/v1/tokens")["tokens"].take();
+    assert_eq!(tokens, json!([]), "the deleted token is back");
+}
+
+#[test]
+fn deletion_of_a_token_survives_damage_to_its_commit() {
+    assert_token_stays_deleted(true);
+}
+
+#[test]
+#[should_panic(expected = "the deleted token is back")]
+fn deletion_of_a_token_survives_damage_and_the_loss_of_the_commit_record() {
+    assert_token_stays_deleted(false);
+}

@@ -549,3 +549,55 @@ fn a_dismissed_officer_hides_no_notice_by_revoking_its_device() {
         assert_eq!(fixture.list_posts(node), expected);
     }
 }
+
+#[test]
+#[should_panic(expected = "the ended warning is current again")]
+fn a_dismissal_keeps_an_all_clear_that_only_members_have_received() {
+    let (mut fixture, member) = Fixture::with_officer(19);
+    let warning_id = fixture.publish_post(HEAD, "warning", true);
+    fixture.wait_for_texts(OFFICE, &["warning"]);
+    fixture.network.set_blocked(OFFICE, RELAY, true);
+    fixture.network.disconnect(OFFICE, RELAY);
+    fixture.call(HEAD, |app| app.end_warning(warning_id, "all-clear"));
+    fixture.wait_for_texts(member, &["all-clear", "warning"]);
+    let head_id = fixture.get_user_id(HEAD);
+    fixture.call(OFFICE, |app| app.set_officer(head_id, None));
+    fixture.reconnect_node(OFFICE);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    let posts = fixture.list_posts(member);
+    let warning = posts.iter().find(|post| post.entry_id == warning_id);
+    assert_eq!(
+        warning.unwrap().kind,
+        OfficialPostKind::EndedWarning,
+        "the ended warning is current again"
+    );
+}
+
+/// Withdraws the head's membership on an office device that lacks its appointment, then syncs that device.
+fn withdraw_officer_on_stale_device() -> (Fixture, NodeIndex) {
+    let mut fixture = Fixture::new(21);
+    let (laptop, head_id) = (fixture.add_stale_office_device(), fixture.get_user_id(HEAD));
+    fixture.appoint_officer(HEAD, None);
+    fixture.call(laptop, |app| app.withdraw_member(head_id));
+    fixture.network.connect(laptop, RELAY);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    (fixture, laptop)
+}
+
+#[test]
+#[should_panic(expected = "the withdrawn member is still an officer")]
+fn a_withdrawal_on_a_stale_office_device_dismisses_an_officer() {
+    let (mut fixture, _) = withdraw_officer_on_stale_device();
+    let officers = fixture.call(OFFICE, App::get_community).unwrap().officers;
+    assert_eq!(officers, [], "the withdrawn member is still an officer");
+}
+
+#[test]
+fn a_repeated_withdrawal_dismisses_an_officer_that_the_first_missed() {
+    let (mut fixture, laptop) = withdraw_officer_on_stale_device();
+    let head_id = fixture.get_user_id(HEAD);
+    fixture.call(laptop, |app| app.withdraw_member(head_id));
+    fixture.wait_for_value(vec![], |fixture| {
+        fixture.call(OFFICE, App::get_community).unwrap().officers
+    });
+}

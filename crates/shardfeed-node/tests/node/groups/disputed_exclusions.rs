@@ -477,8 +477,9 @@ fn decline_that_first_reaches_an_excluded_member_stays_in_force() {
     }
 }
 
-#[test]
-fn devices_agree_after_a_stale_admin_excluded_its_inviter() {
+/// The founder leaves on its tablet. Its offline first device excludes the member, and accepts that
+/// member's invitation. Returns the tablet and the member.
+fn exclude_inviter_on_stale_device() -> (Fixture, NodeIndex, NodeIndex) {
     let mut fixture = Fixture::new(0);
     let member = fixture.add_member(LEFT_RELAY);
     let tablet = fixture.link_device(FOUNDER, LEFT_RELAY);
@@ -489,10 +490,66 @@ fn devices_agree_after_a_stale_admin_excluded_its_inviter() {
     fixture.call_with_user(FOUNDER, App::exclude_member, member);
     let code = fixture.call_with_user(member, App::invite_member, FOUNDER);
     fixture.call(FOUNDER, |app, _| app.join_group_by_code(&code));
+    (fixture, tablet, member)
+}
+
+#[test]
+fn devices_agree_after_a_stale_admin_excluded_its_inviter() {
+    let (mut fixture, tablet, member) = exclude_inviter_on_stale_device();
     fixture.reconnect_nodes(&[FOUNDER]);
     for _ in 0..3 {
         fixture.network.run_for(DELIVERY_TIMEOUT * 3);
         let states = [FOUNDER, tablet, member].map(|node| fixture.get_view(node).unwrap().state);
         assert_eq!(states, [GroupState::Excluded; 3]);
     }
+}
+
+#[test]
+#[should_panic(expected = "the device is still joining")]
+fn stale_admin_that_excluded_its_inviter_stops_joining_without_its_other_device() {
+    let (mut fixture, tablet, _) = exclude_inviter_on_stale_device();
+    fixture.disconnect_nodes(&[tablet]);
+    fixture.reconnect_nodes(&[FOUNDER]);
+    fixture.network.run_for(DELIVERY_TIMEOUT * 3);
+    let state = fixture.get_view(FOUNDER).unwrap().state;
+    assert_ne!(state, GroupState::Joining, "the device is still joining");
+}
+
+/// A device that is then revoked appoints a member, and a junior admin excludes that member.
+/// Returns the member, which still takes itself for the senior admin. The founder is offline.
+fn exclude_admin_with_void_appointment() -> (Fixture, NodeIndex) {
+    let mut fixture = Fixture::new(1);
+    let tablet = fixture.link_device(FOUNDER, LEFT_RELAY);
+    let [excluded, junior] = [LEFT_RELAY; 2].map(|relay| fixture.add_member(relay));
+    fixture.disconnect_nodes(&[FOUNDER, junior]);
+    fixture.call_with_user(tablet, App::appoint_admin, excluded);
+    fixture.disconnect_nodes(&[tablet, excluded]);
+    revoke_device(&mut fixture, FOUNDER, tablet);
+    fixture.call_with_user(FOUNDER, App::appoint_admin, junior);
+    fixture.reconnect_nodes(&[FOUNDER, junior]);
+    fixture.disconnect_nodes(&[FOUNDER]);
+    fixture.call_with_user(junior, App::exclude_member, excluded);
+    fixture.reconnect_nodes(&[excluded]);
+    (fixture, excluded)
+}
+
+#[test]
+fn senior_admin_convinces_an_excluded_member_whose_appointment_is_void() {
+    let (mut fixture, excluded) = exclude_admin_with_void_appointment();
+    fixture.reconnect_nodes(&[FOUNDER]);
+    fixture.network.run_for(DELIVERY_TIMEOUT * 3);
+    fixture.wait_for_state(excluded, GroupState::Excluded);
+}
+
+#[test]
+#[should_panic(expected = "the excluded device shows itself as a member")]
+fn junior_admin_convinces_an_excluded_member_whose_appointment_is_void() {
+    let (mut fixture, excluded) = exclude_admin_with_void_appointment();
+    fixture.network.run_for(DELIVERY_TIMEOUT * 3);
+    let state = fixture.get_view(excluded).unwrap().state;
+    assert_eq!(
+        state,
+        GroupState::Excluded,
+        "the excluded device shows itself as a member"
+    );
 }

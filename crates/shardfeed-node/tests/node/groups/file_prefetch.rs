@@ -7,11 +7,13 @@ use shardfeed_core::BlobId;
 use shardfeed_node::App;
 use shardfeed_node::app::feed::{Audience, NetworkKind, NewEntry, PrefetchSettings};
 use shardfeed_node::app::groups::GroupState;
+use shardfeed_node::app::identity::IdentitySource;
 use shardfeed_node::testing::NodeIndex;
 use shardfeed_store::BlobArea;
 
 use super::files::Visibility;
 use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY};
+use super::new_device::publish_entries;
 use super::turns::saturate_uplink;
 
 const DAY: Duration = Duration::from_secs(86_400);
@@ -270,4 +272,44 @@ fn during_a_catch_up_an_opened_photo_precedes_text_and_prefetched_files_follow_i
     {
         assert!(is_cached(&mut fixture, reader, blob_id));
     }
+}
+
+#[test]
+#[should_panic(expected = "prefetched files took")]
+fn prefetched_files_follow_the_backlog_of_a_single_device() {
+    let (mut fixture, reader) = create_fixture();
+    let follower = fixture.add_device(LEFT_RELAY, IdentitySource::NewUser);
+    let create_settings = |byte_count| PrefetchSettings {
+        daily_bytes_max: Some(byte_count),
+        ..PrefetchSettings::default()
+    };
+    change_settings(&mut fixture, reader, create_settings(0));
+    for _ in 0..20 {
+        send_file(&mut fixture, ("audio/mpeg", 100_000));
+    }
+    publish_entries(
+        &mut fixture,
+        FOUNDER,
+        Audience::Public("posts".into()),
+        2000,
+    );
+    let store = fixture.network.stop_node(LEFT_RELAY);
+    let config = fixture.network.get_config_mut(LEFT_RELAY);
+    config.max_upload_bytes_per_second = Some(100_000);
+    fixture.network.start_node(LEFT_RELAY, store).unwrap();
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+
+    let initial_bytes = fixture.get_sent_bytes(LEFT_RELAY);
+    let follow_user = |app: &mut App, _, user_id| app.follow_user(user_id, None);
+    fixture.call_with_user(follower, follow_user, FOUNDER);
+    change_settings(&mut fixture, reader, create_settings(10_000_000));
+    fixture.network.run_for(Duration::from_secs(5));
+    assert!(fixture.network.get_store(follower).count_entries() < 2000);
+    let traffic = fixture.network.get_engine(reader).get_traffic();
+    let file_bytes = traffic.access_file_bytes_received;
+    let sent_bytes = fixture.get_sent_bytes(LEFT_RELAY) - initial_bytes;
+    assert!(
+        file_bytes < sent_bytes / 10,
+        "prefetched files took {file_bytes} of {sent_bytes} bytes"
+    );
 }

@@ -352,3 +352,31 @@ fn mirror_learns_no_name_by_request_or_by_invitation() {
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "the mirror keeps superseded read marks")]
+fn mirror_prunes_superseded_read_marks() {
+    const MESSAGE_COUNT: u64 = 40;
+    let mut fixture = Fixture::new(6);
+    let phone = fixture.add_member(LEFT_RELAY);
+    let mirror_id = fixture.get_user_id(LEFT_RELAY);
+    fixture.call(phone, |app, _| app.set_default_mirrors(&[mirror_id]));
+    fixture.link_device(phone, LEFT_RELAY);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    // The group has no mirror, so its messages do not count.
+    let count_entries =
+        |fixture: &mut Fixture| fixture.network.get_store(LEFT_RELAY).count_entries();
+    let initial_count = count_entries(&mut fixture);
+    for _ in 0..MESSAGE_COUNT {
+        fixture.send_message(FOUNDER, "message");
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        fixture.call(phone, App::mark_read);
+    }
+    fixture.network.run_for(24 * 60 * DELIVERY_TIMEOUT);
+    assert_eq!(fixture.count_ciphertexts(LEFT_RELAY), 0);
+    let mark_count = count_entries(&mut fixture) - initial_count;
+    assert!(
+        mark_count < MESSAGE_COUNT / 2,
+        "the mirror keeps superseded read marks: {mark_count}"
+    );
+}

@@ -8,7 +8,7 @@ use shardfeed_node::testing::NodeIndex;
 use shardfeed_node::{App, Error, Reason};
 
 use super::file_damage::restart_node;
-use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY};
+use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY, RIGHT_RELAY};
 use super::mirror_refills::{copy_store, replace_store};
 
 /// Returns a fixture whose founder runs on such a host, and another member.
@@ -117,4 +117,31 @@ fn primary_writes_its_root_only_after_a_sync() {
     fixture.network.connect(FOUNDER, LEFT_RELAY);
     fixture.network.run_for(DELIVERY_TIMEOUT);
     fixture.call(FOUNDER, |app, _| app.revoke_device(device_id));
+}
+
+#[test]
+#[should_panic(expected = "the restored copy forked a log")]
+fn restored_copy_that_syncs_with_an_outdated_relay_forks_no_log() {
+    let (mut fixture, _) = create_fixture(1);
+    let fixture = &mut fixture;
+    publish_text(fixture, "first");
+    fixture.network.connect(FOUNDER, RIGHT_RELAY);
+    fixture.start_partition();
+    fixture.network.disconnect(FOUNDER, RIGHT_RELAY);
+    let backup = copy_store(fixture, FOUNDER);
+    publish_text(fixture, "second");
+    restart_offline(fixture);
+    replace_store(fixture, FOUNDER, backup);
+    fixture.network.connect(FOUNDER, RIGHT_RELAY);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    let post = NewEntry::new(
+        Audience::Public("posts".into()),
+        &serde_json::json!({"text": "third"}),
+    );
+    fixture.call(FOUNDER, |app, _| app.publish_entry(&post));
+    fixture.network.connect(FOUNDER, LEFT_RELAY);
+    fixture.end_partition();
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    let list = fixture.call(LEFT_RELAY, |app, _| app.list_forks(&PageRequest::default()));
+    assert!(list.forks.is_empty(), "the restored copy forked a log");
 }

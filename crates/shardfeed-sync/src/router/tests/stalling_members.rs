@@ -9,6 +9,11 @@ use super::seconds;
 /// Asserts that two honest members on different relays have each other's entry 60 s after they connect. Each
 /// stalling member reports the digest of the honest one on its relay.
 fn assert_repair(seed: u64, stalling_count: u32, is_congested: bool) {
+    assert_repair_beside(Behaviour::Stalling, seed, stalling_count, is_congested);
+}
+
+/// Like [`assert_repair`], where the other members have `behaviour`.
+fn assert_repair_beside(behaviour: Behaviour, seed: u64, stalling_count: u32, is_congested: bool) {
     let mut network = Network::new(seed);
     let first_relay = network.add_relay(&[]);
     let relays = [first_relay, network.add_relay(&[first_relay])];
@@ -16,7 +21,7 @@ fn assert_repair(seed: u64, stalling_count: u32, is_congested: bool) {
         |network: &mut Network, entry: u32| network.add_member(&[relays[entry as usize]], &[entry]);
     for index in 0..stalling_count {
         let member = add_member(&mut network, index % 2);
-        network.nodes[member].behaviour = Behaviour::Stalling;
+        network.nodes[member].behaviour = behaviour;
     }
     for relay in relays.into_iter().filter(|_| is_congested) {
         (network.nodes[relay].router).set_waiting_link_count(network.now, 1000);
@@ -56,6 +61,12 @@ fn members_of_two_congested_relays_converge_beside_48_that_stall() {
 #[test]
 fn members_of_two_congested_relays_converge_beside_3_that_stall() {
     (0..24).for_each(|seed| assert_repair(seed, 3, true));
+}
+
+#[test]
+#[should_panic(expected = "the honest members did not converge")]
+fn members_of_two_relays_converge_beside_96_that_store_nothing() {
+    (0..24).for_each(|seed| assert_repair_beside(Behaviour::Declining, seed, 96, false));
 }
 
 /// Returns the seconds until two honest members have each other's entries in `group_count` groups, or `None`

@@ -5,7 +5,7 @@ use std::time::Duration;
 use shardfeed_node::App;
 use shardfeed_node::app::groups::{GroupState, WaitingFor};
 use shardfeed_node::app::identity::IdentitySource;
-use shardfeed_node::testing::PathConditions;
+use shardfeed_node::testing::{NodeIndex, PathConditions};
 
 use crate::groups::devices::revoke_device;
 use crate::groups::files::{PHOTO_BYTES, Visibility};
@@ -155,35 +155,57 @@ fn former_member_supplies_a_key_through_a_mirror_to_a_newcomer_that_its_roster_l
     }
 }
 
+/// Hands the message "last" over to a mirror, and replaces the only member `generation_count` times.
+/// Returns the message's author, which is offline, and the last member.
+fn replace_members_after_handover(
+    generation_count: u64,
+    is_late: bool,
+) -> (Fixture, NodeIndex, NodeIndex) {
+    let mut fixture = Fixture::new(generation_count);
+    let [departed_member, author] = [LEFT_RELAY; 2].map(|relay| fixture.add_member(relay));
+    fixture.add_left_mirror();
+    fixture.disconnect_founder();
+    fixture.call(departed_member, App::leave_and_delete_group);
+    fixture.start_partition();
+    fixture.send_message(author, "last");
+    fixture.call(author, App::leave_and_delete_group);
+    fixture.wait_until_purged(author);
+    fixture.network.stop_node(departed_member);
+    if is_late {
+        fixture.network.run_for(8 * 24 * 60 * DELIVERY_TIMEOUT);
+    }
+    fixture.network.disconnect(author, LEFT_RELAY);
+    fixture.network.connect(FOUNDER, RIGHT_RELAY);
+    let mut member = FOUNDER;
+    for _ in 0..generation_count {
+        let successor = fixture.add_invitee(member, RIGHT_RELAY);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        fixture.call(member, App::leave_and_delete_group);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        fixture.network.stop_node(member);
+        member = successor;
+    }
+    fixture.end_partition();
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    (fixture, author, member)
+}
+
+#[test]
+#[should_panic(expected = "the newcomer lacks the message's key")]
+fn newcomer_reads_a_handed_over_message_while_no_former_member_is_online() {
+    let (mut fixture, _, member) = replace_members_after_handover(2, false);
+    let texts = fixture.list_texts(member);
+    assert!(
+        texts.contains("last"),
+        "the newcomer lacks the message's key"
+    );
+}
+
 #[test]
 fn former_member_supplies_a_key_after_its_last_check_and_any_number_of_inviters() {
     for (generation_count, is_late) in [(2, false), (6, false), (1, true)] {
-        let mut fixture = Fixture::new(generation_count);
-        let [departed_member, author] = [LEFT_RELAY; 2].map(|relay| fixture.add_member(relay));
-        fixture.add_left_mirror();
-        fixture.disconnect_founder();
-        fixture.call(departed_member, App::leave_and_delete_group);
-        fixture.start_partition();
-        fixture.send_message(author, "last");
-        fixture.call(author, App::leave_and_delete_group);
-        fixture.wait_until_purged(author);
-        fixture.network.stop_node(departed_member);
-        if is_late {
-            fixture.network.run_for(8 * 24 * 60 * DELIVERY_TIMEOUT);
-        }
-        fixture.network.disconnect(author, LEFT_RELAY);
-        fixture.network.connect(FOUNDER, RIGHT_RELAY);
-        let mut member = FOUNDER;
-        for _ in 0..generation_count {
-            let successor = fixture.add_invitee(member, RIGHT_RELAY);
-            fixture.network.run_for(DELIVERY_TIMEOUT);
-            fixture.call(member, App::leave_and_delete_group);
-            fixture.network.run_for(DELIVERY_TIMEOUT);
-            fixture.network.stop_node(member);
-            member = successor;
-        }
-        fixture.end_partition();
-        fixture.network.run_for(DELIVERY_TIMEOUT);
+        let (mut fixture, author, member) =
+            replace_members_after_handover(generation_count, is_late);
         assert!(!fixture.list_texts(member).contains("last"));
         let waiting_for = fixture.get_view(member).unwrap().waiting_for;
         assert_eq!(waiting_for, Some(WaitingFor::Key));
