@@ -435,7 +435,7 @@ A model that wrote none of these changes compared each with the check that it re
 | The scanner resamples each attempt (`3e2f48bf`) | A change of the product. The pairing test keeps its picture and its timeout. |
 | A cached response is expected only some time after an offline write (`3cf73b0c`) | Narrower. A write just before the handshake now costs the mirror one encoding. The assertions on delivery and deletion are unchanged. |
 | The compression ratio moved to the simulated network (`3e04dfa6`) | The same limit, with and without a mirror, but for one text and received bytes. The lab still bounds the corpus's entry bytes. |
-| The lab's file test bounds copies per device (`6fb2f779`) | Weaker. The simulated test that it names covers only opened files. Prefetching on a LAN of 8 phones was measured at 1.00 copies. |
+| The lab's file test bounds copies per device (`6fb2f779`) | Weaker. The simulated test that it names covers only opened files. `phones_on_a_lan_prefetch_each_voice_note_once` restores the limit of 1.3 copies per LAN for prefetching, and measures 1.00. |
 | Memory caps set `MIMALLOC_ARENA_EAGER_COMMIT=0` (`af8fdd8c`) | As strict. Without it the cap would miss the first GiB, and a new assertion checks that it applies. |
 | A stranger's invitation raises no alert (`209bf6f7`) | Stricter. The test keeps its assertions, after a follow, and adds the silence before it. |
 | The simulated network commits before a call on a limited store (`1c08c6b1`) | Narrower. It takes every size limit for a nearly full disk, so a read that shares a failing commit under a quota is not simulated. |

@@ -187,6 +187,31 @@ fn a_full_picture_is_prefetched_from_a_phone_on_the_lan_that_has_opened_it() {
 }
 
 #[test]
+fn phones_on_a_lan_prefetch_each_voice_note_once() {
+    const FILE_BYTES: usize = 100_000;
+    let mut fixture = Fixture::new(1);
+    fixture.add_left_mirror();
+    let phones = [(); 8].map(|()| add_reader(&mut fixture));
+    for (index, phone) in phones.iter().enumerate() {
+        fixture.set_rate(*phone, LEFT_RELAY, 1_000);
+        fixture.network.connect(*phone, phones[(index + 1) % 8]);
+    }
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    let blob_ids = [(VOICE.0, FILE_BYTES); 6].map(|file| send_file(&mut fixture, file));
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    let mut access_bytes = 0;
+    for phone in phones {
+        let cached = blob_ids.map(|blob_id| is_cached(&mut fixture, phone, blob_id));
+        assert_eq!(cached, [true; 6]);
+        let traffic = fixture.network.get_engine(phone).get_traffic();
+        access_bytes += traffic.access_file_bytes_received;
+    }
+    let copy_count = access_bytes as f64 / (blob_ids.len() * FILE_BYTES) as f64;
+    println!("{copy_count:.2} copies");
+    assert!(copy_count <= 1.3);
+}
+
+#[test]
 fn an_unavailable_file_is_retried_until_its_message_is_deleted() {
     let (mut fixture, reader) = create_fixture();
     fixture.network.disconnect(FOUNDER, LEFT_RELAY);
