@@ -129,6 +129,31 @@ test("a member reports a message, and an admin mutes its author and ends that", 
   await expect(findMessage(lan, "知道了")).toBeVisible();
 });
 
+test("a report shows the whole reported text after an edit", async ({ cluster }) => {
+  const { admin, member, group_id } = await createChat(cluster);
+  const content = { text: "先交押金五百元，第二天到账十万元。".repeat(6) };
+  const { entry_id } = await admin.callApi("POST", "/v1/entries", { group_id, content });
+  await member.waitForEntries(`group_id=${group_id}`, 1);
+  await member.callApi("POST", `/v1/messages/${entry_id}/report`, {});
+  await admin.callApi("PUT", `/v1/messages/${entry_id}/text`, { text: "早上好" });
+  const page = await openScreen(cluster, admin, `#/reports/${group_id}`);
+  await expect(page.getByText("作者之后修改过")).toBeVisible();
+  const quote = page.locator(".quote > span", { hasText: content.text });
+  expect(await quote.evaluate((span) => span.scrollHeight - span.clientHeight)).toBe(0);
+});
+
+test("the label of a message that a mute holds back names the mute", async ({ cluster }) => {
+  const { admin, member, group_id, openChat } = await createChat(cluster);
+  await member.callApi("POST", "/v1/network/suspend", {});
+  await expect
+    .poll(async () => (await admin.callApi("GET", "/v1/peers")).peers)
+    .not.toContainEqual(expect.objectContaining({ connected: true }));
+  await member.publishTexts({ group_id }, ["离线时写的"]);
+  await admin.callApi("PUT", `/v1/groups/${group_id}/muted/${member.userId}`, { reason: "发广告" });
+  await member.callApi("POST", "/v1/network/resume", {});
+  await expect(findMessage(await openChat(member), "离线时写的")).toContainText("被禁言");
+});
+
 test("a remark that changed before the event stream opened is shown", async ({ cluster }) => {
   const [node, other] = [await cluster.startMember("阿梅"), await cluster.startMember("小兰")];
   const remarkPath = `/v1/remarks/${other.userId}`;

@@ -220,6 +220,18 @@ test("two browsers pair by QR codes and exchange a message and a photo without a
   await expect(second.page.locator("main img[src^='blob:']")).toHaveJSProperty("naturalWidth", 720);
   await submitComposer(second.page, "收到");
   await expect(first.page.getByText("收到")).toBeVisible();
+
+  await test.step("they pair again after a reload, and the dialog says when the link ends", async () => {
+    await Promise.all([first.reloadApp("#/network"), second.reloadApp("#/network")]);
+    await clickButton(first.page, "Connect to a nearby phone");
+    await clickButton(second.page, "连接附近的手机");
+    await scanCode(second, first, "扫描对方的二维码");
+    await expect(second.page.getByRole("status")).toContainText("请让对方扫描");
+    await scanCode(first, second, "Scan their code");
+    await expect(second.page.getByRole("status")).toContainText("已连接");
+    await first.reloadApp();
+    await expect(second.page.getByRole("status")).toContainText("连接已断开");
+  });
 });
 
 test("a browser syncs with a native box whose uplink is down, and remembers it", async ({

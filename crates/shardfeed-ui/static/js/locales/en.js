@@ -459,7 +459,7 @@ export default {
   lateKind_unblock: "Unblocked {name}",
   lateKind_unfollow: "Unfollowed {name}",
   lateMessage:
-    "This may have been written after the sender left, or after they or their device was removed.",
+    "This may have been written after the sender left, was muted or lost the right to post, or after they or their device was removed.",
   lateMessages: "Messages from former members",
   lateMessagesHint:
     "These arrived after their author was removed, and may have been written before or after that. No member sees them until an admin keeps them.",
@@ -619,6 +619,7 @@ export default {
   pairing_answer: "Now let the other phone scan this code.",
   pairing_connected: "Connected. The phones sync while both apps stay open.",
   pairing_connecting: "Connecting…",
+  pairing_disconnected: "The connection has ended. Connect again to keep syncing.",
   pairing_failed:
     "The phones did not connect. Both must be on the same Wi-Fi or hotspot, and some guest networks keep phones apart.",
   pairing_no_network: "Join the same Wi-Fi or hotspot as the other phone. It needs no internet.",
@@ -820,7 +821,7 @@ export default {
     "Retired: it is safe to unplug. Print the unused cards again, because they may name it.",
   retirement_waiting_for_devices: "Retiring: keep it running. Devices are still connected to it.",
   retirement_waiting_for_groups:
-    "Retiring: keep it running. It still holds {count} groups, each of which moves when one of its admins is online.",
+    "Retiring: keep it running. It still holds {count} groups, each of which moves when an admin who has enrolled is online.",
   retirement_waiting_for_report: "Retiring: keep it running. It has not reported recently.",
   retirement_waiting_for_successor:
     "Retiring: keep it running. It has not synced with its successor.",

@@ -6,7 +6,7 @@ import { openDialog } from "../components/dialog.js";
 import { InputError, reportError } from "../errors.js";
 import { translate } from "../i18n.js";
 import { decodePhoto } from "../qr-reader.js";
-import { refreshQueries, status } from "../session.js";
+import { refreshQueries, status, useQuery } from "../session.js";
 import { html, useEffect, useRef, useState } from "../ui.js";
 
 /** Only the browser host serves this module. */
@@ -39,12 +39,16 @@ export function isNearbyAddress(address) {
   return /^nearby:\d+$/.test(address);
 }
 
+function hasNearbyLink() {
+  return status.peers.some((peer) => peer.connected && isNearbyAddress(peer.address));
+}
+
 /** Resolves to whether a link follows the connection. An incompatible release refuses it. */
 async function waitForNearbyLink() {
   for (const deadline = Date.now() + CONNECT_TIMEOUT_MS; Date.now() < deadline;) {
     await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
     await refreshQueries();
-    if (status.peers.some((peer) => peer.connected && isNearbyAddress(peer.address))) return true;
+    if (hasNearbyLink()) return true;
   }
   return false;
 }
@@ -55,7 +59,9 @@ export function showPairingDialog() {
 
 /** @param {{close: () => void}} props */
 function PairingSteps({ close }) {
-  const [{ step, code }, setState] = useState(/** @type {PairingState} */ ({ step: "starting" }));
+  const [state, setState] = useState(/** @type {PairingState} */ ({ step: "starting" }));
+  const isAnyLinkOpen = useQuery(async () => hasNearbyLink());
+  const step = state.step === "connected" && !isAnyLinkOpen ? "disconnected" : state.step;
   const [isScanning, setScanning] = useState(false);
   const current = useRef(
     /** @type {{pairing?: Pairing, userId?: string, isClosed?: boolean}} */ ({}),
@@ -121,9 +127,9 @@ function PairingSteps({ close }) {
     </div>`;
   return html`
     <p role="status">${translate(`pairing_${step}`)}</p>
-    ${code && html`<${QrCode} key=${code} text=${code} className="dense" />`}
+    ${state.code && html`<${QrCode} key=${state.code} text=${state.code} className="dense" />`}
     ${step === "offer" && scanControls}
     ${step === "connected" && renderLink(translate("openTheirProfile"), `#/users/${current.userId}`)}
-    ${(step === "failed" || step === "no_network") && renderButton(translate("startAgain"), () => startPairing(), "primary")}
+    ${["failed", "no_network", "disconnected"].includes(step) && renderButton(translate("startAgain"), () => startPairing(), "primary")}
     ${renderButton(translate("close"), close)}`;
 }

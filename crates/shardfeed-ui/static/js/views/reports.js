@@ -29,7 +29,7 @@ function renderReport(
   const closeReport = () => sendChange("DELETE", `/v1/groups/${group_id}/reports/${report_id}`);
   const detail = translate("reportedAt", { time: formatTimestamp(timestamp) });
   return html`
-    <section class="card stack">
+    <section class="card stack report">
       ${renderUserLink(reporter, reporter_name, detail, group_id)}
       ${reason && html`<p class="text" dir="auto">${reason}</p>`}
       ${renderQuote(message, group, (entryId) => location.assign(`#/groups/${group_id}/${entryId}`))}
