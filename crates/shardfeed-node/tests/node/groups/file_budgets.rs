@@ -250,3 +250,31 @@ fn full_mirror_takes_a_file_that_was_sent_offline_with_an_earlier_clock() {
     }
     fixture.assert_readable(FOUNDER, &files[0]);
 }
+
+/// Whether the founder can read a file that a former member has handed over to the mirror and
+/// erased, after `photo_count` newer photos.
+fn is_handed_over_file_readable(photo_count: usize) -> bool {
+    let fixture = &mut Fixture::new(12);
+    set_mirror_quota(fixture, 8 * PHOTO_BYTES);
+    let author = fixture.add_member(LEFT_RELAY);
+    fixture.add_left_mirror();
+    fixture.disconnect_founder();
+    let file = fixture.attach_file(author, Visibility::Group, PHOTO_BYTES);
+    fixture.call(author, shardfeed_node::App::leave_and_delete_group);
+    fixture.wait_until_purged(author);
+    fixture.network.connect(FOUNDER, LEFT_RELAY);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    attach_photos(fixture, FOUNDER, Visibility::Group, 1..photo_count + 1);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.download_file(FOUNDER, &file).is_ok()
+}
+
+#[test]
+#[should_panic(expected = "the mirror evicted the last copy")]
+fn mirror_at_its_quota_keeps_the_last_copy_of_a_handed_over_file() {
+    assert!(is_handed_over_file_readable(2));
+    assert!(
+        is_handed_over_file_readable(12),
+        "the mirror evicted the last copy"
+    );
+}

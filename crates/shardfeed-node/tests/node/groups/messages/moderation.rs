@@ -277,3 +277,29 @@ fn mute_before_the_first_sync_makes_no_history_late_and_reverts_no_edit() {
     }
     assert_eq!(result.unwrap_err().reason(), Some(Reason::NotSynced));
 }
+
+#[test]
+#[should_panic(expected = "the mute reverted an earlier edit")]
+fn mute_by_an_outdated_device_reverts_no_edit_that_members_have_shown() {
+    let mut fixture = Fixture::new(9);
+    let [member, reader] = [RIGHT_RELAY; 2].map(|relay| fixture.add_member(relay));
+    let message_id = publish_content(&mut fixture, member, json!({"text": "before"}));
+    fixture.start_partition();
+    run_operation(&mut fixture, member, |app| {
+        app.edit_message(message_id, "edited")
+    });
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    let expected = Some("edited".to_owned());
+    assert_eq!(
+        get_details(&mut fixture, reader, message_id).edited_text,
+        expected
+    );
+    let user_id = fixture.get_user_id(member);
+    fixture.call(FOUNDER, |app, group_id| {
+        app.set_member_muted(group_id, user_id, Some("spam"))
+    });
+    fixture.end_partition();
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    let edited_text = get_details(&mut fixture, reader, message_id).edited_text;
+    assert_eq!(edited_text, expected, "the mute reverted an earlier edit");
+}
