@@ -13,7 +13,8 @@ After one pass a repair tries one pair per 40 s, and does not see a new port beh
 **Fix:** A forwarder can tell which end failed after all: the one whose record is due. It counts such circuits per port, and persistent rounds get further circuits between the
 ports with the lowest counts. The ordinary rounds are unchanged, so a false count starves nobody, and nothing is added in a channel without stalls. In a circuit between two stalling members only
 the one that answers the handshake is counted. The best near port therefore meets every far subscriber if most near ports have stalled.
-All 24 seeds pass with 48 members, with 96, and with 48 under congestion. A member that completes its sessions and reports a false digest is not counted, so by reading the n × m search remains for those.
+All 24 seeds pass with 48 members, with 96, and with 48 under congestion. A member that completes its sessions and reports a false digest is not counted, so the n × m search remains for those: beside 96 of them, seed 3 is the first that fails
+(`members_of_two_relays_converge_beside_96_that_store_nothing`, an expected failure).
 
 These attempts failed earlier:
 
