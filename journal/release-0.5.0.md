@@ -16,6 +16,13 @@ Does `valley-flood` finish, and if not, which cause starts the repairs? Its stor
 What do `valley-rejoin` with and without mirrors and `valley-storm` take in the release, on a seed that nobody tuned on? Short absences now get credit first, which 400 devices cannot show with a full uplink.
 `valley-rejoin-half-lan` and `valley-storm-restore` have never run at their size. Each takes 25 machines of 8 cores, five of them for relays, as the earlier figures did.
 
+## The claim window in the storm
+
+### Question
+
+The storm took 77 s at `052fc26b` and 95 s at `39083ca9`, on different seeds. Between them, [the claim window](short-returns.md) began to open faster while no relay meters, as after a restart.
+Is that the cause? Each commit runs the other's seed, on 25 machines.
+
 ## Three valleys
 
 ### Question
