@@ -229,6 +229,7 @@ def check_races(cooperative: Cooperative) -> None:
     check_freed_files(cooperative, "freed files")
     check_dismissal_of_officer(cooperative)
     check_revocation(cooperative)
-    check_recovery(cooperative)
     check_retirement_of_relay(cooperative)
     check_freed_files(cooperative, "freed files after the retirement")
+    # Last, because the lost device can be the only keeper of a freed file.
+    check_recovery(cooperative)
