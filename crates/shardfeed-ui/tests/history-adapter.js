@@ -96,13 +96,18 @@ await page.waitForSelector("html[data-host=browser]", { state: "attached" });
 await page.evaluate(async () => void (await navigator.serviceWorker.ready));
 
 const api = createServer(async (incoming, outgoing) => {
-  const body = Buffer.concat(await incoming.toArray()).toString() || undefined;
+  // A body can be a file, so it crosses into the page as Latin-1, with one character per byte.
+  const body = Buffer.concat(await incoming.toArray()).toString("latin1");
   const call = { path: incoming.url ?? "", method: incoming.method, body };
-  const { status, text } = await page.evaluate(async ({ path, ...options }) => {
-    const response = await fetch(path, options);
-    return { status: response.status, text: await response.text() };
+  const { status, text } = await page.evaluate(async ({ path, method, body }) => {
+    const bytes = Uint8Array.from(body, (character) => character.charCodeAt(0));
+    const response = await fetch(path, { method, body: body ? bytes : undefined });
+    const result = new Uint8Array(await response.arrayBuffer());
+    const text = Array.from(result, (byte) => String.fromCharCode(byte)).join("");
+    return { status: response.status, text };
   }, call);
-  outgoing.writeHead(status, { "content-type": "application/json", connection: "close" }).end(text);
+  outgoing.writeHead(status, { "content-type": "application/json", connection: "close" });
+  outgoing.end(text, "latin1");
 });
 const url = `http://127.0.0.1:${await listenOnLoopback(api, 0)}`;
 const path = join(dataDirectory, "api.json");
