@@ -1,6 +1,6 @@
 # Independent checks
 
-The first check was at `c481e25`; [the second](#second-check-at-70c6968) follows it.
+The first check was at `c481e25`; [the second](#second-check-at-70c6968) and [that of release 0.5.0](#release-050) follow it.
 
 A model that wrote none of the code ran these checks on a shared 32-core virtual machine, at load averages of up to 53.
 They found no new product fault. The [open failures](checking.md#open-failures) of the simulation were not examined.
@@ -124,3 +124,56 @@ The second remains. The device gets no new link or parent when the admin returns
 
 With tombstones, 1,500 seeds from 3080000 passed. Of 2,500 from 3082000 with more roster and device changes, 3083057 failed, also without tombstones.
 It is the second fault: the exclusion is lost just after the device's first check, and the next one follows 60 s later.
+
+## Release 0.5.0
+
+A model that wrote none of the product listed the promises of the brief and the manual, and checked release builds against them. The machine had 32 shared cores,
+at load averages of up to 220, and the stores were on tmpfs. No run lost a confirmed entry or showed a wrong value. Two faults of liveness were found.
+
+`check-history` calls no route of a record, a community or an alert, and its nodes never discover each other. The [feature checker](../docs/checks.md#feature-checker) was written
+for those, from the manual and the OpenAPI description.
+
+### Promises
+
+| Source | Promise | Checked by |
+|---|---|---|
+| P1 | An acknowledged or shown write survives a kill, and one that a peer stored survives a restore. A refused one never appears. | Both checkers |
+| P2 | Lists are gapless prefixes, and a fork is flagged | `check-history`; the other requires that a restore forks nothing |
+| P3 | Outsiders, mirrors and removed parties get no content | `check-history` on links and disks; the other on disks |
+| P4 | Connected nodes agree within 60 s, also on a LAN without its uplink | Both |
+| Messages | Of one user's edits, reactions, votes, rows, pins and nicknames the later applies, and all devices select the same among concurrent ones | Feature checker, on every read |
+| | A recall erases the edits and the quoted text. An edit resets confirmations. A revoked device's later records have no effect. | Its races |
+| | Admins get and close reports, and other members cannot list them. A message from after a mute appears when the mute ends. | Its rounds and races |
+| Community | A card enrols under faults, a copied one waits, and a withdrawn one is excluded. All members show the attested names. | Its rounds |
+| | An official post reaches everyone and is never hidden. A dismissed officer's later posts have no effect. A relay that is safe to unplug takes no data with it. | Its rounds and races |
+| | A card works on a LAN without the office or a relay. An approved card moves to the new account. | Once by hand: 0.9 s and 2.3 s |
+| | A warning passes a backlog | By hand, behind 600 messages of 4 kB at 128 kbit/s: 0.2 to 0.5 s |
+| | A warning, a vote and a file cross an outsider's phone | Once by hand: 30 s after the direct link was silently dropped |
+| Alerts | An unread warning has an alert | Feature checker |
+| Files | Every member can read a file unaltered, also after all have freed the chat | Both; freeing only by the feature checker |
+| Browser | WebRTC links by introduction, by QR code and to a native box survive cuts and reloads | Three of the project's own LAN tests, on a debug build of `3b1b8e55` |
+
+Not checked here: power losses, full disks, peers that lie, other alerts, Web Push, forwarded messages, direct chats, bundles, closed relays, and who can decrypt a report.
+
+### Runs
+
+| Check | Commit | Seeds | Extent of the runs that passed | Result |
+|---|---|---|---|---|
+| `check-history` | `052fc26b` | 110100 to 110106, three with wrong clocks | 540 faults, 35 of them restores; 38,141 acknowledged entries; 1,498 downloads | All 7 passed; slowest delivery 16.1 s |
+| Feature checker | `052fc26b` | 120100 to 120105 and 120200 to 120205; 130100 to 130104 with wrong clocks | 569 faults, 24 of them restores; 119,744 calls; 17,196 acknowledged writes; 3,031 downloads | 8 of 17 passed, two of them before the races were added; slowest delivery 9.7 s |
+| `check-history` | `39083ca9` | 110300 to 110302, one with wrong clocks | 224 faults, 14 of them restores; 16,184 acknowledged entries | All 3 passed; slowest delivery 13.9 s |
+| Feature checker | `39083ca9` | 120300 and 120301; 130300 and 130301 with wrong clocks | 145 faults, 6 of them restores; 28,523 calls; 3,618 acknowledged writes | 2 of 4 passed; slowest delivery 6.0 s |
+
+The feature checker was still being corrected during these runs. These are all of its failures:
+
+| Seeds | Result | Cause |
+|---|---|---|
+| 130100 | After 180 s no member showed a newcomer's name or badge | **The product.** It joined while two concurrent exclusions left no safe epoch, and its message log stayed empty. Ten directed attempts did not reproduce that. |
+| 130300 | A relay stayed silent, and its retirement never ended | **The product:** [its clock went back](bugs/relay_reports_stop_after_clock_goes_back.md) |
+| 120201, 120105, 120300 | Files of the group without a mirror were lost | Their authors had freed them on one member's confirmation, and the checker then restored or destroyed that device. The rule for last copies permits this, and the manual now warns of it. Files are now freed only between losses. |
+| 120102, 120103, 120202, 120203, 130101 | The retirement waited for one device | That device was started with `--peer` and the retiring relay. The manual now says so, and the checker names the successor. |
+| 120200 | A send was refused | The checker assumed that the end of a mute wins over a concurrent mute. |
+
+Two deliberate defects in its set-up were both caught: a restore of which the model was not told, and a LAN without mDNS. No defect was built into the product.
+
+`check-history --browser-adapter` failed at its first attachment, because the adapter decoded every body as UTF-8. That is fixed.
