@@ -45,10 +45,24 @@ made every user unfollowed until a follower reconnected.
 
 `a_relay_remembers_a_follow_across_a_crash_until_it_expires` and `relay_evicts_all_but_the_newest_files_before_the_posts_of_a_member` failed before the change.
 
+## Handed-over files at the quota
+
+A mirror at its quota evicted the only copy of a file whose author had left and erased it. It now marks the files of a completed handover whose author
+is the sender or a former member, and evicts those last. Admission uses the same order.
+
+| Question | Chosen | Others, unmeasured |
+|---|---|---|
+| How is such a file known? | A table, written with the receipt | The roster at each eviction: it loads every group of the sponsor, and misses a retired device. |
+| Every file of a handover? | No | One between mirrors has the whole history, most of which the authors still hold. |
+| How many? | The newest, up to half of the space that messages leave | All: a mirror does not know when members have a copy, so it could decline new files for ever. |
+
+`mirror_at_its_quota_keeps_the_last_copy_of_a_handed_over_file` failed before the change.
+
 ## Open
 
 Without an admission list, many small free identities outlast one large member. An author hears of an eviction only
 from a neighbour.
 
-A mirror evicts the files of a handover like any other, and their sender may have erased them after its receipt. That was so before, at the quota and at half of the budget.
-Evicting files before entries lowers the second threshold to an eighth.
+At its budget, a mirror evicts the files of a handover like any other, and their sender may have erased them after its receipt. That was so before, at half of the budget.
+Evicting files before entries lowers the threshold to an eighth. Skipping marked files there is untried: each eviction would pass over all of them, and
+`is_newer_than_next_eviction` would have to skip them too. At the quota, handed-over files beyond the limit above, and those that an earlier release took, are evicted by age.

@@ -10,6 +10,7 @@ pub(crate) const TABLE_LISTS: &[&[TableInfo]] = &[
     crate::app::alerts::table::TABLES,
     crate::app::api_tokens::TABLES,
     crate::app::attachments::damage::TABLES,
+    crate::app::attachments::handed_over::TABLES,
     crate::app::attachments::losses::TABLES,
     crate::app::attachments::own_files::TABLES,
     crate::app::attachments::prefetch::TABLES,

@@ -7,6 +7,7 @@ mod copy;
 pub(crate) mod damage;
 mod eviction;
 mod forwarded;
+pub(crate) mod handed_over;
 pub(crate) mod losses;
 mod mirrored;
 pub(crate) mod own_files;

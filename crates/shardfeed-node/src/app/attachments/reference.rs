@@ -235,6 +235,7 @@ impl App {
         }
         let key = reference.encode_key();
         self.store.delete_row(REFERENCES, &key)?;
+        super::handed_over::remove_mark(&mut self.store, &key)?;
         super::second_copies::remove_pending(&mut self.store, &key)?;
         if (self.attachments.prefetch.get_files()).contains_key(&reference.blob_id)
             && self.list_blob_references(reference.blob_id)?.is_empty()

@@ -266,6 +266,10 @@ impl Receiver {
             }
             self.receipt = Receipt::Incomplete;
         }
+        if self.receipt != Receipt::Incomplete {
+            let sender_id = peer.membership.user_id;
+            app.mark_handed_over_files(session.group_id, sender_id, &self.reference_keys)?;
+        }
         // The receipts of a removed device were reset when its removal arrived.
         if self.receipt != Receipt::Incomplete
             && !(app.load_membership_history(session.group_id)?.roster).is_device_barred(peer)

@@ -6,7 +6,7 @@ use shardfeed_core::{BlobId, GroupId, Topic, UserId};
 use shardfeed_store::{GroupCapacity, GroupSize, MIN_BLOB_BYTES};
 
 use crate::app::Action;
-use crate::app::attachments::Reference;
+use crate::app::attachments::{Reference, handed_over};
 use crate::{App, Result};
 
 shardfeed_store::define_tables! {
@@ -363,12 +363,13 @@ impl App {
         if let Some((since, recent_bytes)) = account.recent_files
             && let Some(history_end) = self.get_history_end(group_id)?
             && self.find_reference_position(reference)? > since.max(history_end)
-            && fits_with(recent_bytes)
+            && fits_with(recent_bytes + self.get_handed_over_limit(account))
         {
             return Ok(true);
         }
-        let files = self.list_kept_files(account, Some(reference))?.into_iter();
+        let files = self.list_files_in_eviction_order(account, Some(reference))?;
         let newer = files
+            .into_iter()
             .rev()
             .take_while(|(blob_id, _)| *blob_id != reference.blob_id);
         Ok(fits_with(newer.map(|(_, byte_count)| byte_count).sum()))
@@ -376,6 +377,37 @@ impl App {
 
     fn get_eviction_target(&self) -> u64 {
         self.config.mirrors.quota_bytes - self.config.mirrors.quota_bytes / EVICTION_DIVISOR
+    }
+
+    /// Returns the size of the handed-over files that are evicted last: half of the space for files,
+    /// so that they never exclude all new ones.
+    fn get_handed_over_limit(&self, account: &Account) -> u64 {
+        (self.get_eviction_target()).saturating_sub(account.total.log_bytes) / 2
+    }
+
+    /// Lists the ids and sizes of the account's files and of `candidate` in the order of eviction:
+    /// oldest first, and then the newest handed-over files up to [`Self::get_handed_over_limit`].
+    fn list_files_in_eviction_order(
+        &self,
+        account: &Account,
+        candidate: Option<&Reference>,
+    ) -> Result<Vec<(BlobId, u64)>> {
+        let mut handed_over_ids = BTreeSet::new();
+        for (group_id, _) in account.sizes.iter().filter(|(_, size)| size.file_bytes > 0) {
+            let topic = Topic::Group(*group_id);
+            handed_over_ids.extend(handed_over::list_blob_ids(&self.store, topic)?);
+        }
+        let mut files = self.list_kept_files(account, candidate)?;
+        let mut free_bytes = self.get_handed_over_limit(account);
+        let mut protected_ids = BTreeSet::new();
+        for (blob_id, byte_count) in files.iter().rev() {
+            if handed_over_ids.contains(blob_id) && *byte_count <= free_bytes {
+                free_bytes -= byte_count;
+                protected_ids.insert(*blob_id);
+            }
+        }
+        files.sort_by_key(|(blob_id, _)| protected_ids.contains(blob_id));
+        Ok(files)
     }
 
     /// Lists the ids and sizes of the account's files and of `candidate`, oldest first. A file is as
@@ -430,7 +462,7 @@ impl App {
         if account.get_used_bytes() <= self.config.mirrors.quota_bytes {
             return Ok(());
         }
-        let files = self.list_kept_files(account, None)?;
+        let files = self.list_files_in_eviction_order(account, None)?;
         let file_bytes: u64 = files.iter().map(|(_, byte_count)| byte_count).sum();
         let mut used_bytes = account.total.log_bytes + file_bytes;
         for (blob_id, byte_count) in files {

@@ -251,30 +251,71 @@ fn full_mirror_takes_a_file_that_was_sent_offline_with_an_earlier_clock() {
     fixture.assert_readable(FOUNDER, &files[0]);
 }
 
-/// Whether the founder can read a file that a former member has handed over to the mirror and
-/// erased, after `photo_count` newer photos.
-fn is_handed_over_file_readable(photo_count: usize) -> bool {
-    let fixture = &mut Fixture::new(12);
+/// Limits the mirror to 8 photos. A member then hands `photo_count` photos over to it and erases them.
+fn hand_over_photos(fixture: &mut Fixture, photo_count: usize) -> Vec<Attachment> {
     set_mirror_quota(fixture, 8 * PHOTO_BYTES);
     let author = fixture.add_member(LEFT_RELAY);
     fixture.add_left_mirror();
     fixture.disconnect_founder();
-    let file = fixture.attach_file(author, Visibility::Group, PHOTO_BYTES);
+    let files = Vec::from_iter(
+        (0..photo_count)
+            .map(|index| fixture.attach_file(author, Visibility::Group, PHOTO_BYTES + index)),
+    );
     fixture.call(author, shardfeed_node::App::leave_and_delete_group);
     fixture.wait_until_purged(author);
     fixture.network.connect(FOUNDER, LEFT_RELAY);
     fixture.network.run_for(DELIVERY_TIMEOUT);
+    files
+}
+
+/// Whether the founder can read a handed-over file after `photo_count` newer photos.
+fn is_handed_over_file_readable(photo_count: usize) -> bool {
+    let fixture = &mut Fixture::new(12);
+    let files = hand_over_photos(fixture, 1);
     attach_photos(fixture, FOUNDER, Visibility::Group, 1..photo_count + 1);
     fixture.network.run_for(DELIVERY_TIMEOUT);
-    fixture.download_file(FOUNDER, &file).is_ok()
+    fixture.download_file(FOUNDER, &files[0]).is_ok()
 }
 
 #[test]
-#[should_panic(expected = "the mirror evicted the last copy")]
 fn mirror_at_its_quota_keeps_the_last_copy_of_a_handed_over_file() {
     assert!(is_handed_over_file_readable(2));
     assert!(
         is_handed_over_file_readable(12),
+        "the mirror evicted the last copy"
+    );
+}
+
+#[test]
+fn handed_over_files_leave_half_of_the_quota_to_new_files_after_a_restart() {
+    let fixture = &mut Fixture::new(12);
+    let handed_over_files = hand_over_photos(fixture, 6);
+    restart_node(fixture, LEFT_RELAY);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    let new_files = attach_photos(fixture, FOUNDER, Visibility::Group, 6..18);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    assert!(fixture.get_file_bytes(LEFT_RELAY) <= 8 * PHOTO_BYTES as u64);
+    for file in &new_files[9..] {
+        fixture.wait_until_stored(FOUNDER, file);
+    }
+    for (index, file) in handed_over_files.iter().enumerate() {
+        let is_kept = fixture.download_file(FOUNDER, file).is_ok();
+        assert_eq!(is_kept, index >= 3, "file {index}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the mirror evicted the last copy")]
+fn mirror_at_its_budget_keeps_the_last_copy_of_a_handed_over_file() {
+    let fixture = &mut Fixture::new(12);
+    let files = hand_over_photos(fixture, 1);
+    set_mirror_quota(fixture, 100 * PHOTO_BYTES);
+    set_budget(fixture, LEFT_RELAY, BUDGET_BYTES);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    attach_photos(fixture, FOUNDER, Visibility::Group, 1..15);
+    assert_within_budget(fixture, LEFT_RELAY);
+    assert!(
+        fixture.download_file(FOUNDER, &files[0]).is_ok(),
         "the mirror evicted the last copy"
     );
 }
