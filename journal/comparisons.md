@@ -319,3 +319,121 @@ The maximum is lower in two rounds of three.
 
 The median CPU time of a whole round is 12% higher (5, 21 and 8% by round). No cause was traced. The physical host has other tenants: the
 newer commit waited longer for it in the second round and the older in the other two, which may affect the differences.
+
+## Release 0.4.0 and `48f349c1`: small rejoins
+
+In this section and the next two, 0.4.0 is `e8a4fc6` with the lab's [corrected loader](lab.md). Each commit ran its own lab, with the scenarios' stores on tmpfs
+and no warm-up round. An arrow leads from 0.4.0 to the newer commit.
+
+The seeds were 88101 to 88103, one per round. `short-outage` and then `thin-links` ran on 16 cores, beside `relay-loss` and then `morning-return` on the other 16.
+The first sync followed alone, also on tmpfs.
+
+```sh
+TMPDIR=/dev/shm taskset -c "$CORES" shardfeed-lab run "scenarios/$SCENARIO.toml" --set seed="$SEED" \
+  --set topology.relay_valleys=4 --set run.lead_time_s=10 --set run.duration_s="$DURATION" --report report.json
+TMPDIR=/dev/shm shardfeed-lab bench first-sync --no-peers --runs 1
+```
+
+The duration was 25 s for `short-outage`, 40 s for `relay-loss` (with `--set events.1.duration_s=22`) and 55 s for the others.
+
+| | 0.4.0 | `48f349c1` |
+|---|---|---|
+| `morning-return`, p99, s | 5.8, 6.1, 6.3 | 7.2, 9.4, 11.1 |
+| `relay-loss`, p99, s | 12.3, 11.1, 13.4 | 11.6, 11.1, 17.3 |
+| `short-outage`, p99, s | 3.7, 3.7, 3.6 | 4.4, 4.5, 8.4 |
+| `thin-links`, p99, s | 14.3, 14.6, 13.5 | 18.9, 19.4, 19.3 |
+| First sync, 1,000 x 100, entries/s | 201,216, 161,891, 173,037 | 188,231, 153,946, 165,558 |
+| First sync, 20,000 x 1, logs/s | 24,230, 29,006, 20,409 | 21,762, 19,397, 24,386 |
+| First sync, peak memory, MiB | 40 | 83 |
+
+No run had a violation or an unfinished device. This comparison found the regressions: three scenarios are slower in every round, and the peak memory of a first sync doubled.
+
+## Release 0.4.0 and `052fc26b`: large rejoins
+
+The two scenarios ran at the same time, with the seeds 88201 to 88203.
+
+```sh
+export TMPDIR=/dev/shm
+taskset -c 0-19 shardfeed-lab run scenarios/valley-rejoin-1k.toml --set seed="$SEED" --set topology.relay_valleys=4 \
+  --set run.lead_time_s=10 --set run.duration_s=170 --report rejoin.json &
+taskset -c 20-31 shardfeed-lab run scenarios/valley-storm-400.toml --set seed="$SEED" \
+  --set run.lead_time_s=10 --set run.duration_s=200 --report storm.json
+```
+
+| `valley-rejoin-1k` | 0.4.0 | `052fc26b` |
+|---|---|---|
+| p50, s | 63.5, 65.3, 60.1 | 32.3, 32.2, 35.1 |
+| p99, s | 76.6, 79.4, 72.7 | 72.4, 73.7, 72.9 |
+| Maximum, s | 78.9, 80.1, 75.0 | 77.5, 74.7, 76.5 |
+| Bound, s | 47.9, 52.0, 49.5 | 47.9, 52.0, 49.5 |
+| From relays, MB | 117.0, 124.6, 114.2 | 112.3, 116.3, 113.5 |
+| Joins, first message, p99, s | 26.5, 27.2, 5.2 | 8.8, 8.9, 8.9 |
+| Joins, all announcements, p99, s | 28.9, 33.8, 30.9 | 17.9, 17.0, 16.2 |
+| Live delivery during catch-up, p99, s | 28.5, 29.7, 20.4 | 36.9, 19.2, 11.5 |
+| Relay peak memory, MiB | 198, 199, 195 | 317, 312, 304 |
+| CPU per device, s | 0.97, 0.98, 0.94 | 0.84, 0.84, 0.78 |
+| Violations | 0, 0, 0 | 0, 0, 0 |
+
+| `valley-storm-400` | 0.4.0 | `052fc26b` |
+|---|---|---|
+| Outage of 6 h, p50, s | 66.7, 64.3, 63.9 | 41.1, 44.7, 46.3 |
+| The same, p99, s | 75.0, 72.9, 72.3 | 60.9, 63.8, 61.0 |
+| The same, maximum, s | 77.1, 73.4, 73.1 | 61.5, 64.0, 63.0 |
+| The same, bound, s | 28.0, 27.6, 31.1 | 28.0, 27.6, 31.1 |
+| The same, from relays, MB | 33.6, 32.3, 31.7 | 27.9, 28.8, 27.7 |
+| Outage of 30 min, p50, s | 50.2, 44.8, 47.3 | 3.2, 3.3, 4.7 |
+| The same, p99, s | 58.4, 58.2, 58.2 | 12.1, 19.0, 13.9 |
+| The same, maximum, s | 59.1, 58.5, 59.4 | 13.9, 19.0, 14.0 |
+| The same, bound, s | 6.7, 6.9, 8.2 | 6.7, 6.9, 8.2 |
+| The same, from relays, MB | 4.5, 4.5, 4.8 | 2.3, 2.7, 2.6 |
+| Joins, first message, p99, s | 20.8, 17.9, 6.7 | 2.6, 6.9, 3.4 |
+| Joins, all announcements, p99, s | 27.8, 29.0, 19.9 | 9.7, 20.6, 7.4 |
+| Live delivery during catch-up, p99, s | 48.7, 46.8, 45.0 | 25.3, 30.9, 3.3 |
+| Relay peak memory, MiB | 136, 132, 132 | 202, 212, 193 |
+| CPU per device, s | 1.00, 0.84, 0.81 | 0.80, 0.74, 0.71 |
+| Violations | 194, 165, 0 | **4, 9, 0** |
+
+No device was unfinished. Both commits fail the storm's audit with two seeds of three. The kinds of those violations were not recorded.
+
+The p50 of `valley-rejoin-1k` is 42 to 51% lower. Its p99 shows no clear gain, because the ranges overlap. Live delivery is worse in the first round, and the first message of a join in the third.
+In the storm, every time in the table is lower in every round. A relay's peak memory is 46 to 60% higher in both scenarios.
+The virtual cores waited 744, 79 and 78 s for the physical host under 0.4.0, and 234, 157 and 41 s under the newer commit, so the first round is the least reliable.
+
+## Release 0.4.0 and `cfc4cc3c`: small rejoins, first sync, Scuttlebutt and Hypercore
+
+`short-outage` and `morning-return` ran on 14 cores each, with the command and durations of the comparison with `48f349c1` and the seeds 88301 to 88303.
+No run had a violation or an unfinished device. Commits after `cfc4cc3c` were not measured.
+
+| 0.4.0 → `cfc4cc3c` | `short-outage` | `morning-return` |
+|---|---|---|
+| p50, s | 2.87, 1.99, 2.48 → 3.19, 2.79, 2.73 | 3.52, 3.65, 4.13 → 4.62, 5.65, 4.46 |
+| p99, s | 4.45, 3.42, 4.04 → 4.51, 4.85, 5.22 | 5.56, 5.34, 6.15 → 6.24, 7.45, 7.09 |
+| Maximum, s | 5.00, 3.65, 4.37 → 5.24, 5.54, 6.71 | The same as the p99 |
+| Bound, s | 1.87, 1.89, 1.86 | 2.13, 2.31, 2.92 |
+| From relays, MB | 10.2, 8.1, 9.9 → 5.8, 5.1, 6.1 | 9.8, 8.2, 8.2 → 9.4, 7.9, 7.9 |
+| Live delivery during catch-up, p99, s | 3.78, 1.04, 1.75 → 2.70, 0.81, 0.65 | 1.68, 0.48, 0.58 → 0.72, 0.36, 0.69 |
+| Relay peak memory, MiB | 142, 146, 143 → 220, 217, 215 | 193, 194, 184 → 305, 292, 300 |
+| CPU per device, s | 0.17, 0.14, 0.16 → 0.17, 0.16, 0.16 | 0.24, 0.21, 0.23 → 0.21, 0.23, 0.23 |
+
+Both scenarios are still slower than 0.4.0 in every round, and the ranges of the p99 do not overlap. It is 1, 42 and 29% higher in `short-outage`, and 12, 40 and 15% higher in `morning-return`.
+
+The first sync ran at the same time on the other 4 cores, with its stores on ext4. Its rates are therefore not comparable with those on an idle machine or on tmpfs.
+The peer drivers ran once, with Node.js 20.20.2, because that run took 178 s.
+
+```sh
+taskset -c 28-31 shardfeed-lab bench first-sync --runs 1             # the first round of cfc4cc3c
+taskset -c 28-31 shardfeed-lab bench first-sync --no-peers --runs 2  # every other round
+```
+
+A slash separates the two runs of a round, the lower first.
+
+| | 0.4.0 | `cfc4cc3c` | SSB | Hypercore |
+|---|---|---|--:|--:|
+| 1,000 x 100, 1,000 entries/s | 98 / 118, 122 / 170, 113 / 134 | 119, 127 / 146, 132 / 153 | 6.75 | 4.33 |
+| The same, one user | 96 / 141, 117 / 169, 107 / 159 | 141, 144 / 178, 129 / 166 | | |
+| The same, peak MiB | 39.9 to 43.3 | 58.5 to 65.9 | 378 | 1,013 |
+| 20,000 x 1, 1,000 logs/s | 12.3 / 14.6, 16.0 / 21.5, 15.0 / 18.0 | 14.5, 15.0 / 18.6, 17.2 / 19.6 | 4.83 | 1.55 |
+| The same, one user | 11.6 / 13.3, 18.4 / 22.7, 15.1 / 21.9 | 20.4, 15.3 / 22.7, 16.7 / 19.8 | | |
+| The same, peak MiB | 45.6 to 48.6 | 60.3 to 66.9 | 180 | 1,371 |
+
+Each median rate of `cfc4cc3c` is within the range of 0.4.0, so these runs show neither a gain nor a loss. The median peak memory with long logs rose from 41 to 62 MiB, and one sample of ten exceeded the target of 64.
