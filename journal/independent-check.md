@@ -161,8 +161,12 @@ Not checked here: power losses, full disks, peers that lie, other alerts, Web Pu
 |---|---|---|---|---|
 | `check-history` | `052fc26b` | 110100 to 110106, three with wrong clocks | 540 faults, 35 of them restores; 38,141 acknowledged entries; 1,498 downloads | All 7 passed; slowest delivery 16.1 s |
 | Feature checker | `052fc26b` | 120100 to 120105 and 120200 to 120205; 130100 to 130104 with wrong clocks | 569 faults, 24 of them restores; 119,744 calls; 17,196 acknowledged writes; 3,031 downloads | 8 of 17 passed, two of them before the races were added; slowest delivery 9.7 s |
-| `check-history` | `39083ca9` | 110300 to 110302, one with wrong clocks | 224 faults, 14 of them restores; 16,184 acknowledged entries | All 3 passed; slowest delivery 13.9 s |
-| Feature checker | `39083ca9` | 120300 and 120301; 130300 and 130301 with wrong clocks | 145 faults, 6 of them restores; 28,523 calls; 3,618 acknowledged writes | 2 of 4 passed; slowest delivery 6.0 s |
+| `check-history` | `39083ca9` | 110300 to 110303, one with wrong clocks | 305 faults, 19 of them restores; 21,837 acknowledged entries | All 4 passed; slowest delivery 13.9 s |
+| Feature checker | `39083ca9` | 120300 to 120302; 130300 to 130302 with wrong clocks | 262 faults, 12 of them restores; 60,894 calls; 8,106 acknowledged writes | 4 of 6 passed; slowest delivery 6.0 s |
+| `check-history` | `b2e28701` | 110400 with wrong clocks, and 110500 | 158 faults, 8 of them restores; 11,059 acknowledged entries | Both passed; slowest delivery 14.2 s |
+| Feature checker | `b2e28701` | 120400 and 120500 | 147 faults, 6 of them restores; 33,226 calls; 4,561 acknowledged writes | Both passed; slowest delivery 11.5 s |
+
+The feature checker's delivery times omit its downloads, which took up to 24 s for all files together. Later changes, such as the eviction order of `2738bd45`, were not checked.
 
 The feature checker was still being corrected during these runs. These are all of its failures:
 
@@ -177,3 +181,5 @@ The feature checker was still being corrected during these runs. These are all o
 Two deliberate defects in its set-up were both caught: a restore of which the model was not told, and a LAN without mDNS. No defect was built into the product.
 
 `check-history --browser-adapter` failed at its first attachment, because the adapter decoded every body as UTF-8. That is fixed.
+It still did not pass, with seed 110202 on a debug build of `3b1b8e55`: it reported a confirmed file that no other node held. The checker does not list the files that a browser keeps, and
+both browsers' `blobs.sqlite` had that file's bytes. So no history with browsers was checked to its end.
