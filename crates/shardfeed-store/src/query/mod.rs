@@ -278,6 +278,11 @@ impl Store {
             .unwrap_or(0))
     }
 
+    fn has_entry_rows(&self, key: LogKey) -> Result<bool, StoreError> {
+        let sql = "SELECT 1 FROM entries WHERE log = ? LIMIT 1";
+        Ok(self.database.query_value(sql, [key.0])? == Some(true))
+    }
+
     /// Returns the log with `key` and whether its author is blocked, or `None` if it was removed.
     fn load_log<'a>(
         &self,
@@ -293,7 +298,8 @@ impl Store {
                 self.is_blocked(&log.author)
                     .map(|is_blocked| (log, is_blocked))?,
             ),
-            None if self.is_log_removed(key)? => None,
+            // A caller's reference, such as an alert's, can outlive the deletion of the last entry.
+            None if self.is_log_removed(key)? || !self.has_entry_rows(key)? => None,
             None => return Err(StoreError::Damaged("an entry has no log row".into())),
         };
         Ok(vacant.insert(state).as_ref())

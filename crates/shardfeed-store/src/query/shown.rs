@@ -39,10 +39,6 @@ impl Store {
         else {
             return Ok(None);
         };
-        // `read_content_entry` would report a deleted log as damage.
-        if self.get_log_by_key(log)?.is_none() {
-            return Ok(None);
-        }
         let item = self.read_content_entry(log, sequence, filter, &mut LogCache::default())?;
         Ok(item.filter(|item| item.entry.hash == *entry_id))
     }
