@@ -512,6 +512,7 @@ The checker now stops at the first missing file.
 | `simulate --seed 23000000`: 2,000 seeds at `0331c2a`, and the next 1,750 at `c2e8450` | Every kind of fault | No violation; slowest agreement 59.2 s |
 | `simulate --seed 11000000 --count 2000` at `fdb1ae72` | Every kind of fault | Two runs fail; both pass since `9c6da68f` |
 | `simulate --seed 41000000 --count 10000` at `cd641b12` | Every kind of fault; 1,700,114 entries, 99,604 faults | **Four runs fail:** [41001322](bugs/departed_member_ends_removal_check.md), [41002373](bugs/restored_mirror_witnesses_excluded_message.md), [41003099](bugs/deletion_reaches_recovered_device_late.md) and [41009788](bugs/recovered_device_misses_group_of_retired_device.md) |
+| `simulate --seed 93000000` at `39083ca9` | The first 4,400 seeds, with every kind of fault | [93003589](bugs/alert_outlives_a_deleted_chat.md) fails, and is fixed |
 | `check-history write`, `verify` at `6ad6993` | 60 power losses on 10 machines; 65,067 acknowledged entries | No violation; slowest delivery after a restart 12.8 s |
 
 All but the last ran on one virtual machine with 32 cores, beside other tests. The power losses used virtual machines
