@@ -503,6 +503,15 @@ such run predates four store formats and had no files. Three machines of two cor
 The other power losses hit a verification. The fourth machine never printed its verdict, because each missing file costs a search of 7 s, so the result is from its history file.
 The checker now stops at the first missing file.
 
+## Two tests that depended on timing
+
+Each failed once in three full runs.
+
+| Test | Cause | Change |
+|---|---|---|
+| `competing_rejoins_load_without_a_warning_and_report_each_uplink` | It required `copy_count` of at least 1, and got 0.98. That count omits pushes, which were 71 kB in that run. | The bytes with pushes must reach the bound, and `copy_count` must equal its definition. |
+| The Kotlin test | It timed out after 120 s while it used the processor. Probably no read of a chunk ended within its 2 ms; one starved core did not reproduce that. | The timeout of a repeated call doubles. The first attempt still has 2 ms. |
+
 ## Latest runs
 
 | Command | Extent | Result |
@@ -512,7 +521,8 @@ The checker now stops at the first missing file.
 | `simulate --seed 23000000`: 2,000 seeds at `0331c2a`, and the next 1,750 at `c2e8450` | Every kind of fault | No violation; slowest agreement 59.2 s |
 | `simulate --seed 11000000 --count 2000` at `fdb1ae72` | Every kind of fault | Two runs fail; both pass since `9c6da68f` |
 | `simulate --seed 41000000 --count 10000` at `cd641b12` | Every kind of fault; 1,700,114 entries, 99,604 faults | **Four runs fail:** [41001322](bugs/departed_member_ends_removal_check.md), [41002373](bugs/restored_mirror_witnesses_excluded_message.md), [41003099](bugs/deletion_reaches_recovered_device_late.md) and [41009788](bugs/recovered_device_misses_group_of_retired_device.md) |
-| `simulate --seed 93000000` at `39083ca9` | The first 4,400 seeds, with every kind of fault | [93003589](bugs/alert_outlives_a_deleted_chat.md) fails, and is fixed |
+| `simulate --seed 93000000` at `39083ca9` | 10,000 seeds with every kind of fault | Two fail, 93003589 and 93005267, from [one bug](bugs/alert_outlives_a_deleted_chat.md). Both pass with its fix. |
+| `check-history --seed 94003` and `tests/history/check_features.py --seed 94001` at `af250b90` | One run each | No violation |
 | `check-history write`, `verify` at `6ad6993` | 60 power losses on 10 machines; 65,067 acknowledged entries | No violation; slowest delivery after a restart 12.8 s |
 
 All but the last ran on one virtual machine with 32 cores, beside other tests. The power losses used virtual machines

@@ -25,11 +25,13 @@ const val TIMEOUT_MS = 120_000L
 /** Short enough that many cancellations coincide with a result. */
 const val RACE_TIMEOUT_MS = 2L
 
-/** Repeats [call] until it returns within [RACE_TIMEOUT_MS]. */
+/** Repeats [call] until it returns in time. The timeout doubles from [RACE_TIMEOUT_MS], so a slow machine ends too. */
 suspend fun <T> retryOnTimeout(call: suspend () -> T): T {
+    var timeoutMs = RACE_TIMEOUT_MS
     while (true) {
-        val result = withTimeoutOrNull(RACE_TIMEOUT_MS) { listOf(call()) }
+        val result = withTimeoutOrNull(timeoutMs) { listOf(call()) }
         if (result != null) return result.single()
+        timeoutMs *= 2
     }
 }
 

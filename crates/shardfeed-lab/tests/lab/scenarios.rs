@@ -86,8 +86,27 @@ fn competing_rejoins_load_without_a_warning_and_report_each_uplink() {
     }
     let (long, relay) = (&report["rejoins"][0], &report["relays"][0]);
     assert!(long["joint_bound_s"].as_f64() > long["bound_s"].as_f64());
-    let copy_count = report["copies"]["total"]["copy_count"].as_f64().unwrap();
-    assert!(copy_count >= 1.0, "{}", report["copies"]);
+    // `copy_count` omits pushes, which carry a backlog that is uploaded after its readers have returned.
+    let copies = &report["copies"]["total"];
+    let [backlog_bytes, push_bytes] =
+        [&["deltas", "pulls", "repeats", "circuits"][..], &["pushes"]].map(|causes| {
+            (causes.iter())
+                .filter_map(|cause| copies["relay_bytes_by_cause"][cause].as_f64())
+                .sum::<f64>()
+        });
+    let bound_bytes: f64 = (["bound_groups", "bound_public"].iter())
+        .map(|key| {
+            let get_field = |field: &str| copies[key][field].as_f64().unwrap();
+            get_field("content_bytes") + 64.0 * get_field("log_count")
+        })
+        .sum();
+    assert!(backlog_bytes + push_bytes >= bound_bytes, "{copies}");
+    let copy_count = copies["copy_count"].as_f64().unwrap();
+    assert!(backlog_bytes > 0.0, "{copies}");
+    assert!(
+        (copy_count * bound_bytes - backlog_bytes).abs() < 1.0,
+        "{copies}"
+    );
     assert!(relay["peak_held_bytes"].as_u64() > Some(0), "{relay}");
     for direction in ["outbound_bytes_by_cause", "inbound_bytes_by_cause"] {
         let framing_bytes = relay[direction]["framing"].as_f64().unwrap();
